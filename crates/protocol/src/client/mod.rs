@@ -1,0 +1,1 @@
+//! Writing, confirming and reading, as a state machine.

@@ -1,0 +1,103 @@
+//! How to reach a node. Home addresses change, so this lives outside the history.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Statement;
+use crate::{Network, PublicKey, SecretKey, Signature, codec};
+
+/// Where a node can be dialled.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Its sockets.
+    pub sockets: Vec<SocketAddr>,
+    /// The URL of its relay.
+    pub relay: Option<String>,
+}
+
+/// Whom to dial, and where. The transport checks the key, so a wrong reach only costs time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    /// Who.
+    pub key: PublicKey,
+    /// Where. When empty, only a connection that is already open will do.
+    pub reach: Arc<Reach>,
+}
+
+/// A node's own signed word on where it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// Who and where.
+    pub peer: Peer,
+    /// A higher version replaces a lower one.
+    pub version: u64,
+    /// By `peer.key`.
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+struct ReachableAt<'a>(&'a Peer, u64);
+
+impl Statement for ReachableAt<'_> {
+    const PURPOSE: &'static str = "contact";
+}
+
+impl Contact {
+    /// Room for a relay and half a dozen IPv6 sockets. Every member passes these on.
+    pub const MAX_REACH_BYTES: usize = 256;
+
+    /// Signs a record.
+    pub fn new(network: &Network, key: &SecretKey, reach: Reach, version: u64) -> Self {
+        let peer = Peer { key: key.public(), reach: Arc::new(reach) };
+        Self { signature: network.sign(key, &ReachableAt(&peer, version)), peer, version }
+    }
+
+    /// Whether it is small enough and signed by the node that it describes.
+    pub fn verify(&self, network: &Network) -> bool {
+        codec::encoded_len(&self.peer.reach) <= Self::MAX_REACH_BYTES
+            && network.verify(
+                &self.peer.key,
+                &ReachableAt(&self.peer, self.version),
+                &self.signature,
+            )
+    }
+}
+
+/// The newest verified contact of each node. Its owner decides who is worth keeping.
+#[derive(Clone, Debug, Default)]
+pub struct Book(BTreeMap<PublicKey, Contact>);
+
+impl Book {
+    /// Keeps `contact` if it is newer and authentic, and says whether it was.
+    pub fn learn(&mut self, network: &Network, contact: Contact) -> bool {
+        let newer = self.get(&contact.peer.key).is_none_or(|old| old.version < contact.version);
+        let good = newer && contact.verify(network);
+        if good {
+            self.0.insert(contact.peer.key, contact);
+        }
+        good
+    }
+
+    /// The contact of `key`, if known.
+    pub fn get(&self, key: &PublicKey) -> Option<&Contact> {
+        self.0.get(key)
+    }
+
+    /// How to dial `key`; with an empty reach if it is not known.
+    pub fn peer(&self, key: PublicKey) -> Peer {
+        self.get(&key).map_or_else(|| Peer { key, reach: Arc::default() }, |c| c.peer.clone())
+    }
+
+    /// Every contact, in the order of their keys.
+    pub fn iter(&self) -> impl Iterator<Item = &Contact> {
+        self.0.values()
+    }
+
+    /// Forgets the nodes that `keep` rejects.
+    pub fn retain(&mut self, mut keep: impl FnMut(&PublicKey) -> bool) {
+        self.0.retain(|key, _| keep(key));
+    }
+}

@@ -1,0 +1,103 @@
+//! What a node keeps on disk, and the work that it gives the disk.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::{Chunk, Slice};
+use crate::elder::Logged;
+use crate::history::{Certified, Entry, Section};
+use crate::map::Lead;
+use crate::{Address, Contact, Hash, Invite, SecretKey};
+
+/// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The node key.
+    pub key: SecretKey,
+    /// Kept in order to join again after a removal.
+    pub invite: Invite,
+}
+
+/// One write to a node's journal.
+#[derive(Clone, Debug)]
+pub enum Record {
+    /// Adds a verified step of a proof.
+    Step(Arc<Certified>),
+    /// Adds an entry, to be found by its hash.
+    Entry(Entry),
+    /// Replaces the node's section, and clears the votes, which were for the slot after the last.
+    Head(Section),
+    /// Adds to the write-ahead log of the slot after the head.
+    Vote(Logged),
+    /// Replaces the hashes of the entries that are known to be missing.
+    Gaps(BTreeSet<Hash>),
+    /// Replaces the contacts of the node's section, its own among them.
+    Contacts(Vec<Contact>),
+    /// Replaces the leads into other sections.
+    Leads(Vec<Lead>),
+}
+
+/// What a starting node is given of its journal. The entries stay on disk.
+#[derive(Clone, Debug, Default)]
+#[allow(missing_docs)]
+pub struct Journal {
+    /// In the order in which they were added.
+    pub steps: Vec<Arc<Certified>>,
+    pub head: Option<Section>,
+    /// In the order in which they were added.
+    pub votes: Vec<Logged>,
+    pub gaps: BTreeSet<Hash>,
+    pub contacts: Vec<Contact>,
+    pub leads: Vec<Lead>,
+}
+
+/// Work for the disk. Each gets exactly one [`DiskResult`], unless the node dies first.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum DiskOp {
+    /// Writes all of these or none, after every earlier append, and gives [`Done::Durable`].
+    /// It never fails: a driver that cannot write keeps trying, or stops the node.
+    Append(Vec<Record>),
+    /// Gives [`Done::Entries`]: the entry `last`, its parent and so on, until one is missing or
+    /// they pass `max_bytes`. It sees every earlier append.
+    ReadEntries { last: Hash, max_bytes: usize },
+    /// Stores a verified chunk, in place of any file of that name, and gives [`Done::Durable`].
+    Put { address: Address, chunk: Chunk },
+    /// Reads a chunk and checks it against its address. Gives [`Done::Chunk`].
+    Get(Address),
+    /// Reads and checks a range of a chunk. Gives [`Done::Slice`].
+    GetSlice { address: Address, range: Range<u32> },
+    /// Deletes a chunk, if it is there, and gives [`Done::Durable`].
+    Delete(Address),
+}
+
+/// What the disk has done.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Done {
+    /// The write would survive a loss of power.
+    Durable,
+    Entries(Vec<Entry>),
+    Chunk(Chunk),
+    Slice(Slice),
+}
+
+/// Why the disk could not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum DiskError {
+    #[error("there is no such chunk")]
+    Missing,
+    #[error("the stored chunk is damaged")]
+    Corrupt,
+    #[error("the disk is full")]
+    Full,
+    #[error("the disk failed")]
+    Failed,
+}
+
+/// How work on the disk ended. Work on chunks ends in any order.
+pub type DiskResult = Result<Done, DiskError>;

@@ -1,0 +1,246 @@
+//! What an entry can change, and the signed evidence that justifies it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Generation, SeatIndex, Section, SignedVote, Slot, Vote};
+use crate::admission::Invitation;
+use crate::crypto::Statement;
+use crate::{Address, Hash, Invite, Network, PublicKey, SecretKey, Signature, Zone};
+
+/// What one entry does: it changes members, or authority, never both.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Change {
+    /// Members come, go and change role.
+    Batch(Batch),
+    /// Installs the preferred elders, each of whom is [`Ready`].
+    Handover { ready: BTreeMap<Address, Signature> },
+    /// Creates both children, whose preferred elders are all [`Ready`].
+    Split { ready: BTreeMap<Address, Signature> },
+    /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
+    /// if the section is too small itself and `depth` is its parent's.
+    Pledge { depth: u8, reports: BTreeMap<SeatIndex, Report> },
+    /// The 1-child's last entry.
+    Seal { reports: BTreeMap<SeatIndex, Report> },
+    /// The 0-child takes over its sealed sibling.
+    Absorb { sealed: Section, reports: BTreeMap<SeatIndex, Report> },
+}
+
+impl Change {
+    /// The change that changes nothing. A height that has started must decide something.
+    pub fn empty() -> Self {
+        Self::Batch(Batch::default())
+    }
+
+    /// What the header records.
+    pub fn hash(&self) -> Hash {
+        Hash::of("change", self)
+    }
+}
+
+/// Changes to members. No address appears twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Admitted as newcomers.
+    pub joins: Vec<Join>,
+    /// Promoted or let go at their own wish.
+    pub petitions: Vec<Petition>,
+    /// Banned for good.
+    pub bans: Vec<Equivocation>,
+    /// Removed, passed over or demoted, as each finding says.
+    pub findings: BTreeSet<Finding>,
+    /// The evidence for the findings.
+    pub reports: BTreeMap<SeatIndex, Report>,
+}
+
+impl Batch {
+    /// Bounds the size of an entry and the time to check it.
+    pub const MAX_CHANGES: usize = 128;
+
+    /// How many members it concerns.
+    pub fn changes(&self) -> usize {
+        self.joins.len() + self.petitions.len() + self.bans.len() + self.findings.len()
+    }
+}
+
+/// A request to be admitted, which binds a node key to an invite's address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    /// The steward's permission.
+    pub invitation: Invitation,
+    /// The node key.
+    pub key: PublicKey,
+    /// The invitation's zone, or else the one that the node's packets come from.
+    pub zone: Zone,
+    /// The generation that the node had seen. The join is good only if that is recent and not
+    /// before the address last departed, so it cannot be replayed.
+    pub seen: Generation,
+    /// The signature of the invite's key.
+    pub by_invite: Signature,
+    /// The signature of the node key.
+    pub by_node: Signature,
+}
+
+#[derive(Serialize)]
+struct Joining<'a>(&'a Invitation, PublicKey, Zone, Generation);
+
+impl Statement for Joining<'_> {
+    const PURPOSE: &'static str = "join";
+}
+
+impl Join {
+    /// Signs a request.
+    pub fn new(
+        network: &Network,
+        invite: &Invite,
+        node: &SecretKey,
+        zone: Zone,
+        seen: Generation,
+    ) -> Self {
+        let (invitation, key) = (invite.invitation(), node.public());
+        let statement = Joining(&invitation, key, zone, seen);
+        let by_invite = network.sign(&invite.key, &statement);
+        Self { invitation, key, zone, seen, by_invite, by_node: network.sign(node, &statement) }
+    }
+
+    /// Whether the steward, the invite and the node all signed, and agree on the zone.
+    pub fn verify(&self, network: &Network) -> bool {
+        let statement = Joining(&self.invitation, self.key, self.zone, self.seen);
+        self.invitation.zone.map_or(!matches!(self.zone, Zone::Label(_)), |zone| zone == self.zone)
+            && self.invitation.verify(network)
+            && network.verify(&self.invitation.key, &statement, &self.by_invite)
+            && network.verify(&self.key, &statement, &self.by_node)
+    }
+}
+
+/// What a member asks for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    /// It has fetched its share.
+    Promote,
+    /// It is going.
+    Leave,
+}
+
+/// A member's signed wish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Petition {
+    /// The member.
+    pub address: Address,
+    /// Its [`Member::since`](super::Member::since), so that the petition cannot be replayed.
+    pub since: Generation,
+    /// What it wants.
+    pub wish: Wish,
+    /// By its node key.
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Wishing(Address, Generation, Wish);
+
+impl Statement for Wishing {
+    const PURPOSE: &'static str = "petition";
+}
+
+impl Petition {
+    /// Signs a wish.
+    pub fn new(
+        network: &Network,
+        key: &SecretKey,
+        address: Address,
+        since: Generation,
+        wish: Wish,
+    ) -> Self {
+        Self { address, since, wish, signature: network.sign(key, &Wishing(address, since, wish)) }
+    }
+
+    /// Whether `key` signed it.
+    pub fn verify(&self, network: &Network, key: &PublicKey) -> bool {
+        network.verify(key, &Wishing(self.address, self.since, self.wish), &self.signature)
+    }
+}
+
+/// Two votes that no honest elder casts both of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Equivocation(pub SignedVote, pub SignedVote);
+
+impl Equivocation {
+    /// Who cast them.
+    pub fn voter(&self) -> PublicKey {
+        self.0.voter
+    }
+
+    /// Whether both are genuine, and differ in their value and nothing else.
+    pub fn verify(&self, network: &Network) -> bool {
+        let Self(first, second) = self;
+        first.voter == second.voter
+            && first.vote.value != second.vote.value
+            && first.vote == Vote { value: first.vote.value, ..second.vote }
+            && first.verify(network)
+            && second.verify(network)
+    }
+}
+
+/// Something that an elder has seen for itself. It takes effect once a quorum reports it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finding {
+    /// The member does not answer: remove it.
+    Unreachable(Address),
+    /// The adult answers but will not store: make it a newcomer again.
+    Refuses(Address),
+    /// The adult answers but does not vote, or does not get ready: rank it last.
+    Unfit(Address),
+    /// A section from the same split has pledged to merge up to this depth.
+    MergeAsked(u8),
+    /// The sibling has pledged, and a quorum of its elders answers.
+    SiblingWaits,
+    /// The sibling has sealed, in the entry with this hash.
+    SiblingSealed(Hash),
+}
+
+/// All that one elder finds, said for one slot and worthless in any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// What it finds.
+    pub findings: BTreeSet<Finding>,
+    /// The elder's.
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Reporting<'a>(Slot, &'a BTreeSet<Finding>);
+
+impl Statement for Reporting<'_> {
+    const PURPOSE: &'static str = "report";
+}
+
+impl Report {
+    /// Bounds what a lying elder can make the others put in an entry.
+    pub const MAX_FINDINGS: usize = Batch::MAX_CHANGES;
+
+    /// Signs `findings` for `slot`.
+    pub fn new(
+        network: &Network,
+        key: &SecretKey,
+        slot: Slot,
+        findings: BTreeSet<Finding>,
+    ) -> Self {
+        Self { signature: network.sign(key, &Reporting(slot, &findings)), findings }
+    }
+
+    /// Whether it is within bounds and `key` signed it for `slot`.
+    pub fn verify(&self, network: &Network, key: &PublicKey, slot: Slot) -> bool {
+        self.findings.len() <= Self::MAX_FINDINGS
+            && network.verify(key, &Reporting(slot, &self.findings), &self.signature)
+    }
+}
+
+/// An elder-to-be's statement that it is up to date, and will serve if seated in this slot.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Ready(pub Slot);
+
+impl Statement for Ready {
+    const PURPOSE: &'static str = "ready";
+}

@@ -1,0 +1,267 @@
+//! Entries, and the votes that certify them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Change, Generation};
+use crate::crypto::Statement;
+use crate::{Address, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
+
+/// An elder's place. It ends only in a handover, split or seal, even if its member is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seat {
+    /// The elder's address.
+    pub address: Address,
+    /// The node key that it had when it was seated.
+    pub key: PublicKey,
+}
+
+/// A position in [`Authority::seats`].
+pub type SeatIndex = u8;
+
+/// One set of elders, for one term over one prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authority {
+    /// The addresses that it decides for.
+    pub prefix: Prefix,
+    /// The generation of the entry that installed it.
+    pub since: Generation,
+    /// The parent of that entry, which makes every term's id different.
+    pub origin: Hash,
+    /// The elders, in the order of their addresses.
+    pub seats: Vec<Seat>,
+}
+
+impl Authority {
+    /// Names this term. Every vote covers it, so a vote counts in no other term.
+    pub fn id(&self) -> Hash {
+        Hash::of("authority", self)
+    }
+
+    /// How many elders may lie: f.
+    pub fn tolerated(&self) -> usize {
+        self.seats.len().saturating_sub(1) / 3
+    }
+
+    /// How many elders must agree.
+    pub fn quorum(&self) -> usize {
+        self.seats.len() * 2 / 3 + 1
+    }
+
+    /// The seat at `index`.
+    pub fn seat(&self, index: SeatIndex) -> Option<&Seat> {
+        self.seats.get(usize::from(index))
+    }
+
+    /// Where `key` sits, if it does.
+    pub fn index_of(&self, key: &PublicKey) -> Option<SeatIndex> {
+        self.indexed().find(|(_, seat)| seat.key == *key).map(|(index, _)| index)
+    }
+
+    /// The seats with their positions.
+    pub fn indexed(&self) -> impl Iterator<Item = (SeatIndex, &Seat)> {
+        (0..=SeatIndex::MAX).zip(&self.seats)
+    }
+
+    /// Checks that `signatures` are a quorum's, all of them on `statement`.
+    pub fn verify_quorum<S: Statement>(
+        &self,
+        network: &Network,
+        statement: &S,
+        signatures: &BTreeMap<SeatIndex, Signature>,
+    ) -> Result<(), BadCertificate> {
+        if signatures.len() < self.quorum() {
+            return Err(BadCertificate::NoQuorum);
+        }
+        let genuine = signatures.iter().all(|(index, signature)| {
+            self.seat(*index).is_some_and(|seat| network.verify(&seat.key, statement, signature))
+        });
+        genuine.then_some(()).ok_or(BadCertificate::Forged)
+    }
+}
+
+/// The place in history that one entry will fill: one height of consensus.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slot {
+    /// The id of the authority that decides it, which covers the prefix.
+    pub authority: Hash,
+    /// The entry before it.
+    pub parent: Hash,
+}
+
+/// A section as an entry leaves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Its prefix.
+    pub prefix: Prefix,
+    /// The id of its authority.
+    pub authority: Hash,
+    /// The hash of its state.
+    pub state: Hash,
+}
+
+/// What elders sign. It is enough to follow authority from term to term without the changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Who decides this entry: the authority of the parent state.
+    pub authority: Arc<Authority>,
+    /// The entry's number.
+    pub generation: Generation,
+    /// The entry before it, or the network's id.
+    pub parent: Hash,
+    /// The hash of its change.
+    pub change: Hash,
+    /// The resulting section, or both children of a split.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Header {
+    /// The entry's hash. Certificates differ between elders, so they are not part of it.
+    pub fn hash(&self) -> Hash {
+        Hash::of("entry", self)
+    }
+
+    /// The slot that this entry fills.
+    pub fn slot(&self) -> Slot {
+        Slot { authority: self.authority.id(), parent: self.parent }
+    }
+
+    /// Whether it installs new authority: a handover, a split or an absorb. Proofs are made of these.
+    pub fn is_step(&self) -> bool {
+        let signer = self.authority.id();
+        self.outcomes.iter().any(|outcome| outcome.authority != signer)
+    }
+}
+
+/// What a vote is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum VoteKind {
+    Prevote,
+    Precommit,
+}
+
+/// An elder's say in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Vote {
+    /// The height.
+    pub slot: Slot,
+    /// The round.
+    pub round: u32,
+    /// The step of the round.
+    pub kind: VoteKind,
+    /// The hash of an entry, or none.
+    pub value: Option<Hash>,
+}
+
+impl Statement for Vote {
+    const PURPOSE: &'static str = "vote";
+}
+
+/// A vote with its voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SignedVote {
+    /// What was said.
+    pub vote: Vote,
+    /// Who said it.
+    pub voter: PublicKey,
+    /// The voter's.
+    pub signature: Signature,
+}
+
+impl SignedVote {
+    /// Signs `vote`.
+    pub fn new(network: &Network, key: &SecretKey, vote: Vote) -> Self {
+        Self { vote, voter: key.public(), signature: network.sign(key, &vote) }
+    }
+
+    /// Whether the voter signed it. Says nothing on whether the voter has a seat.
+    pub fn verify(&self, network: &Network) -> bool {
+        network.verify(&self.voter, &self.vote, &self.signature)
+    }
+}
+
+/// Precommits for an entry, all of one round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The round.
+    pub round: u32,
+    /// The signatures, by seat.
+    pub precommits: BTreeMap<SeatIndex, Signature>,
+}
+
+/// Why signatures do not make a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BadCertificate {
+    #[error("too few elders signed")]
+    NoQuorum,
+    #[error("a signature is not its elder's")]
+    Forged,
+}
+
+/// A header with its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certified {
+    /// What was decided.
+    pub header: Header,
+    /// Who decided it.
+    pub certificate: Certificate,
+}
+
+impl Certified {
+    /// The vote that each signer cast.
+    pub fn precommit(&self) -> Vote {
+        Vote {
+            slot: self.header.slot(),
+            round: self.certificate.round,
+            kind: VoteKind::Precommit,
+            value: Some(self.header.hash()),
+        }
+    }
+
+    /// Checks that a quorum of the authority *named in the header* signed. Anyone can invent an
+    /// authority, so the caller must also have a reason to trust that one.
+    pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
+        self.header.authority.verify_quorum(
+            network,
+            &self.precommit(),
+            &self.certificate.precommits,
+        )
+    }
+}
+
+/// An entry that is only proposed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft {
+    /// What would be signed.
+    pub header: Header,
+    /// What would change.
+    pub change: Arc<Change>,
+}
+
+/// One step of a section's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The signed part.
+    pub certified: Arc<Certified>,
+    /// What changed, with the evidence.
+    pub change: Arc<Change>,
+}
+
+impl Entry {
+    /// The header.
+    pub fn header(&self) -> &Header {
+        &self.certified.header
+    }
+
+    /// Checks that the change is the header's, and then as [`Certified::verify`] does.
+    pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
+        if self.change.hash() != self.header().change {
+            return Err(BadCertificate::Forged);
+        }
+        self.certified.verify(network)
+    }
+}

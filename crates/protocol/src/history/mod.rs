@@ -1,0 +1,28 @@
+//! One signed, hash-chained history for each section.
+//!
+//! Every change to a section is an [`Entry`]. The invariant is that **for any address, the
+//! entries that cover it form one chain**. It rests on three things:
+//!
+//! - At most one entry is certified in a [`Slot`], as two quorums share an honest elder.
+//! - Whether an entry is valid is a pure function of its parent and itself
+//!   ([`Section::draft`]). What is a matter of observation travels as signed evidence.
+//! - Only a split gives an address to a new prefix, and only an absorb takes one over, after the
+//!   seal that ends the chain of its last owner.
+
+mod change;
+mod entry;
+mod rules;
+mod state;
+#[cfg(test)]
+mod tests;
+
+pub use change::{Batch, Change, Equivocation, Finding, Join, Petition, Ready, Report, Wish};
+pub use entry::{
+    Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
+    SeatIndex, SignedVote, Slot, Vote, VoteKind,
+};
+pub use rules::Invalid;
+pub use state::{Departure, Mark, Member, Role, Section, State};
+
+/// An entry's number. It never resets and never repeats for any address.
+pub type Generation = u64;

@@ -1,0 +1,347 @@
+//! What makes an entry valid, and what it does to the state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::{
+    Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
+    Generation, Header, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex, Section,
+    State, Wish,
+};
+use crate::{Address, Network, Params, Prefix, Signature};
+
+/// Why a change cannot follow a state.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize,
+)]
+#[allow(missing_docs)]
+pub enum Invalid {
+    #[error("the section is sealed for a merge")]
+    Sealed,
+    #[error("the address belongs to another section")]
+    WrongSection,
+    #[error("the invite or request is not signed for this network")]
+    Forged,
+    #[error("the invite is in use by another node")]
+    AddressInUse,
+    #[error("the node key is in use at another address")]
+    KeyInUse,
+    #[error("the address is banned for voting both ways")]
+    Banned,
+    #[error("the request is from an earlier generation or admission")]
+    Stale,
+    #[error("no such member, or not in that role")]
+    NoSuchMember,
+    #[error("the section would be left with too few adults")]
+    TooFewAdults,
+    #[error("the batch is too large, or names a member twice")]
+    BadBatch,
+    #[error("a quorum has not reported this")]
+    NoEvidence,
+    #[error("an elder-to-be has not said that it is ready")]
+    NotReady,
+    #[error("this change is not due")]
+    NotDue,
+    #[error("the header is not the one that the change gives")]
+    WrongHeader,
+    #[error("the certificate is bad")]
+    Uncertified,
+}
+
+impl From<BadCertificate> for Invalid {
+    fn from(_: BadCertificate) -> Self {
+        Self::Uncertified
+    }
+}
+
+fn ensure(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+impl Section {
+    /// The entry that `change` would make next, if it is valid. A pure function of the two.
+    pub fn draft(&self, network: &Network, change: Arc<Change>) -> Result<Draft, Invalid> {
+        self.check_evidence(network, &change)?;
+        let states = self.successors(network, &change)?;
+        Ok(Draft { header: self.header(&change, &states), change })
+    }
+
+    /// Checks a proposed entry in full.
+    pub fn check(&self, network: &Network, draft: &Draft) -> Result<(), Invalid> {
+        let own = self.draft(network, draft.change.clone())?;
+        ensure(own.header == draft.header, Invalid::WrongHeader)
+    }
+
+    /// The section, or the two, that follow from the next certified entry. The evidence is not
+    /// checked again: honest elders did that before they voted.
+    pub fn advance(&self, network: &Network, entry: &Entry) -> Result<Vec<Self>, Invalid> {
+        ensure(entry.header().slot() == self.slot(), Invalid::WrongHeader)?;
+        entry.verify(network)?;
+        let states = self.successors(network, &entry.change)?;
+        ensure(self.header(&entry.change, &states) == *entry.header(), Invalid::WrongHeader)?;
+        let certified = Some(entry.certified.clone());
+        Ok(states
+            .into_iter()
+            .map(|s| Self { certified: certified.clone(), state: s.into() })
+            .collect())
+    }
+
+    fn header(&self, change: &Change, states: &[State]) -> Header {
+        Header {
+            authority: self.authority.clone(),
+            generation: states[0].generation,
+            parent: self.head(),
+            change: change.hash(),
+            outcomes: states.iter().map(State::outcome).collect(),
+        }
+    }
+
+    /// Checks every signature that `change` relies on.
+    fn check_evidence(&self, network: &Network, change: &Change) -> Result<(), Invalid> {
+        let params = network.params();
+        match change {
+            Change::Batch(batch) => {
+                ensure(batch.changes() <= Batch::MAX_CHANGES, Invalid::BadBatch)?;
+                ensure(batch.joins.iter().all(|join| join.verify(network)), Invalid::Forged)?;
+                ensure(batch.bans.iter().all(|ban| ban.verify(network)), Invalid::Forged)?;
+                for petition in &batch.petitions {
+                    let member = self.petitioner(petition)?;
+                    ensure(petition.verify(network, &member.key), Invalid::Forged)?;
+                }
+                self.check_reports(network, &batch.reports, &batch.findings)
+            }
+            Change::Handover { ready } => {
+                let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
+                self.check_ready(network, ready, &seats)
+            }
+            Change::Split { ready } => {
+                let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
+                self.check_ready(network, ready, &[zero, one].concat())
+            }
+            Change::Pledge { depth, reports } => {
+                let asked = self.due_pledge(params) != Some(*depth);
+                self.check_reports(network, reports, &asked.then_some(Finding::MergeAsked(*depth)))
+            }
+            Change::Seal { reports } => {
+                self.check_reports(network, reports, &[Finding::SiblingWaits])
+            }
+            Change::Absorb { sealed, reports } => {
+                let seal = sealed.certified.as_ref().filter(|_| sealed.matches_header());
+                self.check_reports(network, reports, &[Finding::SiblingSealed(sealed.head())])?;
+                Ok(seal.ok_or(Invalid::Forged)?.verify(network)?)
+            }
+        }
+    }
+
+    fn check_reports<'a>(
+        &self,
+        network: &Network,
+        reports: &BTreeMap<SeatIndex, Report>,
+        findings: impl IntoIterator<Item = &'a Finding>,
+    ) -> Result<(), Invalid> {
+        for finding in findings {
+            let agreeing = reports.values().filter(|report| report.findings.contains(finding));
+            ensure(agreeing.count() >= self.authority.quorum(), Invalid::NoEvidence)?;
+        }
+        let slot = self.slot();
+        let genuine = reports.iter().all(|(index, report)| {
+            self.authority.seat(*index).is_some_and(|seat| report.verify(network, &seat.key, slot))
+        });
+        ensure(genuine, Invalid::NoEvidence)
+    }
+
+    fn check_ready(
+        &self,
+        network: &Network,
+        ready: &BTreeMap<Address, Signature>,
+        seats: &[Seat],
+    ) -> Result<(), Invalid> {
+        let statement = Ready(self.slot());
+        let said = |seat: &Seat| {
+            ready.get(&seat.address).is_some_and(|s| network.verify(&seat.key, &statement, s))
+        };
+        ensure(ready.len() == seats.len() && seats.iter().all(said), Invalid::NotReady)
+    }
+
+    /// Applies `change`, checking all but its signatures.
+    fn successors(&self, network: &Network, change: &Change) -> Result<Vec<State>, Invalid> {
+        ensure(!self.sealed, Invalid::Sealed)?;
+        let params = network.params();
+        let mut next = State { generation: self.generation + 1, ..State::clone(self) };
+        match change {
+            Change::Batch(batch) => next.apply_batch(network, self, batch)?,
+            Change::Handover { .. } => {
+                let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
+                self.install(&mut next, self.prefix(), seats);
+            }
+            Change::Split { .. } => {
+                let children = self.due_split(params).ok_or(Invalid::NotDue)?;
+                next.splits.push(self.head());
+                return Ok(Vec::from(children.map(|(prefix, seats)| {
+                    let mut child = next.clone();
+                    child.restrict(prefix);
+                    self.install(&mut child, prefix, seats);
+                    child
+                })));
+            }
+            Change::Pledge { depth, .. } => {
+                ensure(*depth < self.pledge.unwrap_or(self.prefix().depth()), Invalid::NotDue)?;
+                next.pledge = Some(*depth);
+            }
+            Change::Seal { .. } => {
+                ensure(self.pledge.is_some() && self.prefix().is_one_child(), Invalid::NotDue)?;
+                next.sealed = true;
+            }
+            Change::Absorb { sealed, .. } => {
+                ensure(self.pledge.is_some() && sealed.sealed, Invalid::NotDue)?;
+                ensure(sealed.prefix().is_one_child() && self.is_sibling(sealed), Invalid::Stale)?;
+                let parent = self.prefix().parent().ok_or(Invalid::NotDue)?;
+                next.absorb(sealed, parent)?;
+                self.install(&mut next, parent, self.authority.seats.clone());
+            }
+        }
+        Ok(vec![next])
+    }
+
+    fn install(&self, next: &mut State, prefix: Prefix, seats: Vec<Seat>) {
+        let (since, origin) = (next.generation, self.head());
+        next.authority = Arc::new(Authority { prefix, since, origin, seats });
+    }
+}
+
+impl State {
+    /// The address that `join` would be admitted at. Checks no signature.
+    pub fn joiner(&self, network: &Network, join: &Join) -> Result<Address, Invalid> {
+        let address = join.invitation.address(network);
+        ensure(self.prefix().covers(&address), Invalid::WrongSection)?;
+        ensure(!self.banned.contains(&address), Invalid::Banned)?;
+        ensure(!self.members.contains_key(&address), Invalid::AddressInUse)?;
+        ensure(self.addresses_of(join.key).all(|used| used == address), Invalid::KeyInUse)?;
+        let departed_since = |d: &Departure| d.address == address && d.generation > join.seen;
+        ensure(self.is_recent(join.seen), Invalid::Stale)?;
+        ensure(!self.departures.iter().any(departed_since), Invalid::Stale)?;
+        Ok(address)
+    }
+
+    /// The member whom `petition` is from, if it can be granted. Checks no signature.
+    pub fn petitioner(&self, petition: &Petition) -> Result<&Member, Invalid> {
+        let member = self.members.get(&petition.address).ok_or(Invalid::NoSuchMember)?;
+        ensure(member.since == petition.since, Invalid::Stale)?;
+        ensure(petition.wish == Wish::Leave || member.role == Role::Newcomer, Invalid::Stale)?;
+        Ok(member)
+    }
+
+    /// The address that `evidence` would ban. Checks no signature.
+    pub fn equivocator(&self, evidence: &Equivocation) -> Result<Address, Invalid> {
+        let address = self.addresses_of(evidence.voter()).find(|a| !self.banned.contains(a));
+        address.ok_or(Invalid::NoSuchMember)
+    }
+
+    /// How many adults must remain after a demotion: enough that demotions never cause a merge.
+    /// The root cannot merge, so there it is enough for every copy.
+    pub fn demotion_floor(&self, params: &Params) -> usize {
+        if self.prefix() == Prefix::ROOT { params.copies() } else { params.merge_at.into() }
+    }
+
+    fn is_recent(&self, generation: Generation) -> bool {
+        self.generation.checked_sub(generation).is_some_and(|age| age <= Self::JOIN_WINDOW)
+    }
+
+    /// The addresses that `key` has, sits for, or lately had.
+    fn addresses_of(&self, key: crate::PublicKey) -> impl Iterator<Item = Address> {
+        let seats = self.authority.seats.iter().map(|seat| (seat.address, seat.key));
+        let members = self.members.iter().map(|(address, member)| (*address, member.key));
+        let departed = self.departures.iter().map(|departure| (departure.address, departure.key));
+        seats.chain(members).chain(departed).filter(move |(_, k)| *k == key).map(|(a, _)| a)
+    }
+
+    /// Each change is judged against `parent`, so their order within the batch does not matter.
+    fn apply_batch(
+        &mut self,
+        network: &Network,
+        parent: &Self,
+        batch: &Batch,
+    ) -> Result<(), Invalid> {
+        let mut named = BTreeSet::new();
+        let mut once = |address| ensure(named.insert(address), Invalid::BadBatch).map(|()| address);
+        let since = self.generation;
+        self.departures.retain(|departure| parent.is_recent(departure.generation));
+
+        for join in &batch.joins {
+            let address = once(parent.joiner(network, join)?)?;
+            ensure(self.member_with(&join.key).is_none(), Invalid::KeyInUse)?;
+            let member = Member { key: join.key, role: Role::Newcomer, since, zone: join.zone };
+            self.members.insert(address, member);
+        }
+        for petition in &batch.petitions {
+            parent.petitioner(petition)?;
+            match petition.wish {
+                Wish::Promote => self.set_role(once(petition.address)?, Role::Adult),
+                Wish::Leave => self.depart(once(petition.address)?),
+            }
+        }
+        for evidence in &batch.bans {
+            let address = once(parent.equivocator(evidence)?)?;
+            self.depart(address);
+            self.banned.insert(address);
+        }
+        let is_adult =
+            |address| parent.members.get(&address).is_some_and(|m| m.role == Role::Adult);
+        let mut floor = 1;
+        for finding in &batch.findings {
+            match *finding {
+                Finding::Unreachable(address) if parent.members.contains_key(&address) => {
+                    self.depart(once(address)?);
+                }
+                Finding::Refuses(address) if is_adult(address) => {
+                    self.set_role(once(address)?, Role::Newcomer);
+                    floor = parent.demotion_floor(network.params());
+                }
+                Finding::Unfit(address) if is_adult(address) => {
+                    self.unfit.insert(once(address)?, since);
+                }
+                _ => return Err(Invalid::NoSuchMember),
+            }
+        }
+        ensure(self.adults().count() >= floor, Invalid::TooFewAdults)
+    }
+
+    fn set_role(&mut self, address: Address, role: Role) {
+        let since = self.generation;
+        self.members
+            .entry(address)
+            .and_modify(|member| *member = Member { role, since, ..*member });
+    }
+
+    fn depart(&mut self, address: Address) {
+        if let Some(Member { key, .. }) = self.members.remove(&address) {
+            self.departures.insert(Departure { generation: self.generation, address, key });
+        }
+    }
+
+    fn restrict(&mut self, prefix: Prefix) {
+        self.members.retain(|address, _| prefix.covers(address));
+        self.departures.retain(|departure| prefix.covers(&departure.address));
+        self.unfit.retain(|address, _| prefix.covers(address));
+        self.banned.retain(|address| prefix.covers(address));
+    }
+
+    fn absorb(&mut self, sealed: &Self, parent: Prefix) -> Result<(), Invalid> {
+        let after_seal = sealed.generation.checked_add(1).ok_or(Invalid::Forged)?;
+        self.generation = self.generation.max(after_seal);
+        self.splits.pop();
+        // Someone with two invites could use one node key on both sides. It must not count twice.
+        let taken = self.keys();
+        self.members.extend(&sealed.members);
+        for (address, _) in sealed.members.iter().filter(|(_, member)| taken.contains(&member.key))
+        {
+            self.depart(*address);
+        }
+        self.departures.extend(&sealed.departures);
+        self.unfit.extend(&sealed.unfit);
+        self.banned.extend(&sealed.banned);
+        let pledges = [self.pledge, sealed.pledge].into_iter().flatten();
+        self.pledge = pledges.min().filter(|depth| *depth < parent.depth());
+        Ok(())
+    }
+}

@@ -1,0 +1,277 @@
+//! A section at one generation: who is in it, who holds what, and who should be its elders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Authority, Certified, Finding, Generation, Outcome, Seat, Slot};
+use crate::network::HOLDERS;
+use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Zone};
+
+/// What a member is responsible for. An elder is an adult with a [`Seat`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Still fetching its share, and responsible for nothing.
+    Newcomer,
+    /// Stores.
+    Adult,
+}
+
+/// One admission of an address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its node key.
+    pub key: PublicKey,
+    /// Its role.
+    pub role: Role,
+    /// The generation that gave it this role.
+    pub since: Generation,
+    /// Its zone, as recorded at admission.
+    pub zone: Zone,
+}
+
+/// A recent end of an admission. It stops replays, and lets a ban catch up with the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Departure {
+    /// When.
+    pub generation: Generation,
+    /// Who.
+    pub address: Address,
+    /// With which node key.
+    pub key: PublicKey,
+}
+
+/// How far someone has followed a section. It is a hint, signed by nobody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The section.
+    pub prefix: Prefix,
+    /// Its generation.
+    pub generation: Generation,
+}
+
+/// All that the entries so far have made of a section.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// The number of the last entry.
+    pub generation: Generation,
+    /// The sitting elders, and the prefix.
+    pub authority: Arc<Authority>,
+    /// For each bit of the prefix, the split that made it (named by that entry's parent).
+    pub splits: Vec<Hash>,
+    /// Newcomers and adults.
+    pub members: BTreeMap<Address, Member>,
+    /// The departures of the last [`State::JOIN_WINDOW`] generations.
+    pub departures: BTreeSet<Departure>,
+    /// Addresses that rank last for a seat, and when they were last found unfit.
+    pub unfit: BTreeMap<Address, Generation>,
+    /// Addresses that are never admitted again.
+    pub banned: BTreeSet<Address>,
+    /// The depth that the section has pledged to merge up to. Until then it does not split.
+    pub pledge: Option<u8>,
+    /// Whether its chain has ended, to be absorbed by its sibling.
+    pub sealed: bool,
+}
+
+impl State {
+    /// For how many generations a join stays good, and so how long a departure is remembered.
+    pub const JOIN_WINDOW: Generation = 32;
+
+    /// The addresses that the section owns.
+    pub fn prefix(&self) -> Prefix {
+        self.authority.prefix
+    }
+
+    /// The prefix and generation.
+    pub fn mark(&self) -> Mark {
+        Mark { prefix: self.prefix(), generation: self.generation }
+    }
+
+    /// What a header records of this state.
+    pub fn outcome(&self) -> Outcome {
+        let state = Hash::of("state", self);
+        Outcome { prefix: self.prefix(), authority: self.authority.id(), state }
+    }
+
+    /// The adults, elders included, in the order of their addresses.
+    pub fn adults(&self) -> impl Iterator<Item = (&Address, &Member)> {
+        self.members.iter().filter(|(_, member)| member.role == Role::Adult)
+    }
+
+    /// The member with this node key.
+    pub fn member_with(&self, key: &PublicKey) -> Option<(&Address, &Member)> {
+        self.members.iter().find(|(_, member)| member.key == *key)
+    }
+
+    /// The keys of all members, and of elders that still sit although they are gone.
+    pub fn keys(&self) -> BTreeSet<PublicKey> {
+        let seated = self.authority.seats.iter().map(|seat| seat.key);
+        self.members.values().map(|member| member.key).chain(seated).collect()
+    }
+
+    /// Whether the elder in `seat` is still a member.
+    pub fn is_present(&self, seat: &Seat) -> bool {
+        self.members.get(&seat.address).is_some_and(|member| member.key == seat.key)
+    }
+
+    /// The `count` adults closest to `target`, closest first.
+    pub fn closest(&self, target: &Address, count: usize) -> Vec<(Address, PublicKey)> {
+        let mut adults: Vec<_> = self.adults().map(|(address, m)| (*address, m.key)).collect();
+        if count < adults.len() {
+            adults.select_nth_unstable_by_key(count, |(address, _)| address.distance(target));
+            adults.truncate(count);
+        }
+        adults.sort_unstable_by_key(|(address, _)| address.distance(target));
+        adults
+    }
+
+    /// The holders of `chunk`, closest first; fewer than five only in a section without five adults.
+    pub fn holders(&self, chunk: &Address) -> Vec<(Address, PublicKey)> {
+        self.closest(chunk, HOLDERS)
+    }
+
+    /// Whether a write can be saved in this generation.
+    pub fn takes_writes(&self) -> bool {
+        !self.sealed && self.adults().nth(HOLDERS - 1).is_some()
+    }
+
+    /// The elders that the adults under `prefix` should have, in the order of their addresses.
+    ///
+    /// Adults rank by a hash of their address, which nobody can improve by waiting. Beyond its
+    /// first f, each further adult of a zone ranks behind all who are less crowded, and those
+    /// found unfit rank behind everyone, the latest last.
+    pub fn preferred(&self, params: &Params, prefix: Prefix) -> Vec<Seat> {
+        let mut ranked: Vec<_> = self
+            .adults()
+            .filter(|(address, _)| prefix.covers(address))
+            .map(|(address, m)| (self.unfit.get(address), Hash::of("rank", address), address, m))
+            .collect();
+        ranked.sort_unstable_by_key(|(unfit, rank, ..)| (*unfit, *rank));
+        let tolerated = ranked.len().min(params.elders.into()).saturating_sub(1) / 3;
+
+        let mut ahead = BTreeMap::<Zone, usize>::new();
+        let mut spread: Vec<_> = ranked
+            .into_iter()
+            .map(|(unfit, rank, address, member)| {
+                let ahead = ahead.entry(member.zone).or_default();
+                *ahead += 1;
+                let crowding = ahead.saturating_sub(tolerated);
+                (unfit, crowding, rank, Seat { address: *address, key: member.key })
+            })
+            .collect();
+        spread.sort_unstable();
+        let mut seats: Vec<_> = spread.iter().take(3 * tolerated + 1).map(|r| r.3).collect();
+        seats.sort_unstable();
+        seats
+    }
+
+    /// The elders that a handover would install, if one is due.
+    pub fn due_handover(&self, params: &Params) -> Option<Vec<Seat>> {
+        let preferred = self.preferred(params, self.prefix());
+        (!self.sealed && preferred != self.authority.seats).then_some(preferred)
+    }
+
+    /// The children and their elders, if a split is due.
+    pub fn due_split(&self, params: &Params) -> Option<[(Prefix, Vec<Seat>); 2]> {
+        let children = self.prefix().children()?;
+        let grown = |child: &Prefix| {
+            self.adults().filter(|(address, _)| child.covers(address)).count()
+                >= params.split_at.into()
+        };
+        (self.pledge.is_none() && children.iter().all(grown))
+            .then(|| children.map(|child| (child, self.preferred(params, child))))
+    }
+
+    /// The depth to pledge, if the section is too small and has not pledged yet.
+    pub fn due_pledge(&self, params: &Params) -> Option<u8> {
+        let small = self.adults().count() < params.merge_at.into();
+        Some(self.prefix().parent()?.depth()).filter(|_| small && self.pledge.is_none())
+    }
+
+    /// Whether both sections came out of the same split at `depth`, and not merely out of a split
+    /// of the same prefix. Without this, a seal from a prefix's earlier life forks the history.
+    pub fn shares_split(&self, other: &Self, depth: u8) -> bool {
+        let split = self.splits.get(usize::from(depth));
+        self.prefix().truncate(depth) == other.prefix().truncate(depth)
+            && split.is_some()
+            && split == other.splits.get(usize::from(depth))
+    }
+
+    /// Whether `other` is the other child of the split that made this section.
+    pub fn is_sibling(&self, other: &Self) -> bool {
+        self.prefix().sibling() == Some(other.prefix())
+            && self.shares_split(other, self.prefix().depth() - 1)
+    }
+
+    /// What the verified section `other` means for merging this one. The caller must still check
+    /// that the sibling is alive before it reports [`Finding::SiblingWaits`].
+    pub fn merge_finding(&self, other: &Section) -> Option<Finding> {
+        let depth = other.pledge.filter(|depth| self.shares_split(other, *depth))?;
+        if self.pledge.is_none_or(|own| depth < own) {
+            Some(Finding::MergeAsked(depth))
+        } else if !self.is_sibling(other) {
+            None
+        } else if self.prefix().is_one_child() {
+            Some(Finding::SiblingWaits)
+        } else {
+            other.sealed.then(|| Finding::SiblingSealed(other.head()))
+        }
+    }
+}
+
+/// A state with the entry that produced it. One that comes from a peer means nothing until the
+/// [`Map`](crate::map::Map) has accepted it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    /// The last entry's signed part; none at the genesis.
+    pub certified: Option<Arc<Certified>>,
+    /// The state after it.
+    pub state: Arc<State>,
+}
+
+impl Deref for Section {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}
+
+impl Section {
+    /// The root section at generation 0, with the founder as its only member.
+    pub fn genesis(network: &Network) -> Self {
+        let genesis = network.genesis();
+        let (address, key, zone) = (network.founder(), genesis.founder, genesis.founder_zone);
+        let seats = vec![Seat { address, key }];
+        let authority = Authority { prefix: Prefix::ROOT, since: 0, origin: network.id(), seats };
+        let state = State {
+            generation: 0,
+            authority: Arc::new(authority),
+            splits: Vec::new(),
+            members: [(address, Member { key, role: Role::Adult, since: 0, zone })].into(),
+            departures: BTreeSet::new(),
+            unfit: BTreeMap::new(),
+            banned: BTreeSet::new(),
+            pledge: None,
+            sealed: false,
+        };
+        Self { certified: None, state: Arc::new(state) }
+    }
+
+    /// The hash of the last entry, or the network's id at the genesis.
+    pub fn head(&self) -> Hash {
+        self.certified.as_ref().map_or(self.authority.origin, |certified| certified.header.hash())
+    }
+
+    /// The slot that the next entry fills. This hashes the header, so keep the result.
+    pub fn slot(&self) -> Slot {
+        Slot { authority: self.authority.id(), parent: self.head() }
+    }
+
+    /// Whether the state is one that the header records. Checks no signature.
+    pub fn matches_header(&self) -> bool {
+        self.certified.as_ref().is_some_and(|c| c.header.outcomes.contains(&self.outcome()))
+    }
+}

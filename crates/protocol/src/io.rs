@@ -1,0 +1,186 @@
+//! What passes between a state machine and its driver.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use crate::contact::Book;
+use crate::disk::DiskOp;
+use crate::history::{Mark, Section};
+use crate::wire::{Call, Note, Notice, Reply, Request, Response};
+use crate::{Address, Network, Peer, PublicKey, SecretKey};
+
+/// A reading of the driver's monotonic clock. No safety rule depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Time(pub Duration);
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration))
+    }
+}
+
+/// Zero if `earlier` is not earlier.
+impl Sub for Time {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// The earliest of some deadlines.
+pub fn earliest(deadlines: impl IntoIterator<Item = Option<Time>>) -> Option<Time> {
+    deadlines.into_iter().flatten().min()
+}
+
+/// Names a call that the machine made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// Names a request that the driver received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// Names work that the machine gave the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DiskId(pub u64);
+
+/// Who sent a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// Authenticated by the transport.
+    pub key: PublicKey,
+    /// Where its packets come from, unless they are relayed.
+    pub ip: Option<IpAddr>,
+}
+
+/// Why a call got no reply. The request may have been carried out all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CallError {
+    #[error("the node cannot be reached")]
+    Unreachable,
+    #[error("the node did not answer in time")]
+    TimedOut,
+    #[error("the node's answer is malformed")]
+    Malformed,
+}
+
+/// How a call ended.
+pub type CallResult = Result<Reply, CallError>;
+
+/// Work for the transport.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum NetOp {
+    /// The driver hands back exactly one result, at the latest after `timeout`, unless the call
+    /// is cancelled first.
+    Call { id: CallId, to: Peer, call: Call, timeout: Duration },
+    /// The result is no longer wanted, and the transfer should stop. One may still arrive.
+    Cancel(CallId),
+    /// The machine answers every request once. The caller may have given up by then.
+    Reply { id: RequestId, reply: Reply },
+    /// Best effort, at [`Priority::Agreement`](crate::wire::Priority::Agreement).
+    Notify { to: Peer, note: Note },
+}
+
+/// What a machine wants done. Sends never wait for the disk: a part that must write before it
+/// sends holds its message until the disk's result has come back.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// A node's own section, which goes out with its replies and notes.
+    pub mark: Mark,
+    net: VecDeque<NetOp>,
+    disk: VecDeque<(DiskId, DiskOp)>,
+    issued: u64,
+}
+
+impl Outbox {
+    /// Calls `to`, who is taken to be in the section `known`.
+    pub fn call(&mut self, to: Peer, known: Mark, request: Request, timeout: Duration) -> CallId {
+        self.issued += 1;
+        let id = CallId(self.issued);
+        self.net.push_back(NetOp::Call { id, to, call: Call { known, request }, timeout });
+        id
+    }
+
+    /// Gives up on a call.
+    pub fn cancel(&mut self, id: CallId) {
+        self.net.push_back(NetOp::Cancel(id));
+    }
+
+    /// Answers a request.
+    pub fn reply(&mut self, id: RequestId, response: Response) {
+        self.net.push_back(NetOp::Reply { id, reply: Reply { mark: self.mark, response } });
+    }
+
+    /// Sends a notice.
+    pub fn notify(&mut self, to: Peer, notice: Notice) {
+        self.net.push_back(NetOp::Notify { to, note: Note { mark: self.mark, notice } });
+    }
+
+    /// Gives the disk work.
+    pub fn disk(&mut self, op: DiskOp) -> DiskId {
+        self.issued += 1;
+        let id = DiskId(self.issued);
+        self.disk.push_back((id, op));
+        id
+    }
+
+    /// The next work for the transport.
+    pub fn poll_net(&mut self) -> Option<NetOp> {
+        self.net.pop_front()
+    }
+
+    /// The next work for the disk.
+    pub fn poll_disk(&mut self) -> Option<(DiskId, DiskOp)> {
+        self.disk.pop_front()
+    }
+}
+
+/// What a node lends each of its parts for the length of one event.
+pub struct Context<'a> {
+    /// The time.
+    pub now: Time,
+    /// The network.
+    pub network: &'a Network,
+    /// The node's key.
+    pub key: &'a SecretKey,
+    /// The node's address.
+    pub address: Address,
+    /// The latest verified section that covers the address. The node need not be a member of it.
+    pub section: &'a Section,
+    /// How to reach that section's members.
+    pub book: &'a Book,
+    /// Where work goes.
+    pub out: &'a mut Outbox,
+}
+
+impl Context<'_> {
+    /// Calls a member of the node's own section.
+    pub fn call(&mut self, to: PublicKey, request: Request, timeout: Duration) -> CallId {
+        self.out.call(self.book.peer(to), self.section.mark(), request, timeout)
+    }
+
+    /// Tells a member of the node's own section.
+    pub fn notify(&mut self, to: PublicKey, notice: Notice) {
+        self.out.notify(self.book.peer(to), notice);
+    }
+
+    /// Tells every sitting elder but the node itself.
+    pub fn notify_elders(&mut self, notice: &Notice) {
+        let (own, section) = (self.key.public(), self.section);
+        for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
+            self.notify(seat.key, notice.clone());
+        }
+    }
+
+    /// The node's own record in the section, if it is a member.
+    pub fn member(&self) -> Option<&crate::history::Member> {
+        self.section.members.get(&self.address).filter(|member| member.key == self.key.public())
+    }
+}

@@ -1,0 +1,33 @@
+//! The Sectionstore protocol, as pure state machines.
+//!
+//! Messages, the time and disk results go in through `handle_*`; sends and disk work come out
+//! through `poll_*`. Nothing here has a socket, a clock, a thread or entropy of its own, so the
+//! real node, the real client and the simulator all drive the same code: [`node::Node`] and
+//! [`client::Client`].
+//!
+//! A peer's bad input is a typed error. A broken invariant of our own is a panic.
+
+pub mod address;
+pub mod admission;
+pub mod chunk;
+pub mod client;
+pub mod codec;
+pub mod contact;
+pub mod crypto;
+pub mod custody;
+pub mod disk;
+pub mod elder;
+pub mod history;
+pub mod io;
+pub mod map;
+pub mod network;
+pub mod node;
+pub mod testing;
+pub mod wire;
+
+pub use address::{Address, Prefix};
+pub use admission::{Grant, Invite, Stamp, Ticket, Zone};
+pub use contact::{Contact, Peer, Reach};
+pub use crypto::{Hash, PublicKey, SecretKey, Signature};
+pub use io::Time;
+pub use network::{Genesis, Network, Params};

@@ -1,0 +1,47 @@
+//! The steps that a node keeps in order to prove its section to others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::Correction;
+use crate::history::{Certified, Generation, Section};
+use crate::{Contact, Hash};
+
+/// About 200 KiB with 13 elders, and within one message with the most that are allowed.
+const STEPS_PER_CORRECTION: usize = 96;
+
+/// Verified steps, by the authority that each one installed.
+#[derive(Debug, Default)]
+pub struct Lineage(BTreeMap<Hash, Arc<Certified>>);
+
+impl Lineage {
+    /// Keeps a step that the map has accepted.
+    pub fn insert(&mut self, step: &Arc<Certified>) {
+        for outcome in &step.header.outcomes {
+            self.0.insert(outcome.authority, step.clone());
+        }
+    }
+
+    /// Proves `section` to someone who has followed its signers up to generation `since`.
+    pub fn correction(
+        &self,
+        section: &Section,
+        since: Generation,
+        contacts: impl FnOnce() -> Vec<Contact>,
+    ) -> Correction {
+        let installer = |step: &&Arc<Certified>| self.0.get(&step.header.authority.id());
+        let mut steps: Vec<_> =
+            std::iter::successors(self.0.get(&section.authority.id()), installer)
+                .take_while(|step| step.header.generation > since)
+                // A step that is the section's own last entry travels with the section.
+                .filter(|step| step.header.generation < section.generation)
+                .cloned()
+                .collect();
+        steps.reverse();
+        if steps.len() > STEPS_PER_CORRECTION {
+            steps.truncate(STEPS_PER_CORRECTION);
+            return Correction { steps, section: None, contacts: Vec::new() };
+        }
+        Correction { steps, section: Some(section.clone()), contacts: contacts() }
+    }
+}

@@ -1,0 +1,291 @@
+//! Which authorities to trust, and for which addresses.
+//!
+//! Terms form a tree that grows from the genesis: a handover or an absorb gives a term one
+//! successor, a split two, and a seal none. A map is a cut through that tree, and its anchors
+//! always tile the address space. It moves only forwards, and only by a step that a trusted term
+//! certified. Because a vote names its term, a proof cannot leave a step out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Correction;
+use crate::history::{BadCertificate, Certified, Generation, Header, Section};
+use crate::{Address, Hash, Network, Prefix};
+
+/// The latest that is known of one prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    /// The id of its authority.
+    pub authority: Hash,
+    /// The latest generation seen under that authority.
+    pub generation: Generation,
+    /// The hash of that entry.
+    pub head: Hash,
+    /// The last full section that covered the prefix, which may be older than the anchor.
+    pub last_seen: Option<Section>,
+}
+
+impl Anchor {
+    /// The section at the anchor's generation, if it is known in full.
+    pub fn section(&self) -> Option<&Section> {
+        self.last_seen.as_ref().filter(|section| section.generation == self.generation)
+    }
+}
+
+/// How a term that was trusted ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct End {
+    generation: Generation,
+    entry: Hash,
+    /// It was on the side that was absorbed, so its own last entries were never seen.
+    absorbed: bool,
+}
+
+/// Two certified entries that cannot both be in one history. More than f of some term's elders
+/// have lied, which is an alarm and not a choice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rivals {
+    /// The entry that was accepted first.
+    pub accepted: Hash,
+    /// The one that contradicts it.
+    pub rival: Arc<Certified>,
+}
+
+impl Rivals {
+    /// The addresses whose history is in doubt.
+    pub fn prefix(&self) -> Prefix {
+        self.rival.header.authority.prefix
+    }
+}
+
+/// Why a proof was not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    /// The signers, who claim this prefix, do not follow from anything trusted.
+    #[error("the proof does not start from trusted elders")]
+    Unconnected(Prefix),
+    /// A certificate is bad.
+    #[error(transparent)]
+    Certificate(#[from] BadCertificate),
+    /// A state is not the one that its header records, or a header is impossible.
+    #[error("the proof does not hold together")]
+    Malformed,
+    /// It is certified, and contradicts what was accepted before.
+    #[error("two certified histories contradict each other")]
+    Rival,
+}
+
+/// All that has been verified of the network's sections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Map {
+    anchors: BTreeMap<Prefix, Anchor>,
+    ended: BTreeMap<Hash, End>,
+    /// At most one for each term.
+    rivals: BTreeMap<Hash, Rivals>,
+    #[serde(skip)]
+    fresh_steps: Vec<Arc<Certified>>,
+}
+
+impl Map {
+    /// A map that trusts the genesis.
+    pub fn new(network: &Network) -> Self {
+        let genesis = Section::genesis(network);
+        let (authority, head) = (genesis.authority.id(), genesis.head());
+        let anchor = Anchor { authority, generation: 0, head, last_seen: Some(genesis) };
+        Self::from_anchors([(Prefix::ROOT, anchor)].into()).expect("the root tiles the space")
+    }
+
+    /// A map that trusts these anchors, as those of a checkpoint, if they tile the address space.
+    pub fn from_anchors(anchors: BTreeMap<Prefix, Anchor>) -> Option<Self> {
+        let (ended, rivals) = Default::default();
+        tiles(Prefix::ROOT, anchors.keys().copied()).then_some(Self {
+            anchors,
+            ended,
+            rivals,
+            fresh_steps: Vec::new(),
+        })
+    }
+
+    /// Every anchor, in the order of addresses.
+    pub fn anchors(&self) -> &BTreeMap<Prefix, Anchor> {
+        &self.anchors
+    }
+
+    /// The anchor that covers `address`.
+    pub fn anchor(&self, address: &Address) -> (Prefix, &Anchor) {
+        let found = self.anchors.range(..=Prefix::of(address, Prefix::MAX_DEPTH)).next_back();
+        found.map(|(prefix, anchor)| (*prefix, anchor)).expect("the anchors tile the space")
+    }
+
+    /// The latest section of `address`, if it is known in full.
+    pub fn section(&self, address: &Address) -> Option<&Section> {
+        self.anchor(address).1.section()
+    }
+
+    /// The contradictions seen so far.
+    pub fn rivals(&self) -> impl Iterator<Item = &Rivals> {
+        self.rivals.values()
+    }
+
+    /// The steps accepted since the last call, oldest first. The owner must keep calling it.
+    pub fn take_steps(&mut self) -> Vec<Arc<Certified>> {
+        std::mem::take(&mut self.fresh_steps)
+    }
+
+    /// Accepts as much of a correction as holds. What is known already is not verified again.
+    pub fn correct(&mut self, network: &Network, correction: &Correction) -> Result<(), Rejected> {
+        for step in &correction.steps {
+            self.accept_entry(step, || step.verify(network))?;
+        }
+        match &correction.section {
+            Some(section @ Section { certified: Some(certified), .. }) => {
+                self.accept_section(section, certified, || certified.verify(network))
+            }
+            Some(section) if *section != Section::genesis(network) => Err(Rejected::Malformed),
+            _ => Ok(()),
+        }
+    }
+
+    /// Accepts a step whose certificate the caller has verified, or read from its own disk.
+    pub fn adopt_step(&mut self, step: &Arc<Certified>) -> Result<(), Rejected> {
+        self.accept_entry(step, || Ok(()))
+    }
+
+    /// Accepts a section whose certificate the caller has verified, or read from its own disk.
+    pub fn adopt(&mut self, section: &Section) -> Result<(), Rejected> {
+        section.certified.as_ref().map_or(Ok(()), |c| self.accept_section(section, c, || Ok(())))
+    }
+
+    fn accept_section(
+        &mut self,
+        section: &Section,
+        certified: &Arc<Certified>,
+        verify: impl Fn() -> Result<(), BadCertificate>,
+    ) -> Result<(), Rejected> {
+        if !section.matches_header() || section.generation != certified.header.generation {
+            return Err(Rejected::Malformed);
+        }
+        let head = certified.header.hash();
+        let stands_at = |anchor: &Anchor| anchor.head == head && anchor.section().is_none();
+        if self.anchors.get(&section.prefix()).is_some_and(stands_at) {
+            // The header is trusted already, but this copy's certificate will be passed on.
+            verify()?;
+        } else {
+            self.accept_entry(certified, verify)?;
+        }
+        if let Some(anchor) = self.anchors.get_mut(&section.prefix()).filter(|a| stands_at(a)) {
+            anchor.last_seen = Some(section.clone());
+        }
+        Ok(())
+    }
+
+    fn accept_entry(
+        &mut self,
+        certified: &Arc<Certified>,
+        verify: impl Fn() -> Result<(), BadCertificate>,
+    ) -> Result<(), Rejected> {
+        let header = &certified.header;
+        let (signer, hash) = (header.authority.id(), header.hash());
+        let prefix = header.authority.prefix;
+        let contradicted = if let Some(end) = self.ended.get(&signer) {
+            let earlier = header.generation < end.generation && (end.absorbed || !header.is_step());
+            if earlier || hash == end.entry {
+                return Ok(());
+            }
+            verify()?;
+            Some(end.entry)
+        } else if let Some(anchor) = self.anchors.get(&prefix).filter(|a| a.authority == signer) {
+            if hash == anchor.head || (header.generation < anchor.generation && !header.is_step()) {
+                return Ok(());
+            }
+            verify()?;
+            check_outcomes(header)?;
+            self.contradicted_by(header, anchor)
+        } else if self.is_installer(header, hash) {
+            return Ok(());
+        } else {
+            return Err(Rejected::Unconnected(prefix));
+        };
+        if let Some(accepted) = contradicted {
+            self.rivals.entry(signer).or_insert(Rivals { accepted, rival: certified.clone() });
+            return Err(Rejected::Rival);
+        }
+        self.advance(certified, signer, hash);
+        Ok(())
+    }
+
+    /// Whether an anchor stands at this very step. A checkpoint can name one without its signers.
+    fn is_installer(&self, header: &Header, hash: Hash) -> bool {
+        header.outcomes.iter().filter_map(|o| self.anchors.get(&o.prefix)).any(|a| a.head == hash)
+    }
+
+    /// The accepted entry, if any, that cannot share a history with `header`.
+    fn contradicted_by(&self, header: &Header, anchor: &Anchor) -> Option<Hash> {
+        let follows = header.generation.checked_sub(anchor.generation);
+        let sealed = anchor.section().is_some_and(|section| section.sealed);
+        if sealed || (follows == Some(1) && header.parent != anchor.head) {
+            return Some(anchor.head);
+        }
+        let replaced = header.outcomes.iter().flat_map(|outcome| self.overlapping(outcome.prefix));
+        replaced.map(|(_, a)| a).find(|a| a.generation >= header.generation).map(|a| a.head)
+    }
+
+    fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = (&Prefix, &Anchor)> {
+        let first = self.anchor(&prefix.first()).0;
+        self.anchors.range(first..).take_while(move |(other, _)| other.overlaps(prefix))
+    }
+
+    fn advance(&mut self, certified: &Arc<Certified>, signer: Hash, head: Hash) {
+        let header = &certified.header;
+        let generation = header.generation;
+        let last_seen = self.anchors[&header.authority.prefix].last_seen.clone();
+        if header.is_step() {
+            let replaced: BTreeMap<_, _> = (header.outcomes.iter())
+                .flat_map(|outcome| self.overlapping(outcome.prefix))
+                .map(|(prefix, anchor)| (*prefix, anchor.authority))
+                .collect();
+            for (prefix, term) in replaced {
+                self.anchors.remove(&prefix);
+                self.ended.insert(term, End { generation, entry: head, absorbed: term != signer });
+            }
+            self.fresh_steps.push(certified.clone());
+        }
+        for outcome in &header.outcomes {
+            let last_seen = last_seen.clone().filter(|old| old.prefix().contains(outcome.prefix));
+            let anchor = Anchor { authority: outcome.authority, generation, head, last_seen };
+            self.anchors.insert(outcome.prefix, anchor);
+        }
+    }
+}
+
+/// Even a certified header must leave the anchors tiling the space, and may take over nothing
+/// but its 1-sibling.
+fn check_outcomes(header: &Header) -> Result<(), Rejected> {
+    let prefix = header.authority.prefix;
+    let signer = header.authority.id();
+    let renewed = header.outcomes.iter().all(|outcome| outcome.authority != signer);
+    let possible = match header.outcomes[..] {
+        [only] if only.prefix == prefix => true,
+        [only] => renewed && Some(only.prefix) == prefix.parent() && !prefix.is_one_child(),
+        [zero, one] => renewed && Some([zero.prefix, one.prefix]) == prefix.children(),
+        _ => false,
+    };
+    possible.then_some(()).ok_or(Rejected::Malformed)
+}
+
+/// Whether `parts`, in order, cover every address of `whole` exactly once.
+pub fn tiles(whole: Prefix, parts: impl IntoIterator<Item = Prefix>) -> bool {
+    let mut unmerged: Vec<Prefix> = Vec::new();
+    for mut part in parts {
+        while let Some(parent) = part.parent().filter(|_| part.is_one_child()) {
+            if unmerged.pop_if(|last| Some(*last) == part.sibling()).is_none() {
+                break;
+            }
+            part = parent;
+        }
+        unmerged.push(part);
+    }
+    unmerged == [whole]
+}

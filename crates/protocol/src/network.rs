@@ -1,0 +1,164 @@
+//! What never changes in a network: its genesis and the parameters fixed there.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admission::Invitation;
+use crate::crypto::{Ed25519, Scheme, Statement};
+use crate::{Address, Hash, PublicKey, SecretKey, Signature, Zone};
+
+/// The adults responsible for each chunk.
+pub const HOLDERS: usize = 5;
+/// The holders that must have a chunk on disk before it is saved.
+pub const RECEIPTS: usize = 4;
+
+/// The sizes that a network is built with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Params {
+    /// Elders in a grown section: 3f + 1 for some f.
+    pub elders: u8,
+    /// A section splits once each half has this many adults.
+    pub split_at: u16,
+    /// A section with fewer adults than this asks to merge.
+    pub merge_at: u16,
+    /// Adults beyond the holders that keep a copy too.
+    pub spares: u8,
+    /// The largest chunk, in KiB.
+    pub chunk_kib: u16,
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self { elders: 13, split_at: 45, merge_at: 20, spares: 2, chunk_kib: 1024 }
+    }
+}
+
+/// Why a set of parameters cannot work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BadParams {
+    #[error("the number of elders must be 1, 4, 7, 10, 13 and so on, up to {}", Params::MAX_ELDERS)]
+    Elders,
+    #[error("sections need {0} adults for their elders and copies: set merge-at to at least {0}")]
+    MergeAt(usize),
+    #[error("split-at must be at least merge-at and at most {}", Params::MAX_SPLIT_AT)]
+    SplitAt,
+    #[error("the chunk size must be from 1 to {} KiB", Params::MAX_CHUNK_KIB)]
+    ChunkSize,
+}
+
+impl Params {
+    /// Agreement costs the square of this.
+    pub const MAX_ELDERS: u8 = 31;
+    /// Keeps the state of a section, which travels whole, well within one message.
+    pub const MAX_SPLIT_AT: u16 = 500;
+    /// A chunk travels in one message, which its receiver holds in memory.
+    pub const MAX_CHUNK_KIB: u16 = 4096;
+
+    /// Refuses a set in which a section could be left with too few adults.
+    pub fn check(&self) -> Result<(), BadParams> {
+        let needed = self.copies().max(self.elders.into());
+        if self.elders % 3 != 1 || self.elders > Self::MAX_ELDERS {
+            Err(BadParams::Elders)
+        } else if usize::from(self.merge_at) < needed {
+            Err(BadParams::MergeAt(needed))
+        } else if !(self.merge_at..=Self::MAX_SPLIT_AT).contains(&self.split_at) {
+            Err(BadParams::SplitAt)
+        } else if !(1..=Self::MAX_CHUNK_KIB).contains(&self.chunk_kib) {
+            Err(BadParams::ChunkSize)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Holders and spares together.
+    pub fn copies(&self) -> usize {
+        HOLDERS + usize::from(self.spares)
+    }
+
+    /// The largest chunk, in bytes.
+    pub fn chunk_bytes(&self) -> usize {
+        usize::from(self.chunk_kib) * 1024
+    }
+}
+
+/// The start of all history. Its hash is the network's id, so whoever names a network has
+/// named its steward and its founder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// Signs invites and grants.
+    pub steward: PublicKey,
+    /// The sizes.
+    pub params: Params,
+    /// The node key of the first elder. Naming the key, and not the invite, means that a
+    /// founder who loses its disk cannot found the network a second time.
+    pub founder: PublicKey,
+    /// The public key of the founder's invite.
+    pub founder_invite: PublicKey,
+    /// The founder's zone.
+    pub founder_zone: Zone,
+}
+
+/// A checked genesis, with the means to sign and verify for that network alone.
+#[derive(Clone, Debug)]
+pub struct Network(Arc<Inner>);
+
+#[derive(Debug)]
+struct Inner {
+    genesis: Genesis,
+    id: Hash,
+    scheme: &'static dyn Scheme,
+}
+
+impl Network {
+    /// The network that starts at `genesis`.
+    pub fn new(genesis: Genesis) -> Result<Self, BadParams> {
+        Self::with_scheme(genesis, &Ed25519)
+    }
+
+    /// The same with other signatures, for simulations.
+    pub fn with_scheme(genesis: Genesis, scheme: &'static dyn Scheme) -> Result<Self, BadParams> {
+        genesis.params.check()?;
+        Ok(Self(Arc::new(Inner { id: Hash::of("genesis", &genesis), genesis, scheme })))
+    }
+
+    /// The hash of the genesis.
+    pub fn id(&self) -> Hash {
+        self.0.id
+    }
+
+    /// The genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    /// The parameters.
+    pub fn params(&self) -> &Params {
+        &self.0.genesis.params
+    }
+
+    /// The address of the first elder.
+    pub fn founder(&self) -> Address {
+        Invitation::address_of(self, &self.genesis().founder_invite)
+    }
+
+    /// Signs `statement` together with the network's id and the statement's purpose.
+    pub fn sign<S: Statement>(&self, key: &SecretKey, statement: &S) -> Signature {
+        self.0.scheme.sign(key, &self.digest(statement))
+    }
+
+    /// Whether `signature` is `key`'s on `statement` in this network.
+    pub fn verify<S: Statement>(
+        &self,
+        key: &PublicKey,
+        statement: &S,
+        signature: &Signature,
+    ) -> bool {
+        self.0.scheme.verify(key, &self.digest(statement), signature)
+    }
+
+    fn digest<S: Statement>(&self, statement: &S) -> Hash {
+        Hash::of("statement", &(self.id(), S::PURPOSE, statement))
+    }
+}

@@ -1,0 +1,162 @@
+//! Keys, invites and histories made from small numbers, for tests here and in other crates.
+//! Every secret in it is public knowledge.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::crypto::{Ed25519, Scheme};
+use crate::history::{
+    Batch, Certificate, Certified, Change, Draft, Entry, Finding, Join, Petition, Ready, Report,
+    Seat, SeatIndex, Section, Vote, VoteKind, Wish,
+};
+use crate::{
+    Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, SecretKey, Signature,
+    Ticket, Zone,
+};
+
+/// The key with this role and number.
+pub fn key(role: &str, number: u32) -> SecretKey {
+    Hash::of(role, &number).0.into()
+}
+
+/// A network whose founder is node 0, with the keys of every node that has been named.
+#[derive(Clone, Debug)]
+pub struct Cast {
+    /// The network.
+    pub network: Network,
+    keys: BTreeMap<PublicKey, SecretKey>,
+}
+
+impl Cast {
+    /// A network with real signatures.
+    pub fn new(params: Params) -> Self {
+        Self::with_scheme(params, 0, &Ed25519)
+    }
+
+    /// One of many networks, told apart by `seed`.
+    pub fn with_scheme(params: Params, seed: u32, scheme: &'static dyn Scheme) -> Self {
+        let founder = key("node", 0);
+        let genesis = Genesis {
+            steward: key("steward", seed).public(),
+            params,
+            founder: founder.public(),
+            founder_invite: key("invite", 0).public(),
+            founder_zone: Zone::Unknown,
+        };
+        let network = Network::with_scheme(genesis, scheme).expect("a test's parameters are sound");
+        let keys = [founder, key("steward", seed)].map(|key| (key.public(), key)).into();
+        Self { network, keys }
+    }
+
+    /// The secret of a key that this cast has used.
+    pub fn secret(&self, key: &PublicKey) -> &SecretKey {
+        &self.keys[key]
+    }
+
+    /// A ticket that names no peers.
+    pub fn ticket(&self) -> Ticket {
+        Ticket { genesis: self.network.genesis().clone(), peers: vec![], checkpoint: vec![] }
+    }
+
+    /// The invite of node `number`.
+    pub fn invite(&self, number: u32, zone: Option<Zone>) -> Invite {
+        let steward = self.secret(&self.network.genesis().steward);
+        Invite::issue(&self.network, steward, self.ticket(), key("invite", number), zone)
+    }
+
+    /// The address of node `number`.
+    pub fn address(&self, number: u32) -> Address {
+        self.invite(number, None).invitation().address(&self.network)
+    }
+
+    /// A publisher's grant.
+    pub fn grant(&self) -> Grant {
+        Grant::issue(&self.network, self.secret(&self.network.genesis().steward), key("grant", 0))
+    }
+
+    /// The request of node `number` to join `section`.
+    pub fn join(&mut self, section: &Section, number: u32, zone: Option<Zone>) -> Join {
+        let node = key("node", number);
+        self.keys.insert(node.public(), node.clone());
+        let invite = self.invite(number, zone);
+        Join::new(&self.network, &invite, &node, zone.unwrap_or(Zone::Unknown), section.generation)
+    }
+
+    /// A member's petition.
+    pub fn petition(&self, section: &Section, address: Address, wish: Wish) -> Petition {
+        let member = section.members[&address];
+        Petition::new(&self.network, self.secret(&member.key), address, member.since, wish)
+    }
+
+    /// A bare quorum's reports of `findings`.
+    pub fn reports(&self, section: &Section, findings: &[Finding]) -> BTreeMap<SeatIndex, Report> {
+        let findings: BTreeSet<_> = findings.iter().copied().collect();
+        let report = |seat: &Seat| {
+            Report::new(&self.network, self.secret(&seat.key), section.slot(), findings.clone())
+        };
+        let quorum = section.authority.indexed().take(section.authority.quorum());
+        quorum.map(|(index, seat)| (index, report(seat))).collect()
+    }
+
+    /// A batch that acts on `findings`.
+    pub fn find(&self, section: &Section, findings: &[Finding]) -> Change {
+        let reports = self.reports(section, findings);
+        Change::Batch(Batch {
+            findings: findings.iter().copied().collect(),
+            reports,
+            ..Batch::default()
+        })
+    }
+
+    /// The "ready" statements of `seats`.
+    pub fn ready(&self, section: &Section, seats: &[Seat]) -> BTreeMap<Address, Signature> {
+        let sign = |seat: &Seat| self.network.sign(self.secret(&seat.key), &Ready(section.slot()));
+        seats.iter().map(|seat| (seat.address, sign(seat))).collect()
+    }
+
+    /// The split that is due, or else the handover that is.
+    pub fn succession(&self, section: &Section) -> Option<Change> {
+        let params = self.network.params();
+        if let Some([(_, zero), (_, one)]) = section.due_split(params) {
+            return Some(Change::Split { ready: self.ready(section, &[zero, one].concat()) });
+        }
+        Some(Change::Handover { ready: self.ready(section, &section.due_handover(params)?) })
+    }
+
+    /// Has a bare quorum of the draft's authority sign it, valid or not.
+    pub fn certify(&self, Draft { header, change }: Draft) -> Entry {
+        let (slot, value) = (header.slot(), Some(header.hash()));
+        let vote = Vote { slot, round: 0, kind: VoteKind::Precommit, value };
+        let precommits = (header.authority.indexed().take(header.authority.quorum()))
+            .map(|(index, seat)| (index, self.network.sign(self.secret(&seat.key), &vote)))
+            .collect();
+        let certificate = Certificate { round: 0, precommits };
+        Entry { certified: Arc::new(Certified { header, certificate }), change }
+    }
+
+    /// Decides a valid change, and gives its entry and the resulting sections.
+    pub fn decide(&self, section: &Section, change: Change) -> (Entry, Vec<Section>) {
+        let draft = section.draft(&self.network, change.into()).expect("the change is valid");
+        let entry = self.certify(draft);
+        let next = section.advance(&self.network, &entry).expect("the entry is certified");
+        (entry, next)
+    }
+
+    /// Admits and promotes those of `numbers` that `section` covers, in two entries.
+    pub fn grow(
+        &mut self,
+        section: &Section,
+        numbers: impl IntoIterator<Item = u32>,
+    ) -> (Vec<Entry>, Section) {
+        let mut joins: Vec<_> = numbers.into_iter().map(|n| self.join(section, n, None)).collect();
+        joins.retain(|join| section.prefix().covers(&join.invitation.address(&self.network)));
+        let addresses: Vec<_> = joins.iter().map(|j| j.invitation.address(&self.network)).collect();
+        let (admit, next) =
+            self.decide(section, Change::Batch(Batch { joins, ..Batch::default() }));
+        let petitions =
+            addresses.iter().map(|a| self.petition(&next[0], *a, Wish::Promote)).collect();
+        let (promote, mut next) =
+            self.decide(&next[0], Change::Batch(Batch { petitions, ..Batch::default() }));
+        (vec![admit, promote], next.remove(0))
+    }
+}

@@ -1,0 +1,233 @@
+//! Everything that travels between two parties.
+//!
+//! The transport authenticates both keys and makes sure that they mean the same network and
+//! [`VERSION`]. It may lose, delay, reorder and repeat messages.
+//!
+//! Every message says which generation its sender knows, and **whoever is behind pulls**, with
+//! [`Request::Map`]. So a correction never echoes a payload and never causes another one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::{BadChunk, Chunk, Slice};
+use crate::crypto::Statement;
+use crate::history::{
+    Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
+};
+use crate::map::{Correction, Lead};
+use crate::{Address, Contact, Hash, Params, Signature, Zone, custody, elder};
+
+/// Parties with different versions refuse each other.
+pub const VERSION: u32 = 1;
+
+/// The largest encoded message that carries no chunk.
+pub const MAX_CONTROL_BYTES: usize = 512 * 1024;
+
+/// The largest encoded message of all.
+pub fn max_message_bytes(params: &Params) -> usize {
+    // A slice adds 0.4% in hashes, and the rest of the message is a few hundred bytes.
+    MAX_CONTROL_BYTES.max(params.chunk_bytes() + params.chunk_bytes() / 64 + 4096)
+}
+
+/// The order on a busy link, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// Votes and probes. They never wait for a transfer limit.
+    Agreement,
+    /// Readers and writers.
+    Reader,
+    /// Chunks that are short of five copies. Readers may slow these, but never starve them.
+    Urgent,
+    /// Spares, newcomers' shares and old history.
+    Spare,
+    /// Challenges.
+    Scrub,
+}
+
+/// A request, which gets one [`Reply`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// The section that the caller takes the callee to be in, as far as the caller knows it.
+    pub known: Mark,
+    /// What it wants.
+    pub request: Request,
+}
+
+/// The answer to a [`Call`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The callee's own section when it answered.
+    pub mark: Mark,
+    /// What it says.
+    pub response: Response,
+}
+
+/// A one-way message between members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// The sender's own section.
+    pub mark: Mark,
+    /// What it says.
+    pub notice: Notice,
+}
+
+/// What can be asked of a node. Any request may be answered with [`Response::Refused`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Request {
+    /// Are you there? Gives [`Response::Pong`].
+    Ping,
+    /// The section of `address`, with the steps of its proof after generation `since`.
+    /// Gives [`Response::Map`], or [`Response::Leads`] from a node of another section.
+    Map { address: Address, since: Generation },
+    /// A few members whose addresses are close to this one. Gives [`Response::Leads`].
+    Leads(Address),
+    /// The entry with this hash and some before it. Gives [`Response::Entries`].
+    Entries { last: Hash },
+    /// A member's contacts for its section. Gives the newer ones, in [`Response::Contacts`].
+    Contacts(Vec<Contact>),
+    /// Asks an elder for admission. Gives [`Response::Noted`].
+    Join(Box<(Join, Contact)>),
+    /// A starting elder asks another for its own latest votes. Gives [`Response::Recalled`].
+    Recall,
+    /// Asks an elder to sign a [`Confirmation`] of its generation. Gives [`Response::Confirmed`].
+    Confirm { nonce: Hash },
+    /// A whole chunk or a range of it.
+    /// Gives [`Response::Whole`], [`Response::Slice`] or [`Response::Absent`].
+    Read { address: Address, range: Option<Range<u32>> },
+    /// Stores a chunk durably, and gives [`Response::Receipt`]. Without the chunk, it asks for a
+    /// receipt for a sound copy that is there already, and may give [`Response::Absent`].
+    Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
+    /// Repair, and counting copies. Gives [`Response::Custody`].
+    Custody(custody::Request),
+}
+
+impl Request {
+    /// Where this request and its reply stand on the link.
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Ping | Self::Recall | Self::Confirm { .. } | Self::Join(_) => Priority::Agreement,
+            Self::Map { .. } | Self::Leads(_) | Self::Contacts(_) => Priority::Reader,
+            Self::Read { .. } | Self::Write { .. } => Priority::Reader,
+            Self::Entries { .. } => Priority::Spare,
+            Self::Custody(request) => request.priority(),
+        }
+    }
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Response {
+    /// With a digest of the node's contacts for its section, so that members notice a difference.
+    Pong {
+        contacts: u64,
+    },
+    Map(Correction),
+    Leads(Vec<Lead>),
+    /// Newest first, each the parent of the one before. Empty if the node lacks the entry.
+    Entries(Vec<Entry>),
+    Contacts(Vec<Contact>),
+    /// The request will be considered. Only the history says whether it was granted.
+    Noted,
+    /// What the elder holds of the caller's votes for the entry after the reply's mark.
+    Recalled(Vec<elder::Message>),
+    /// The elder's signature on a [`Confirmation`] of the generation in the reply's mark.
+    Confirmed(Signature),
+    Whole(Bytes),
+    Slice(Slice),
+    /// The node has no copy. It `denies` the chunk if it is also a holder or spare, in the
+    /// generation of the reply's mark, and has reconciled that range since it gained it.
+    Absent {
+        denies: bool,
+    },
+    /// The node's signature on a [`Receipt`].
+    Receipt(Signature),
+    Custody(custody::Response),
+    Refused(Refusal),
+}
+
+/// Why a node will not do what was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("the node is still catching up")]
+    Starting,
+    #[error("the node is busy")]
+    Busy,
+    #[error("the node is not responsible for this")]
+    NotResponsible,
+    #[error("only members of the section may ask this")]
+    Stranger,
+    #[error("the node's disk is full")]
+    Full,
+    #[error("the node's disk has failed")]
+    DiskFailed,
+    #[error("the request makes no sense")]
+    Nonsense,
+    #[error(transparent)]
+    Chunk(BadChunk),
+    #[error(transparent)]
+    Invalid(Invalid),
+    #[error("the node's packets come from zone {0}")]
+    Zone(Zone),
+    #[error("this address has left and come back too often, and must wait")]
+    TooSoon,
+}
+
+/// What members tell each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Notice {
+    /// Only the note's mark: the receiver has shown that it is behind. Never answered.
+    Ahead,
+    /// Between elders: deciding the entry after the note's mark.
+    Consensus(elder::Message),
+    /// Between elders: what the sender finds, for the slot after the note's mark.
+    Report(Report),
+    /// To elders: the sender's signature on [`Ready`](crate::history::Ready) for that slot.
+    Ready(Signature),
+    /// To elders: the sender's wish.
+    Petition(Petition),
+    /// To elders: these members do not answer the sender.
+    Suspect(Vec<Address>),
+    /// To elders: evidence for a ban.
+    Equivocation(Box<Equivocation>),
+    /// To the elders of the other side: the sender's section has pledged to merge, or has sealed.
+    Merge,
+    /// To members: the next entry, with the contacts of those that it admits.
+    Decided { entry: Entry, contacts: Vec<Contact> },
+    /// To members: the sender has moved.
+    Moved(Contact),
+}
+
+/// A holder's statement that it has a chunk on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The chunk.
+    pub address: Address,
+    /// The writer's, fresh for each write.
+    pub nonce: Hash,
+}
+
+impl Statement for Receipt {
+    const PURPOSE: &'static str = "receipt";
+}
+
+/// An elder's statement that it is at the slot's parent and has precommitted no value after it.
+///
+/// Any certificate for the next entry would share an honest signer with a quorum of these. So a
+/// quorum proves that the generation was current at some moment after the nonce was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// The slot after the confirmed generation.
+    pub slot: Slot,
+    /// The asker's.
+    pub nonce: Hash,
+}
+
+impl Statement for Confirmation {
+    const PURPOSE: &'static str = "confirmation";
+}
