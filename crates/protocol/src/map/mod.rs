@@ -1,6 +1,9 @@
 //! What is known of the sections, how it is proved, and how it is corrected.
 
+mod checkpoint;
 mod lineage;
+mod navigator;
+mod routes;
 mod trust;
 
 use std::sync::Arc;
@@ -8,6 +11,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use lineage::Lineage;
+pub use navigator::{LookupError, Navigator};
+pub use routes::Routes;
 pub use trust::{Anchor, Map, Rejected, Rivals, tiles};
 
 use crate::history::{Certified, Section};

@@ -1,0 +1,59 @@
+//! How a client's operations end.
+
+use bytes::Bytes;
+
+use super::Proof;
+use crate::chunk::BadChunk;
+use crate::history::Section;
+use crate::map::LookupError;
+use crate::network::{HOLDERS, RECEIPTS};
+
+/// Names an operation of a [`Client`](super::Client).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OpId(pub u64);
+
+/// The end of an operation.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// Verified bytes. A range gives fewer than were asked for only if the chunk ends sooner.
+    Read(Result<Bytes, ReadError>),
+    /// The chunk is saved. After an error it may be stored all the same.
+    Written(Result<Proof, WriteError>),
+    /// The section, as one of its nodes has just proved it.
+    Located(Result<Section, LookupError>),
+}
+
+/// Why a read gave no bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Every holder and spare of a confirmed generation denies the chunk.
+    #[error("the network does not have this chunk")]
+    NotFound,
+    /// The chunk may exist.
+    #[error("no node that has this chunk can be reached: try again later")]
+    Unavailable,
+}
+
+/// Why a write was not acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum WriteError {
+    #[error(transparent)]
+    Chunk(BadChunk),
+    #[error("the section has fewer than {HOLDERS} adults: add nodes")]
+    TooFewAdults,
+    #[error("the section is sealed for a merge: try again later")]
+    Sealed,
+    #[error("the holders' disks are full: add nodes")]
+    Full,
+    #[error(
+        "only {0} of {HOLDERS} holders stored the chunk, and it takes {RECEIPTS}: try again later"
+    )]
+    TooFewReceipts(usize),
+    #[error("too few of the section's elders answer: try again later")]
+    NoQuorum,
+    #[error("the section has two certified histories: tell the steward")]
+    Fork,
+    #[error(transparent)]
+    Lookup(LookupError),
+}
