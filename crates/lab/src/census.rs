@@ -1,0 +1,55 @@
+//! Copies, counted from the files on disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+
+use anyhow::Result;
+use walkdir::WalkDir;
+
+use crate::{Address, Map, Node};
+
+/// Which nodes had which chunks at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Census(BTreeMap<Address, BTreeSet<Address>>);
+
+impl Census {
+    /// Lists the chunk files of `nodes`.
+    pub fn take(nodes: &[Node]) -> Result<Self> {
+        let mut census = Self::default();
+        for node in nodes {
+            for entry in WalkDir::new(node.dir.join("chunks")) {
+                let entry = match entry {
+                    // The node is starting, or deleting under our feet.
+                    Err(e) if e.io_error().is_some_and(|e| e.kind() == ErrorKind::NotFound) => {
+                        continue;
+                    }
+                    entry => entry?,
+                };
+                if let Ok(chunk) = entry.file_name().to_string_lossy().parse() {
+                    census.0.entry(chunk).or_default().insert(node.address);
+                }
+            }
+        }
+        Ok(census)
+    }
+
+    /// Every chunk of which there is a copy.
+    pub fn chunks(&self) -> BTreeSet<Address> {
+        self.0.keys().copied().collect()
+    }
+
+    /// The nodes that have `chunk`.
+    pub fn copies(&self, chunk: &Address) -> BTreeSet<Address> {
+        self.0.get(chunk).cloned().unwrap_or_default()
+    }
+
+    /// Whether `node` has `chunk`.
+    pub fn has(&self, node: &Address, chunk: &Address) -> bool {
+        self.0.get(chunk).is_some_and(|nodes| nodes.contains(node))
+    }
+
+    /// Those of the `count` adults closest to `chunk` that lack it.
+    pub fn lacking(&self, map: &Map, chunk: &Address, count: usize) -> Vec<Address> {
+        map.closest(chunk, count).into_iter().filter(|node| !self.has(node, chunk)).collect()
+    }
+}

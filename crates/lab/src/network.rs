@@ -1,0 +1,225 @@
+//! A network of real processes, run by `sectionstore dev`.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use crate::{Address, Census, Map};
+
+/// What `dev.json` says.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Dev {
+    /// Lets anyone read.
+    pub ticket: String,
+    /// Lets `put` write.
+    pub grant: String,
+    /// Lets HTTP clients write.
+    pub token: String,
+    /// The gateways.
+    pub gateways: Vec<Gateway>,
+    /// Every node that was ever started.
+    pub nodes: Vec<Node>,
+}
+
+/// A gateway's process.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Gateway {
+    /// Where it listens.
+    pub url: String,
+    /// Its process id.
+    pub pid: i32,
+}
+
+/// A node's process. After a restart it is another.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Node {
+    /// Its number in the network.
+    pub index: usize,
+    /// Its process id.
+    pub pid: i32,
+    /// Its folder.
+    pub dir: PathBuf,
+    /// Its address.
+    pub address: Address,
+}
+
+/// A running network. If it was started here, dropping it ends its processes and deletes its
+/// folder, but the folder stays, with the logs, if the thread is panicking.
+pub struct Network {
+    binary: PathBuf,
+    dir: PathBuf,
+    /// The index and process id of each node killed here, as `dev.json` goes on listing them.
+    killed: Mutex<BTreeSet<(usize, i32)>>,
+    owned: Option<(TempDir, Turn)>,
+}
+
+impl Network {
+    /// Runs `dev --detach` with `options`, such as `"--nodes 8 --elders 4"`, in a temporary
+    /// folder. It first waits for its turn, so one test must not start two networks this way.
+    pub fn start(binary: impl Into<PathBuf>, options: &str) -> Result<Self> {
+        let turn = Turn::wait();
+        let folder = tempfile::Builder::new().prefix("sectionstore-lab-").tempdir()?;
+        let mut network = Self::attach(binary, folder.path().join("network"));
+        network.owned = Some((folder, turn));
+        let started = network.run_dev(&format!("--detach {options}"));
+        started.inspect_err(|_| network.keep_logs())?;
+        Ok(network)
+    }
+
+    /// The network that someone else runs in `dir`.
+    pub fn attach(binary: impl Into<PathBuf>, dir: PathBuf) -> Self {
+        Self { binary: binary.into(), dir, killed: Mutex::default(), owned: None }
+    }
+
+    /// Keeps the folder when the network ends.
+    pub fn keep_logs(&mut self) {
+        if let Some((folder, _)) = &mut self.owned {
+            folder.disable_cleanup(true);
+            eprintln!("the logs are kept in {}", self.dir.display());
+        }
+    }
+
+    /// The folder given to `dev`.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The binary, ready for arguments.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.stdin(Stdio::null());
+        command
+    }
+
+    /// Runs the binary to its end, and gives its standard output if it succeeds.
+    pub fn run(&self, args: &[&str]) -> Result<String> {
+        let output = self.command().args(args).output();
+        let output = output.with_context(|| format!("cannot run {}", self.binary.display()))?;
+        let [out, err] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+        ensure!(output.status.success(), "`{}` failed: {out}{err}", args.join(" "));
+        Ok(out.into_owned())
+    }
+
+    fn run_dev(&self, words: &str) -> Result<()> {
+        let dir = self.dir.to_string_lossy();
+        let args = ["dev"].into_iter().chain(words.split_whitespace()).chain(["--dir", &dir]);
+        self.run(&Vec::from_iter(args)).map(drop)
+    }
+
+    /// The current `dev.json`.
+    pub fn dev(&self) -> Result<Dev> {
+        let path = self.dir.join("dev.json");
+        let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(serde_json::from_slice(&text)?)
+    }
+
+    /// The verified map, from `status`.
+    pub fn map(&self) -> Result<Map> {
+        let status = self.run(&["status", "--json", "--ticket", &self.dev()?.ticket])?;
+        Ok(serde_json::from_str(&status)?)
+    }
+
+    /// Runs `audit`, which fails if a promise is broken.
+    pub fn audit(&self) -> Result<String> {
+        self.run(&["audit", "--ticket", &self.dev()?.ticket])
+    }
+
+    /// The nodes that have not been killed. They may be paused.
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        let (mut nodes, killed) = (self.dev()?.nodes, lock(&self.killed));
+        nodes.retain(|node| !killed.contains(&(node.index, node.pid)));
+        Ok(nodes)
+    }
+
+    /// The node at `address`, unless it has been killed.
+    pub fn node(&self, address: &Address) -> Result<Node> {
+        let node = self.nodes()?.into_iter().find(|node| node.address == *address);
+        node.with_context(|| format!("no node runs at {address}"))
+    }
+
+    /// The copies on the disks of the nodes that have not been killed.
+    pub fn census(&self) -> Result<Census> {
+        Census::take(&self.nodes()?)
+    }
+
+    /// Ends `node` without warning.
+    pub fn kill(&self, node: &Node) -> Result<()> {
+        ensure!(lock(&self.killed).insert((node.index, node.pid)), "{node:?} is dead already");
+        signal(node, Signal::KILL)
+    }
+
+    /// Freezes `node`: its connections stay open, and it answers nothing.
+    pub fn pause(&self, node: &Node) -> Result<()> {
+        signal(node, Signal::STOP)
+    }
+
+    /// Lets a paused node go on.
+    pub fn resume(&self, node: &Node) -> Result<()> {
+        signal(node, Signal::CONT)
+    }
+
+    /// Kills `nodes` if they run, and starts them again with their disks.
+    pub fn restart(&self, nodes: &[Node]) -> Result<()> {
+        let indexes: String = nodes.iter().map(|node| format!(" {}", node.index)).collect();
+        self.run_dev(&format!("restart{indexes}"))
+    }
+
+    /// Starts `count` new nodes.
+    pub fn add(&self, count: usize) -> Result<()> {
+        self.run_dev(&format!("add {count}"))
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        if self.owned.is_none() {
+            return;
+        }
+        let down = self.run_dev("down").inspect_err(|error| eprintln!("{error:#}"));
+        if thread::panicking() || down.is_err() {
+            self.keep_logs();
+        }
+    }
+}
+
+fn signal(node: &Node, signal: Signal) -> Result<()> {
+    let pid = Pid::from_raw(node.pid).context("a process id is never 0")?;
+    kill_process(pid, signal).with_context(|| format!("node {} has ended by itself", node.index))
+}
+
+/// One test's panic must not fail the others.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The right to run a network, of which a small machine has few.
+struct Turn;
+
+/// Starting a few dozen nodes keeps this many cores busy.
+const CORES_PER_NETWORK: usize = 4;
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let limit = (cores / CORES_PER_NETWORK).max(1);
+        let running = ENDED.wait_while(lock(&RUNNING), |running| *running >= limit);
+        *running.unwrap_or_else(PoisonError::into_inner) += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *lock(&RUNNING) -= 1;
+        ENDED.notify_one();
+    }
+}
