@@ -84,8 +84,9 @@ pub enum Request {
     Map { address: Address, since: Generation },
     /// A few members whose addresses are close to this one. Gives [`Response::Leads`].
     Leads(Address),
-    /// The entry with this hash and some before it. Gives [`Response::Entries`].
-    Entries { last: Hash },
+    /// The entry with this hash and those before it, until they pass `max_bytes` or the node's
+    /// own limit. Gives [`Response::Entries`].
+    Entries { last: Hash, max_bytes: u32 },
     /// A member's contacts for its section. Gives the newer ones, in [`Response::Contacts`].
     Contacts(Vec<Contact>),
     /// Asks an elder for admission. Gives [`Response::Noted`].
