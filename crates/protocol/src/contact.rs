@@ -91,6 +91,11 @@ impl Book {
         self.get(&key).map_or_else(|| Peer { key, reach: Arc::default() }, |c| c.peer.clone())
     }
 
+    /// How many contacts it holds.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Every contact, in the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = &Contact> {
         self.0.values()

@@ -8,7 +8,7 @@ use crate::history::{Certified, Generation, Section};
 use crate::{Contact, Hash};
 
 /// About 200 KiB with 13 elders, and within one message with the most that are allowed.
-const STEPS_PER_CORRECTION: usize = 96;
+pub(super) const STEPS_PER_CORRECTION: usize = 96;
 
 /// Verified steps, by the authority that each one installed.
 #[derive(Debug, Default)]

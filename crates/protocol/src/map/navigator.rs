@@ -1,53 +1,149 @@
-//! Lookups: finding a node of an address's section, and proving that section.
-#![allow(unused, missing_docs)]
-use super::Map;
-use crate::contact::Book;
-use crate::history::Generation;
-use crate::io::{CallId, CallResult, Outbox};
-use crate::{Address, Network, Peer, Time};
+//! Lookups: finding a node of an address's section, and having it prove that section.
+//!
+//! All who want addresses under one anchor share one lookup, so a thousand requests that hit a
+//! stale section cost one correction. Addresses that turn out to lie in other sections carry on in
+//! lookups of their own. Each lookup is a bounded [`Walk`], and ends by itself.
 
-/// Why a lookup found no section.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::lineage::STEPS_PER_CORRECTION;
+use super::walk::{CALL_TIMEOUT, Hop, Walk};
+use super::{Correction, Map, Rejected, seeds};
+use crate::contact::Book;
+use crate::history::{Generation, Mark};
+use crate::io::{CallId, CallResult, Outbox};
+use crate::wire::{Request, Response};
+use crate::{Address, Contact, Network, Peer, PublicKey, Time, codec};
+
+/// A lookup ends once this many trails have led to nodes that know less than it wants. That
+/// bounds the cost of a lying mark, and still gets past two stale nodes.
+const TRAILS_BEHIND: usize = 3;
+/// The book is swept when it has grown to twice its size after the last sweep, plus this.
+const BOOK_SLACK: usize = 256;
+
+/// Why a lookup found no section, the least telling first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs)]
 pub enum LookupError {
-    #[error("no node of the network answers")]
+    #[error("no node of the network answers: check the connection, or get a newer ticket")]
     NoAnswer,
-    #[error("no node of the section could be reached")]
+    #[error("no node of the section can be reached: try again later")]
     NoRoute,
-    #[error("the section's nodes are behind what is known of it")]
-    Behind,
-    #[error("the section's nodes gave no valid proof")]
+    #[error("the section's nodes give no valid proof: try again later")]
     Unproved,
-    #[error("two certified histories contradict each other")]
+    #[error("the section's nodes are behind what is known of it: try again later")]
+    Behind,
+    #[error("the section has two certified histories: tell the steward")]
     Fork,
+    #[error("the ticket's checkpoint cannot be fetched: try again later, or get a newer ticket")]
+    Checkpoint,
 }
 
+/// What lookups have received.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Received {
+    /// Replies that carried a proof.
+    pub corrections: u64,
+    /// Bytes of all replies.
+    pub bytes: u64,
+}
+
+#[derive(Debug)]
+struct Lookup {
+    /// Each address that waits, with the generation that will satisfy it.
+    wanted: BTreeMap<Address, Generation>,
+    walk: Walk,
+    asks: BTreeMap<CallId, Ask>,
+    behind: BTreeSet<usize>,
+    error: LookupError,
+}
+
+#[derive(Debug)]
+struct Ask {
+    hop: Hop,
+    since: Generation,
+    /// The anchor's generation when the question was put. An older answer is stale.
+    known: Generation,
+    /// Whether this node has been asked to go back to the start of the map.
+    rewound: bool,
+}
+
+/// A map, the contacts of its members, and the lookups that keep both current.
+#[derive(Debug)]
 pub struct Navigator {
+    network: Network,
     map: Map,
     book: Book,
+    sweep_book_at: usize,
+    fallback: Vec<Peer>,
+    own: Option<PublicKey>,
+    rng: fastrand::Rng,
+    /// By the address that they ask for.
+    lookups: BTreeMap<Address, Lookup>,
+    calls: BTreeMap<CallId, Address>,
+    timers: BTreeSet<(Time, Address)>,
+    done: VecDeque<(Address, Result<(), LookupError>)>,
+    received: Received,
 }
 
 impl Navigator {
+    /// `fallback` are nodes to ask when no known member helps, such as a ticket's peers.
     pub fn new(
         network: Network,
         map: Map,
         book: Book,
-        leads: Vec<Peer>,
+        fallback: Vec<Peer>,
         rng: fastrand::Rng,
     ) -> Self {
-        Self { map, book }
+        Self {
+            network,
+            map,
+            book,
+            sweep_book_at: BOOK_SLACK,
+            fallback,
+            own: None,
+            rng,
+            lookups: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            done: VecDeque::new(),
+            received: Received::default(),
+        }
     }
+
+    /// For a node, which must never ask itself or forget its own contact.
+    #[must_use]
+    pub fn owned_by(self, key: PublicKey) -> Self {
+        Self { own: Some(key), ..self }
+    }
+
+    /// All that has been verified.
     pub fn map(&self) -> &Map {
         &self.map
     }
+
+    /// For what the owner learns in other ways.
     pub fn map_mut(&mut self) -> &mut Map {
         &mut self.map
     }
+
+    /// How to reach the members in the map. Others are forgotten from time to time.
     pub fn book(&self) -> &Book {
         &self.book
     }
+
+    /// For what the owner learns in other ways.
     pub fn book_mut(&mut self) -> &mut Book {
         &mut self.book
     }
+
+    /// What all lookups have cost so far.
+    pub fn received(&self) -> Received {
+        self.received
+    }
+
+    /// Fetches the section of `address`, at generation `at_least` or later. If a lookup is under
+    /// way for the same anchor, this joins it.
     pub fn refresh(
         &mut self,
         now: Time,
@@ -56,16 +152,220 @@ impl Navigator {
         at_least: Generation,
         ask_first: Vec<Peer>,
     ) {
+        let prefix = self.map.anchor(&address).0;
+        if let Some((_, lookup)) = self.lookups.range_mut(prefix.first()..=prefix.last()).next() {
+            let wanted = lookup.wanted.entry(address).or_default();
+            if at_least > *wanted {
+                *wanted = at_least;
+                lookup.behind.clear();
+                ask_first.into_iter().rev().for_each(|peer| lookup.walk.prefer(peer));
+            }
+            return;
+        }
+        let mut lookup = Lookup {
+            wanted: [(address, at_least)].into(),
+            walk: Walk::new(now, address, [ask_first, self.seeds(&address)].concat()),
+            asks: BTreeMap::new(),
+            behind: BTreeSet::new(),
+            error: LookupError::NoAnswer,
+        };
+        let first = lookup.walk.elsewhere(now);
+        self.visit(now, out, address, &mut lookup, first);
+        self.settle(now, out, address, lookup);
     }
+
+    /// The end of each [`Self::refresh`], once for each address. On success [`Map::section`] has
+    /// the address's section. The map may have advanced after a failure too.
     pub fn poll_done(&mut self) -> Option<(Address, Result<(), LookupError>)> {
-        None
+        self.done.pop_front()
     }
+
+    /// Whether the call is a lookup's.
     pub fn awaits(&self, id: CallId) -> bool {
-        false
+        self.calls.contains_key(&id)
     }
-    pub fn handle_reply(&mut self, now: Time, out: &mut Outbox, id: CallId, result: CallResult) {}
-    pub fn handle_timeout(&mut self, now: Time, out: &mut Outbox) {}
+
+    /// Takes the result of a call.
+    pub fn handle_reply(&mut self, now: Time, out: &mut Outbox, id: CallId, result: CallResult) {
+        let Some(target) = self.calls.remove(&id) else { return };
+        let mut lookup = self.take(target);
+        let ask = lookup.asks.remove(&id).expect("a call belongs to its lookup");
+        if let Ok(reply) = &result {
+            self.received.bytes += codec::encoded_len(reply) as u64;
+            lookup.error = lookup.error.max(LookupError::NoRoute);
+        }
+        let next = match result.map(|reply| reply.response) {
+            Ok(Response::Map(correction)) => {
+                self.handle_correction(now, out, target, &mut lookup, ask, correction)
+            }
+            Ok(Response::Leads(leads)) => {
+                lookup.walk.learn(&ask.hop, leads);
+                lookup.walk.after(now, &ask.hop)
+            }
+            _ => lookup.walk.after(now, &ask.hop),
+        };
+        self.visit(now, out, target, &mut lookup, next);
+        self.settle(now, out, target, lookup);
+    }
+
+    /// Hedges late calls, and ends lookups that are out of time.
+    pub fn handle_timeout(&mut self, now: Time, out: &mut Outbox) {
+        while let Some(&(_, target)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            let mut lookup = self.take(target);
+            if !lookup.walk.is_over(now) {
+                for hop in lookup.walk.hedge(now) {
+                    self.visit(now, out, target, &mut lookup, Some(hop));
+                }
+            }
+            self.settle(now, out, target, lookup);
+        }
+    }
+
+    /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        self.timers.first().map(|(due, _)| *due)
+    }
+
+    /// Whom a walk to `target` should start from.
+    pub(crate) fn seeds(&mut self, target: &Address) -> Vec<Peer> {
+        seeds::seeds(&self.map, &self.book, &self.fallback, target, &mut self.rng)
+    }
+
+    fn take(&mut self, target: Address) -> Lookup {
+        let lookup = self.lookups.remove(&target).expect("calls and timers end with their lookup");
+        self.timers.remove(&(lookup.walk.due(), target));
+        lookup
+    }
+
+    fn visit(
+        &mut self,
+        now: Time,
+        out: &mut Outbox,
+        target: Address,
+        lookup: &mut Lookup,
+        mut hop: Option<Hop>,
+    ) {
+        while let Some(own) = hop.take_if(|hop| Some(hop.peer.key) == self.own) {
+            hop = lookup.walk.after(now, &own);
+        }
+        if let Some(hop) = hop {
+            let known = self.map.anchor(&target).1.generation;
+            self.ask(out, target, lookup, Ask { hop, since: known, known, rewound: false });
+        }
+    }
+
+    fn ask(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup, ask: Ask) {
+        let (prefix, anchor) = self.map.anchor(&target);
+        let known = Mark { prefix, generation: anchor.generation };
+        let request = Request::Map { address: target, since: ask.since };
+        let id = out.call(ask.hop.peer.clone(), known, request, CALL_TIMEOUT);
+        self.calls.insert(id, target);
+        lookup.asks.insert(id, ask);
+    }
+
+    /// Accepts what holds of `correction`, and says whom to visit next.
+    fn handle_correction(
+        &mut self,
+        now: Time,
+        out: &mut Outbox,
+        target: Address,
+        lookup: &mut Lookup,
+        mut ask: Ask,
+        correction: Correction,
+    ) -> Option<Hop> {
+        self.received.corrections += 1;
+        let terms = self.map.ended_terms();
+        let verdict = self.map.correct(&self.network, &correction);
+        if self.map.ended_terms() >= terms + STEPS_PER_CORRECTION / 2 {
+            lookup.walk.renew(now, &ask.hop);
+        }
+        if self.follow_up(&mut ask, &correction, verdict) && lookup.walk.repeat(&ask.hop) {
+            self.ask(out, target, lookup, ask);
+            return None;
+        }
+        self.learn_contacts(&target, correction.contacts);
+        let offered = correction.section.filter(|section| section.prefix().covers(&target));
+        let error = match (verdict, offered) {
+            (Err(Rejected::Rival), _) => LookupError::Fork,
+            (_, Some(section)) if section.generation < ask.known => LookupError::Behind,
+            (Ok(()), Some(_)) if self.satisfy(&target, lookup) => return None,
+            (Ok(()), Some(_)) => LookupError::Behind,
+            _ => LookupError::Unproved,
+        };
+        lookup.error = lookup.error.max(error);
+        if error >= LookupError::Behind {
+            lookup.behind.insert(ask.hop.trail);
+        }
+        (lookup.behind.len() < TRAILS_BEHIND).then(|| lookup.walk.elsewhere(now)).flatten()
+    }
+
+    /// Changes `ask` into the next question for the same node, if there is one.
+    fn follow_up(
+        &self,
+        ask: &mut Ask,
+        correction: &Correction,
+        verdict: Result<(), Rejected>,
+    ) -> bool {
+        let since = match (verdict, correction.steps.last()) {
+            (Ok(()), Some(last)) if correction.section.is_none() => {
+                Some(last.header.generation).filter(|since| *since > ask.since)
+            }
+            (Err(Rejected::Unconnected(signers)), _) if !ask.rewound => {
+                // After a merge, the proof comes through the other side, which we may know less of.
+                let other_side = self.map.anchor(&signers.first()).1.generation;
+                // Otherwise it is forged or a rival, and only the step where it parts can tell.
+                ask.rewound = other_side >= ask.since;
+                let since = if ask.rewound { self.map.start() } else { Some(other_side) };
+                since.filter(|since| *since < ask.since)
+            }
+            _ => None,
+        };
+        since.map(|since| ask.since = since).is_some()
+    }
+
+    /// Answers those who wait for the section of `target`, and says whether that was all of them.
+    fn satisfy(&mut self, target: &Address, lookup: &mut Lookup) -> bool {
+        let Some(section) = self.map.section(target) else { return false };
+        let range = section.prefix().first()..=section.prefix().last();
+        let met = lookup.wanted.extract_if(range.clone(), |_, at| *at <= section.generation);
+        self.done.extend(met.map(|(address, _)| (address, Ok(()))));
+        lookup.wanted.range(range).next().is_none()
+    }
+
+    fn learn_contacts(&mut self, target: &Address, contacts: Vec<Contact>) {
+        let Some(section) = &self.map.anchor(target).1.last_seen else { return };
+        let mut keys = section.keys();
+        for contact in contacts.into_iter().filter(|contact| keys.remove(&contact.peer.key)) {
+            self.book.learn(&self.network, contact);
+        }
+        if self.book.count() > self.sweep_book_at {
+            let sections = self.map.anchors().values().filter_map(|a| a.last_seen.as_ref());
+            let keep: BTreeSet<_> = sections.flat_map(|s| s.keys()).chain(self.own).collect();
+            self.book.retain(|key| keep.contains(key));
+            self.sweep_book_at = 2 * self.book.count() + BOOK_SLACK;
+        }
+    }
+
+    /// Puts a lookup back, or ends it.
+    fn settle(&mut self, now: Time, out: &mut Outbox, target: Address, lookup: Lookup) {
+        let prefix = self.map.anchor(&target).0;
+        let wanted = lookup.wanted.range(prefix.first()..=prefix.last()).next().is_some();
+        let hopeful = !lookup.asks.is_empty() && lookup.behind.len() < TRAILS_BEHIND;
+        if wanted && hopeful && !lookup.walk.is_over(now) {
+            self.timers.insert((lookup.walk.due(), target));
+            self.lookups.insert(target, lookup);
+            return;
+        }
+        for id in lookup.asks.into_keys() {
+            self.calls.remove(&id);
+            out.cancel(id);
+        }
+        for (address, at_least) in lookup.wanted {
+            if prefix.covers(&address) {
+                self.done.push_back((address, Err(lookup.error)));
+            } else {
+                self.refresh(now, out, address, at_least, Vec::new());
+            }
+        }
     }
 }

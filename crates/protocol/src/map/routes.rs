@@ -1,27 +1,251 @@
 //! A node's live leads for each bit of its prefix.
-#![allow(unused, missing_docs)]
-use super::Lead;
-use crate::contact::Book;
-use crate::history::Section;
-use crate::io::{CallId, CallResult, Context};
-use crate::{Address, Time};
+//!
+//! For each bit there is a *bucket*: the addresses that share the bits before it with the node,
+//! and differ in that one. Any node in it is at least one bit closer to every address in it, so
+//! one live contact reaches any section in as many hops as a prefix has bits, and mostly fewer.
+//!
+//! A bucket has a few *routes*. Each aims at a random address in the bucket, and is checked by
+//! asking its lead for leads to that aim. A closer one takes over once it has answered too, so
+//! leads spread evenly over the bucket instead of piling onto the network's first nodes. A route
+//! whose lead is silent starts again from a member of the section or from another route. It keeps
+//! the silent lead until it has a better one, or a partition would leave nobody to call afterwards.
+//!
+//! Routes are checked in turn, at one rate however many there are. Leads are taken only from
+//! nodes that were asked, so a stranger cannot plant one, and a lying lead can pass on only its
+//! own route or one that has no live lead.
 
-pub struct Routes {}
+use std::time::Duration;
+
+use super::Lead;
+use super::walk::CALL_TIMEOUT;
+use crate::contact::Book;
+use crate::disk::{DiskOp, Record};
+use crate::history::{Mark, Section};
+use crate::io::{CallId, CallResult, Context};
+use crate::wire::{Reply, Request, Response};
+use crate::{Address, Prefix, Time};
+
+/// At 4% churn an hour, all three are dead together about once in a million lookups.
+const ROUTES_PER_BIT: usize = 3;
+/// The time between checks. Each may cost both ends a new connection, or 0.06% of a core in all.
+const CHECK_EVERY: Duration = Duration::from_secs(15);
+/// The first pause of a route without a live lead. It doubles, up to the route's usual turn.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+struct Route {
+    bucket: Prefix,
+    aim: Address,
+    /// In the bucket.
+    lead: Option<Lead>,
+    /// Whether the lead has not been found silent.
+    live: bool,
+    /// A node that is said to be closer to the aim, and is asked next.
+    closer: Option<Lead>,
+    /// Checks since the route last had a live lead.
+    tries: u32,
+    due: Time,
+    call: Option<(CallId, Lead)>,
+}
+
+/// The way from one node to every other section.
+#[derive(Debug)]
+pub struct Routes {
+    /// [`ROUTES_PER_BIT`] for each bit, in order.
+    routes: Vec<Route>,
+    /// From the last run, until the node has a prefix to sort them by.
+    saved: Vec<Lead>,
+    due: Option<Time>,
+    rng: fastrand::Rng,
+}
 
 impl Routes {
+    /// Starts from the last [`Record::Leads`].
     pub fn new(saved: Vec<Lead>, rng: fastrand::Rng) -> Self {
-        Self {}
+        Self { routes: Vec::new(), saved, due: None, rng }
     }
-    pub fn handle_section(&mut self, cx: &mut Context, before: Option<&Section>) {}
+
+    /// Follows splits and merges. The members of `before` that a split has taken away are the
+    /// first leads into their side, so the book must still know them.
+    pub fn handle_section(&mut self, cx: &mut Context, before: Option<&Section>) {
+        let count = usize::from(cx.section.prefix().depth()) * ROUTES_PER_BIT;
+        if count == self.routes.len() {
+            return;
+        }
+        self.routes.truncate(count);
+        let mut known = std::mem::take(&mut self.saved);
+        let parted = before.into_iter().flat_map(|section| section.adults());
+        known.extend(parted.filter_map(|(address, m)| Lead::to(*address, &m.key, cx.book)));
+        self.rng.shuffle(&mut known);
+        for index in self.routes.len()..count {
+            let bit = (index / ROUTES_PER_BIT) as u8;
+            let bucket = Prefix::of(&cx.address.flip(bit), bit + 1);
+            let lead = known.extract_if(.., |lead| bucket.covers(&lead.address)).next();
+            let pause = match lead {
+                Some(_) => (CHECK_EVERY * count as u32).mul_f32(self.rng.f32()),
+                // The first answer usually fills the whole bucket.
+                None => 2 * RETRY_AFTER * (index % ROUTES_PER_BIT) as u32,
+            };
+            let (aim, live, due) = (self.address_in(bucket), lead.is_some(), cx.now + pause);
+            let route = Route { bucket, aim, lead, live, closer: None, tries: 0, due, call: None };
+            self.routes.push(route);
+        }
+        self.save(cx);
+        self.schedule();
+    }
+
+    /// The closest nodes to `target` that this node knows, its section's adults included.
     pub fn leads(&self, section: &Section, book: &Book, target: &Address) -> Vec<Lead> {
-        Vec::new()
+        let adults = section.closest(target, Lead::PER_ANSWER).into_iter();
+        let mut leads: Vec<_> = adults.filter_map(|(at, key)| Lead::to(at, &key, book)).collect();
+        for bucket in self.routes.chunks(ROUTES_PER_BIT) {
+            let all_silent = !bucket.iter().any(|route| route.live);
+            leads.extend(
+                bucket.iter().filter(|r| r.live || all_silent).flat_map(|r| r.lead.clone()),
+            );
+        }
+        leads.extend_from_slice(&self.saved);
+        leads.sort_by_key(|lead| lead.address.distance(target));
+        leads.dedup();
+        leads.truncate(Lead::PER_ANSWER);
+        leads
     }
+
+    /// Whether the call is a route's.
     pub fn awaits(&self, id: CallId) -> bool {
-        false
+        self.caller(id).is_some()
     }
-    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {}
-    pub fn handle_timeout(&mut self, cx: &mut Context) {}
+
+    /// Takes the result of a check.
+    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
+        let Some(index) = self.caller(id) else { return };
+        let Some((_, asked)) = self.routes[index].call.take() else { return };
+        let changed = match result {
+            Ok(Reply { mark, response: Response::Leads(leads) })
+                if mark.prefix.covers(&asked.address) =>
+            {
+                self.answered(cx, index, asked, Lead::screen(leads).collect())
+            }
+            _ => {
+                self.silent(cx.now, index, &asked);
+                false
+            }
+        };
+        let (turn, route) = (self.turn(), &mut self.routes[index]);
+        route.tries = if route.live { 0 } else { route.tries.saturating_add(1) };
+        let retry = RETRY_AFTER.saturating_mul(2u32.saturating_pow(route.tries / 2));
+        let pause = if route.live { turn } else { retry.min(turn) };
+        route.due = cx.now + pause.mul_f32(0.9 + self.rng.f32() / 5.0);
+        if changed {
+            self.save(cx);
+        }
+        self.schedule();
+    }
+
+    /// Checks the routes whose turn it is.
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
+        for index in 0..self.routes.len() {
+            if self.routes[index].call.is_some() || self.routes[index].due > cx.now {
+                continue;
+            }
+            let (whom, route) = (self.whom(cx, index), &mut self.routes[index]);
+            route.due = cx.now + CHECK_EVERY;
+            route.call = whom.map(|lead| {
+                let request = Request::Leads(route.aim);
+                (cx.out.call(lead.peer.clone(), Mark::default(), request, CALL_TIMEOUT), lead)
+            });
+        }
+        self.schedule();
+    }
+
+    /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        self.due
+    }
+
+    fn whom(&mut self, cx: &Context, index: usize) -> Option<Lead> {
+        let route = &mut self.routes[index];
+        if route.closer.is_some() || route.live {
+            return route.closer.take().or_else(|| route.lead.clone());
+        }
+        // Mostly a member. But they may all have lost the bucket, or it may have come back.
+        let stranger = match self.rng.u8(..4) {
+            _ if route.tries < 2 => None,
+            0 => route.lead.clone(),
+            1 => self.rng.choice(&self.routes).and_then(|other| other.lead.clone()),
+            _ => None,
+        };
+        stranger.or_else(|| {
+            let others = cx.section.adults().filter(|(address, _)| **address != cx.address);
+            let others: Vec<_> = others.collect();
+            let (address, member) = self.rng.choice(others)?;
+            Lead::to(*address, &member.key, cx.book)
+        })
+    }
+
+    /// Says whether a lead has changed.
+    fn answered(&mut self, cx: &Context, index: usize, asked: Lead, mut leads: Vec<Lead>) -> bool {
+        leads.retain(|lead| !cx.section.prefix().covers(&lead.address));
+        leads.retain(|lead| self.routes.iter().all(|route| route.lead.as_ref() != Some(lead)));
+        self.rng.shuffle(&mut leads);
+        let route = &mut self.routes[index];
+        let (bucket, aim) = (route.bucket, route.aim);
+        let mut changed = false;
+        if bucket.covers(&asked.address) {
+            changed = route.lead.replace(asked.clone()).as_ref() != Some(&asked);
+            route.live = true;
+        }
+        leads.sort_by_key(|lead| !bucket.covers(&lead.address));
+        let closer = |lead: &mut Lead| lead.address.distance(&aim) < asked.address.distance(&aim);
+        route.closer = leads.extract_if(.., closer).next();
+
+        // A node that has just joined takes a member's leads on trust, and checks them in turn.
+        let (turn, mut spare) = (self.turn(), leads.into_iter());
+        let unfilled = |r: &&mut Route| r.bucket == bucket && r.lead.is_none();
+        for route in self.routes.iter_mut().filter(unfilled) {
+            route.lead = route.closer.take_if(|lead| bucket.covers(&lead.address));
+            route.lead = route.lead.take().or_else(|| spare.find(|l| bucket.covers(&l.address)));
+            if route.lead.is_some() {
+                (route.live, route.due) = (true, cx.now + turn.mul_f32(self.rng.f32()));
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    /// Nodes fail together, so the death of a lead brings forward the checks of its bucket.
+    fn silent(&mut self, now: Time, index: usize, asked: &Lead) {
+        let route = &mut self.routes[index];
+        if route.live && route.lead.as_ref() == Some(asked) {
+            route.live = false;
+            let bucket = route.bucket;
+            for route in self.routes.iter_mut().filter(|r| r.bucket == bucket && r.live) {
+                (route.closer, route.due) = (None, now);
+            }
+        }
+    }
+
+    /// The time between two checks of one route.
+    fn turn(&self) -> Duration {
+        CHECK_EVERY * self.routes.len() as u32
+    }
+
+    fn address_in(&mut self, bucket: Prefix) -> Address {
+        let (first, last) = (bucket.first().0, bucket.last().0);
+        Address(std::array::from_fn(|i| first[i] | (last[i] & self.rng.u8(..))))
+    }
+
+    fn caller(&self, id: CallId) -> Option<usize> {
+        self.routes.iter().position(|route| route.call.as_ref().is_some_and(|call| call.0 == id))
+    }
+
+    fn schedule(&mut self) {
+        self.due = self.routes.iter().filter(|r| r.call.is_none()).map(|route| route.due).min();
+    }
+
+    /// Nothing waits for the write: leads are only hints.
+    fn save(&self, cx: &mut Context) {
+        let leads = self.routes.iter().filter_map(|route| route.lead.clone()).collect();
+        cx.out.disk(DiskOp::Append(vec![Record::Leads(leads)]));
     }
 }

@@ -134,10 +134,54 @@ impl Map {
         std::mem::take(&mut self.fresh_steps)
     }
 
+    /// How many terms the map has seen end. It grows with every step accepted.
+    pub(super) fn ended_terms(&self) -> usize {
+        self.ended.len()
+    }
+
+    /// The generation before the earliest step accepted. No rival can be told from before it.
+    pub(super) fn start(&self) -> Option<Generation> {
+        self.ended.values().map(|end| end.generation.saturating_sub(1)).min()
+    }
+
+    /// Moves up to a trusted `checkpoint` wherever that is not behind this map.
+    pub fn skip_to(&mut self, checkpoint: &Self) {
+        let mut anchors = BTreeMap::new();
+        let both = self.anchors.keys().chain(checkpoint.anchors.keys());
+        let mut regions: Vec<Prefix> = both.copied().collect();
+        regions.sort_unstable();
+        regions.dedup_by(|inner, outer| outer.contains(*inner));
+        for region in regions {
+            let latest = |map: &Self| map.overlapping(region).map(|(_, a)| a.generation).max();
+            let head = |map: &Self| map.anchor(&region.first()).1.head;
+            if latest(self) > latest(checkpoint) || head(self) == head(checkpoint) {
+                anchors.extend(self.overlapping(region).map(|(p, anchor)| (*p, anchor.clone())));
+                continue;
+            }
+            for (prefix, anchor) in checkpoint.overlapping(region) {
+                let old = self.anchor(&prefix.first()).1.last_seen.clone();
+                let last_seen = old
+                    .filter(|s| s.prefix().contains(*prefix) && s.generation < anchor.generation);
+                anchors.insert(*prefix, Anchor { last_seen, ..anchor.clone() });
+            }
+        }
+        self.anchors = anchors;
+    }
+
+    /// Whether two certified histories have been seen for `address`.
+    pub fn is_forked(&self, address: &Address) -> bool {
+        self.rivals().any(|rivals| rivals.prefix().covers(address))
+    }
+
     /// Accepts as much of a correction as holds. What is known already is not verified again.
     pub fn correct(&mut self, network: &Network, correction: &Correction) -> Result<(), Rejected> {
         for step in &correction.steps {
-            self.accept_entry(step, || step.verify(network))?;
+            match self.accept_entry(step, || step.verify(network)) {
+                // After a merge, a proof may start before the checkpoint of the other side.
+                Err(Rejected::Unconnected(signers))
+                    if step.header.generation <= self.anchor(&signers.first()).1.generation => {}
+                result => result?,
+            }
         }
         match &correction.section {
             Some(section @ Section { certified: Some(certified), .. }) => {
@@ -232,7 +276,8 @@ impl Map {
         replaced.map(|(_, a)| a).find(|a| a.generation >= header.generation).map(|a| a.head)
     }
 
-    fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = (&Prefix, &Anchor)> {
+    /// The anchors that share an address with `prefix`.
+    pub(super) fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = (&Prefix, &Anchor)> {
         let first = self.anchor(&prefix.first()).0;
         self.anchors.range(first..).take_while(move |(other, _)| other.overlaps(prefix))
     }

@@ -1,0 +1,50 @@
+//! Where a lookup starts.
+
+use super::Map;
+use crate::contact::Book;
+use crate::history::Section;
+use crate::{Address, Peer, Prefix};
+
+/// Members asked before the lookup tries other sections too. Three are seldom all gone.
+const FIRST_MEMBERS: usize = 3;
+/// Sections whose members may be asked the way, and how many members of each.
+const NEIGHBOURS: usize = 4;
+
+/// Whom to ask for `target`: a few members of its section as last seen, and then in turn members
+/// of the closest other sections, the `fallback` peers and the section's other members. The order
+/// within each group is drawn afresh, so that no stale or lying node is always asked first.
+pub(crate) fn seeds(
+    map: &Map,
+    book: &Book,
+    fallback: &[Peer],
+    target: &Address,
+    rng: &mut fastrand::Rng,
+) -> Vec<Peer> {
+    let mut shuffled = |mut peers: Vec<Peer>| {
+        rng.shuffle(&mut peers);
+        peers
+    };
+    let (prefix, anchor) = map.anchor(target);
+    let mut seeds = shuffled(members(anchor.last_seen.as_ref(), prefix, book));
+    let others = seeds.split_off(FIRST_MEMBERS.min(seeds.len()));
+
+    let siblings = (1..=prefix.depth()).rev().filter_map(|depth| prefix.truncate(depth).sibling());
+    let near = (siblings.flat_map(|sibling| map.overlapping(sibling)))
+        .map(|(prefix, anchor)| members(anchor.last_seen.as_ref(), *prefix, book))
+        .filter(|members| !members.is_empty())
+        .take(NEIGHBOURS)
+        .flat_map(|members| shuffled(members).into_iter().take(NEIGHBOURS))
+        .collect();
+
+    let mut groups = [near, shuffled(fallback.to_vec()), others].map(Vec::into_iter);
+    while groups.iter().any(|group| group.len() > 0) {
+        seeds.extend(groups.iter_mut().filter_map(Iterator::next));
+    }
+    seeds
+}
+
+/// The members under `prefix` that can be dialled.
+fn members(section: Option<&Section>, prefix: Prefix, book: &Book) -> Vec<Peer> {
+    let members = section.into_iter().flat_map(|s| s.members.range(prefix.first()..=prefix.last()));
+    members.filter_map(|(_, member)| Some(book.get(&member.key)?.peer.clone())).collect()
+}
