@@ -15,6 +15,13 @@ use crate::{Address, Network, Peer, PublicKey, SecretKey};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(pub Duration);
 
+impl Time {
+    /// Whether there is a deadline, and it has come.
+    pub fn reached(self, deadline: Option<Self>) -> bool {
+        deadline.is_some_and(|deadline| deadline <= self)
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 

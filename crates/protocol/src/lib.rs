@@ -19,6 +19,7 @@ pub mod disk;
 pub mod elder;
 pub mod history;
 pub mod io;
+mod liveness;
 pub mod map;
 pub mod network;
 pub mod node;

@@ -1,5 +1,345 @@
-//! What an elder does: deciding the next entry, and gathering what should be in it.
+//! What an elder does: it observes, gathers what should be in the next entry, and votes.
+//!
+//! - [`agenda`] holds the requests and evidence, and makes changes of them.
+//! - [`envoy`] deals with the other side of a merge.
+//! - [`voter`] decides one entry after another, and confirms generations.
 
+mod agenda;
+mod envoy;
+mod throttle;
 mod voter;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use agenda::Agenda;
+use envoy::Envoy;
+use throttle::Throttle;
 pub use voter::{Logged, Message};
+use voter::{Voter, VoterEvent};
+
+use crate::disk::DiskResult;
+use crate::history::{Change, Entry, Finding, Invalid, Join, Mark, Report, Role, Section, Wish};
+use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
+use crate::liveness::Liveness;
+use crate::map::Map;
+use crate::wire::{Note, Notice, Refusal, Request};
+use crate::{Address, Contact, PublicKey, Time, Zone};
+
+/// How often an elder reviews what it finds, and says it again.
+const TICK: Duration = Duration::from_secs(1);
+/// Ticks for which an adult may answer probes and still hold the section up, by not getting ready
+/// or not voting, before it is found unfit.
+const UNFIT_AFTER: u32 = 4;
+/// Admissions of one address that come without a wait, and the first wait after them.
+const ADMISSIONS: (u32, Duration) = (2, Duration::from_secs(5));
+/// The same for promotions after a demotion.
+const PROMOTIONS: (u32, Duration) = (0, Duration::from_secs(60));
+
+/// What the node's other parts have observed.
+pub(crate) struct Senses<'a> {
+    pub liveness: &'a Liveness,
+    pub map: &'a Map,
+    pub custody: &'a crate::custody::Custody,
+}
+
+/// What an elder needs its node to do.
+pub(crate) enum Need {
+    /// Apply and announce this entry.
+    Decided(Entry),
+    /// Catch up: this member is further on.
+    Behind(PublicKey, Mark),
+    /// Fetch the section of this address afresh, and call [`Elder::handle_located`].
+    Locate(Address),
+}
+
+/// A node's duties while its key has a seat.
+pub(crate) struct Elder {
+    voter: Voter,
+    agenda: Agenda,
+    envoy: Envoy,
+    admissions: Throttle,
+    promotions: Throttle,
+    /// Ticks for which each adult has held the section up, in this term.
+    delays: BTreeMap<Address, u32>,
+    /// Statements for the next slot from members that got there first: one of each kind.
+    early: BTreeMap<(PublicKey, bool), Note>,
+    /// What this elder has reported in this slot.
+    findings: BTreeSet<Finding>,
+    /// Whether this slot is younger than a tick.
+    fresh: bool,
+    next_tick: Time,
+    lookups: Vec<Address>,
+    /// Whether the findings or the agenda may have changed since the last [`Elder::poll`].
+    stirred: bool,
+}
+
+impl Elder {
+    pub fn new(cx: &mut Context, log: Vec<Logged>, restarted: bool) -> Self {
+        Self {
+            voter: Voter::new(cx, log, restarted),
+            agenda: Agenda::new(cx.network, cx.section),
+            envoy: Envoy::default(),
+            admissions: Throttle::new(ADMISSIONS.0, ADMISSIONS.1),
+            promotions: Throttle::new(PROMOTIONS.0, PROMOTIONS.1),
+            delays: BTreeMap::new(),
+            early: BTreeMap::new(),
+            findings: BTreeSet::new(),
+            fresh: true,
+            next_tick: cx.now + TICK,
+            lookups: Vec::new(),
+            stirred: true,
+        }
+    }
+
+    /// The seat has ended. Evidence against liars goes to the new elders.
+    pub fn retire(mut self, cx: &mut Context) {
+        self.agenda.handle_section(cx.network, cx.section);
+        self.pass_on_bans(cx);
+        self.voter.retire(cx);
+    }
+
+    pub fn handle_section(&mut self, cx: &mut Context, before: &Section, liveness: &mut Liveness) {
+        let section = cx.section;
+        for (address, member) in section.members.iter().filter(|(_, m)| m.role == Role::Newcomer) {
+            match before.members.get(address) {
+                None => self.admissions.record(cx.now, *address),
+                Some(was) if was.role == Role::Adult => self.promotions.record(cx.now, *address),
+                Some(_) => {}
+            }
+        }
+        let same_term = section.authority == before.authority;
+        self.delays.retain(|a, _| same_term && section.unfit.get(a) == before.unfit.get(a));
+        if (section.prefix(), section.pledge) != (before.prefix(), before.pledge) {
+            self.envoy.hurry();
+        }
+        self.agenda.handle_section(cx.network, section);
+        self.voter.handle_section(cx);
+        self.pass_on_bans(cx);
+        self.findings.clear();
+        (self.fresh, self.next_tick, self.stirred) = (true, cx.now + TICK, true);
+        for ((from, _), note) in std::mem::take(&mut self.early) {
+            self.handle_note(cx, from, note, liveness);
+        }
+    }
+
+    fn pass_on_bans(&self, cx: &mut Context) {
+        for evidence in self.agenda.bans() {
+            cx.notify_elders(&Notice::Equivocation(Box::new(*evidence)));
+        }
+    }
+
+    /// The contact that came with the pending join of `address`.
+    pub fn applicant(&self, address: &Address) -> Option<&Contact> {
+        self.agenda.contact(address)
+    }
+
+    pub fn handle_join(
+        &mut self,
+        cx: &Context,
+        from: Origin,
+        join: Join,
+        contact: Contact,
+    ) -> Result<(), Refusal> {
+        let address = cx.section.joiner(cx.network, &join).map_err(Refusal::Invalid)?;
+        let observed = Zone::of_ip(from.ip);
+        if from.key != join.key {
+            return Err(Refusal::Invalid(Invalid::Forged));
+        } else if join.invitation.zone.is_none() && join.zone != observed {
+            return Err(Refusal::Zone(observed));
+        } else if !self.admissions.allows(cx.now, &address) {
+            return Err(Refusal::TooSoon);
+        }
+        self.stirred = true;
+        self.agenda.add_join(cx.network, address, join, contact)
+    }
+
+    /// Takes [`Request::Recall`] and [`Request::Confirm`].
+    pub fn handle_request(&mut self, cx: &mut Context, id: RequestId, from: PublicKey, request: Request) {
+        self.voter.handle_request(cx, id, from, request);
+    }
+
+    pub fn handle_note(&mut self, cx: &mut Context, from: PublicKey, note: Note, liveness: &mut Liveness) {
+        match note.notice {
+            Notice::Consensus(message) => self.voter.handle_message(cx, from, note.mark, message),
+            Notice::Merge => self.envoy.handle_ask(cx.section, note.mark.prefix),
+            _ if !cx.section.knows(&from) => {}
+            Notice::Suspect(addresses) => {
+                let at_most = cx.section.members.len();
+                addresses.into_iter().take(at_most).for_each(|a| liveness.check(cx, a));
+            }
+            Notice::Report(_) | Notice::Ready(_) if note.mark != cx.section.mark() => {
+                if note.mark.generation > cx.section.generation {
+                    self.early.insert((from, matches!(note.notice, Notice::Ready(_))), note);
+                }
+            }
+            // A notice has no answer. What is turned down here is late or a lie, and an honest
+            // sender repeats itself for as long as it matters.
+            notice => self.stirred |= self.take_up(cx, from, notice, liveness).is_ok(),
+        }
+    }
+
+    fn take_up(
+        &mut self,
+        cx: &Context,
+        from: PublicKey,
+        notice: Notice,
+        liveness: &mut Liveness,
+    ) -> Result<(), Invalid> {
+        let (network, section) = (cx.network, cx.section);
+        match notice {
+            Notice::Report(report) => {
+                let findings = report.findings.clone();
+                self.agenda.add_report(network, section, &from, report)?;
+                for finding in findings {
+                    if let Finding::Unreachable(address) = finding {
+                        liveness.check(cx, address);
+                    }
+                }
+                Ok(())
+            }
+            Notice::Ready(signature) => self.agenda.add_ready(network, &from, signature),
+            Notice::Petition(petition)
+                if petition.wish == Wish::Leave || self.promotions.allows(cx.now, &petition.address) =>
+            {
+                self.agenda.add_petition(network, section, petition)
+            }
+            Notice::Equivocation(evidence) => self.agenda.add_ban(network, section, *evidence),
+            _ => Err(Invalid::NotDue),
+        }
+    }
+
+    /// A lookup that this elder may have asked for has succeeded.
+    pub fn handle_located(&mut self, cx: &mut Context, address: Address, found: &Section) {
+        if cx.section.prefix().sibling().is_some_and(|sibling| sibling.first() == address) {
+            self.envoy.handle_sibling(cx, found);
+        }
+        self.stirred = true;
+    }
+
+    /// The failure detector has changed its mind.
+    pub fn handle_suspects(&mut self, liveness: &Liveness) {
+        self.voter.set_absent(liveness.suspects().map(|(_, key)| key).collect());
+        self.stirred = true;
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.voter.awaits(id) || self.envoy.awaits(id)
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
+        if self.envoy.awaits(id) {
+            self.envoy.handle_reply(id, &result);
+            self.stirred = true;
+        } else {
+            self.voter.handle_reply(cx, id, result);
+        }
+    }
+
+    pub fn awaits_disk(&self, id: DiskId) -> bool {
+        self.voter.awaits_disk(id)
+    }
+
+    pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
+        self.voter.handle_disk(cx, id, result);
+    }
+
+    pub fn poll_timeout(&self, section: &Section) -> Option<Time> {
+        earliest([Some(self.next_tick), self.voter.poll_timeout(), self.envoy.poll_timeout(section)])
+    }
+
+    pub fn handle_timeout(&mut self, cx: &mut Context, liveness: &mut Liveness) {
+        if cx.now.reached(self.voter.poll_timeout()) {
+            self.voter.handle_timeout(cx);
+        }
+        if cx.now.reached(self.envoy.poll_timeout(cx.section)) {
+            self.lookups = self.envoy.take_lookups(cx.now, cx.section);
+        }
+        if self.next_tick <= cx.now {
+            (self.fresh, self.next_tick, self.stirred) = (false, cx.now + TICK, true);
+            self.count_delays(cx, liveness);
+            if !self.findings.is_empty() {
+                self.report(cx);
+            }
+        }
+    }
+
+    /// Only an adult that answers is charged. One that is dead is removed instead, and keeps its
+    /// rank: if every crash cost rank, seats would drift to whoever stays online, liars included.
+    fn count_delays(&mut self, cx: &Context, liveness: &mut Liveness) {
+        let late: BTreeSet<_> = self.agenda.unready().chain(self.voter.silent()).collect();
+        for address in late {
+            liveness.check(cx, address);
+            if cx.section.members.get(&address).is_some_and(|m| liveness.answers(cx.now, &m.key)) {
+                let delays = self.delays.entry(address).or_default();
+                *delays = delays.saturating_add(1);
+            }
+        }
+    }
+
+    /// Reports and proposes whatever has become due, and says what the node must do next.
+    pub fn poll(&mut self, cx: &mut Context, senses: &Senses) -> Option<Need> {
+        loop {
+            if std::mem::take(&mut self.stirred) {
+                let findings = self.find(cx, senses);
+                if findings != self.findings {
+                    self.findings = findings;
+                    self.report(cx);
+                }
+                if self.next_change(cx, senses.map).is_some() {
+                    self.voter.wake(cx);
+                }
+            }
+            if self.voter.wants_change() {
+                let change = self.next_change(cx, senses.map);
+                self.voter.offer(cx, change);
+            }
+            match self.voter.poll_event() {
+                Some(VoterEvent::Decided(entry)) => return Some(Need::Decided(entry)),
+                Some(VoterEvent::Behind(key, mark)) => return Some(Need::Behind(key, mark)),
+                Some(VoterEvent::Equivocation(evidence)) => {
+                    // The voter may already be banned, or belong to the other child of a split.
+                    self.stirred |= self.agenda.add_ban(cx.network, cx.section, *evidence).is_ok();
+                    cx.notify_elders(&Notice::Equivocation(evidence));
+                }
+                None => return self.lookups.pop().map(Need::Locate),
+            }
+        }
+    }
+
+    fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Finding> {
+        let section = cx.section;
+        let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
+        let unreachable = senses.liveness.unreachable().filter(is_member);
+        // Ranking last changes nothing for the one who already does.
+        let last = section.unfit.iter().max_by_key(|(address, at)| (*at, *address)).map(|(a, _)| a);
+        let unfit = self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
+        (self.envoy.findings(section, senses.map))
+            .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
+            .chain(unfit.map(|(address, _)| Finding::Unfit(*address)))
+            .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
+            .take(Report::MAX_FINDINGS)
+            .collect()
+    }
+
+    fn report(&mut self, cx: &mut Context) {
+        let report = Report::new(cx.network, cx.key, self.agenda.slot(), self.findings.clone());
+        cx.notify_elders(&Notice::Report(report.clone()));
+        let added = self.agenda.add_report(cx.network, cx.section, &cx.key.public(), report);
+        added.expect("an elder's own report is sound");
+    }
+
+    /// A succession goes first. While its "ready" statements are on their way, all else waits for
+    /// a tick: they are good for one slot only, so steady churn could otherwise outrun them.
+    fn next_change(&self, cx: &Context, map: &Map) -> Option<Change> {
+        let (network, section) = (cx.network, cx.section);
+        self.agenda.succession().or_else(|| {
+            if self.fresh && self.agenda.unready().next().is_some() {
+                return None;
+            }
+            let sibling = section.prefix().sibling().and_then(|side| map.section(&side.first()));
+            let merge = self.agenda.merge(network, section, sibling);
+            merge.or_else(|| self.agenda.batch(network, section))
+        })
+    }
+}

@@ -111,9 +111,19 @@ impl State {
         self.members.values().map(|member| member.key).chain(seated).collect()
     }
 
+    /// Whether `key` is one of [`Self::keys`].
+    pub fn knows(&self, key: &PublicKey) -> bool {
+        self.authority.index_of(key).is_some() || self.member_with(key).is_some()
+    }
+
+    /// Whether the member at `address` has this key.
+    pub fn is_member(&self, address: &Address, key: &PublicKey) -> bool {
+        self.members.get(address).is_some_and(|member| member.key == *key)
+    }
+
     /// Whether the elder in `seat` is still a member.
     pub fn is_present(&self, seat: &Seat) -> bool {
-        self.members.get(&seat.address).is_some_and(|member| member.key == seat.key)
+        self.is_member(&seat.address, &seat.key)
     }
 
     /// The `count` adults closest to `target`, closest first.

@@ -1,97 +1,543 @@
 //! A whole node, as a state machine.
-#![allow(unused)]
+//!
+//! [`Node`] owns no rule of its own. It hands each event to the part that waits for it, and
+//! afterwards lets the parts see what the others have made of it.
+//!
+//! | part | owns |
+//! |---|---|
+//! | `chain` | the verified section and its proof |
+//! | `follower` | when to catch up |
+//! | `archive` | the entries on disk |
+//! | `directory` | how to reach the members |
+//! | `applicant`, `member` | what the node asks of the elders |
+//! | [`Routes`] | leads into other sections |
+//! | `Liveness` | who answers |
+//! | [`Custody`] | the chunks |
+//! | `Elder` | deciding entries, while the node has a seat |
 
-use crate::disk::{DiskOp, DiskResult, Identity, Journal};
-use crate::history::Section;
-use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
-use crate::map::Rivals;
-use crate::wire::{Call, Note, Refusal};
-use crate::{Address, Network, PublicKey, Reach, Time, custody};
+mod applicant;
+mod archive;
+mod chain;
+mod directory;
+mod follower;
+mod member;
+mod outside;
 
-/// All that a node starts from.
-#[derive(Clone, Debug)]
-pub struct Boot {
-    /// The network of the identity's invite.
-    pub network: Network,
-    /// Who it is. This must be on disk already.
-    pub identity: Identity,
-    /// What it wrote before; empty the first time.
-    pub journal: Journal,
-    /// The address and length of each chunk on its disk.
-    pub chunks: Vec<(Address, u32)>,
-    /// What its owner allows it to use.
-    pub limits: custody::Limits,
-    /// Where it can be dialled.
-    pub reach: Reach,
-    /// Secret, and fresh for every start.
-    pub seed: [u8; 32],
-}
+use std::collections::VecDeque;
+use std::time::Duration;
 
-/// A node's place in its section.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Standing {
-    /// It is catching up, and neither votes nor takes writes.
-    Starting,
-    /// It is no member, and asks to be.
-    Joining,
-    /// It is fetching its share.
-    Newcomer,
-    /// It stores.
-    Adult,
-    /// It has a seat.
-    Elder,
-    /// It has left at its own wish, and can be stopped.
-    Left,
-    /// Its address is banned.
-    Banned,
-}
+use applicant::Applicant;
+use archive::Archive;
+use chain::Chain;
+use directory::Directory;
+use follower::Follower;
+use member::Member;
+pub use outside::{Boot, Event, Standing};
 
-/// What a node's owner may want to know.
-#[derive(Clone, Debug)]
-pub enum Event {
-    /// This is now the node's section. A node that was behind may skip generations.
-    Accepted(Section),
-    /// Its standing has changed.
-    Standing(Standing),
-    /// An elder has refused to admit it. It keeps trying.
-    JoinRefused(Refusal),
-    /// It has seen two certified histories.
-    Rivals(Rivals),
+use crate::crypto::Nonces;
+use crate::custody::{self, Custody};
+use crate::disk::{DiskOp, DiskResult, Record};
+use crate::elder::{Elder, Logged, Need, Senses};
+use crate::history::{Entry, Mark, Role, Section, Wish};
+use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, RequestId, earliest};
+use crate::liveness::Liveness;
+use crate::map::Routes;
+use crate::wire::{Call, Note, Notice, Refusal, Reply, Request, Response};
+use crate::{Address, Contact, PublicKey, Reach, Time};
+
+/// How long a starting member waits for neighbours that do not answer. Safety does not rest on
+/// this: an elder votes only once a quorum has told it where they are, and a client takes a
+/// receipt or a denial only for a generation that it has confirmed.
+const START_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What the node is about, apart from a seat, which can outlast its membership.
+enum Phase {
+    /// Hearing from its neighbours. `log` holds its votes for the slot after its stored head.
+    Starting { log: Vec<Logged>, patience: Option<Time> },
+    Joining(Applicant),
+    Member(Member),
+    /// It has left, or is banned.
+    Out,
 }
 
 /// A node. After any `handle_*`, drain every `poll_*`.
 pub struct Node {
-    out: Outbox,
+    chain: Chain,
+    phase: Phase,
+    elder: Option<Elder>,
+    follower: Follower,
+    archive: Archive,
+    directory: Directory,
+    routes: Routes,
+    liveness: Liveness,
+    custody: Custody,
+    leaving: bool,
+    rng: fastrand::Rng,
+    /// The standing and the number of rivals that the owner was last told of.
+    told: (Standing, usize),
+    events: VecDeque<Event>,
 }
 
-#[allow(missing_docs)]
 impl Node {
+    /// Starts a node.
     pub fn new(now: Time, boot: Boot) -> Self {
-        Self { out: Outbox::default() }
+        let Boot { network, identity, journal, chunks, limits, reach, seed } = boot;
+        let mut nonces = Nonces::new(seed);
+        let chain = Chain::new(network, identity, &journal, nonces.rng());
+        let mut node = Self {
+            phase: Phase::Starting { log: journal.votes, patience: Some(now + START_PATIENCE) },
+            elder: None,
+            follower: Follower::default(),
+            archive: Archive::new(journal.gaps),
+            directory: Directory::new(&chain.network, &chain.identity.key, chain.navigator.book(), reach),
+            routes: Routes::new(journal.leads, nonces.rng()),
+            liveness: Liveness::default(),
+            custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0)),
+            leaving: false,
+            rng: nonces.rng(),
+            told: (Standing::Starting, 0),
+            events: VecDeque::new(),
+            chain,
+        };
+        node.publish_contacts(now);
+        node.liveness.handle_section(&mut node.chain.cx(now));
+        node.routes.handle_section(&mut node.chain.cx(now), None);
+        if !node.chain.section.knows(&node.chain.key()) {
+            node.follower.hurry(now);
+        }
+        node.settle(now);
+        node
     }
-    pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {}
-    pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {}
-    pub fn handle_reply(&mut self, now: Time, id: CallId, result: CallResult) {}
-    pub fn handle_disk(&mut self, now: Time, id: DiskId, result: DiskResult) {}
-    pub fn handle_timeout(&mut self, now: Time) {}
-    pub fn handle_reach(&mut self, now: Time, reach: Reach) {}
-    pub fn leave(&mut self, now: Time) {}
+
+    /// Takes a request, which gets exactly one reply, now or later.
+    pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
+        self.notice_mark(now, from.key, call.known);
+        if let Some(response) = self.serve(now, id, from, call.request) {
+            self.chain.out.reply(id, response);
+        }
+        self.settle(now);
+    }
+
+    /// Gives the response, unless a part has taken it upon itself to reply.
+    fn serve(&mut self, now: Time, id: RequestId, from: Origin, request: Request) -> Option<Response> {
+        let Self { chain, routes, .. } = self;
+        let leads = |to| Response::Leads(routes.leads(&chain.section, chain.navigator.book(), to));
+        Some(match request {
+            Request::Ping => Response::Pong { contacts: self.directory.digest() },
+            Request::Map { .. } if chain.section.generation == 0 && !chain.is_member() => {
+                Response::Refused(Refusal::Starting)
+            }
+            Request::Map { address, since } if chain.section.prefix().covers(&address) => {
+                Response::Map(chain.correction(since))
+            }
+            Request::Map { ref address, .. } | Request::Leads(ref address) => leads(address),
+            Request::Contacts(_) if !chain.section.knows(&from.key) => {
+                Response::Refused(Refusal::Stranger)
+            }
+            Request::Contacts(theirs) => {
+                let mut ours = directory::contacts_of(&chain.section, chain.navigator.book());
+                ours.retain(|contact| !theirs.contains(contact));
+                self.learn(now, theirs);
+                Response::Contacts(ours)
+            }
+            Request::Entries { last, max_bytes } => {
+                self.archive.serve(&mut chain.cx(now), id, last, max_bytes);
+                return None;
+            }
+            Request::Read { .. } | Request::Write { .. } | Request::Custody(_) => {
+                self.custody.handle_request(&mut chain.cx(now), id, from.key, request);
+                return None;
+            }
+            Request::Join(_) | Request::Recall | Request::Confirm { .. } => {
+                return self.serve_as_elder(now, id, from, request);
+            }
+        })
+    }
+
+    fn serve_as_elder(&mut self, now: Time, id: RequestId, from: Origin, request: Request) -> Option<Response> {
+        let cx = &mut self.chain.cx(now);
+        match (&mut self.elder, request) {
+            (None, _) => Some(Response::Refused(match self.phase {
+                Phase::Starting { .. } => Refusal::Starting,
+                _ => Refusal::NotResponsible,
+            })),
+            (Some(elder), Request::Join(join)) => {
+                let taken = elder.handle_join(cx, from, join.0, join.1);
+                Some(taken.map_or_else(Response::Refused, |()| Response::Noted))
+            }
+            (Some(elder), request) => {
+                elder.handle_request(cx, id, from.key, request);
+                None
+            }
+        }
+    }
+
+    /// Takes a one-way message.
+    pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {
+        let (mark, own) = (note.mark, self.chain.section.mark());
+        match note.notice {
+            Notice::Ahead => {}
+            Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
+            Notice::Moved(contact) => self.learn(now, vec![contact]),
+            _ => {
+                // An elder that has decided says no more, so one that is stuck must be told.
+                if is_later(own, mark) && !matches!(note.notice, Notice::Merge) {
+                    self.chain.cx(now).notify(from, Notice::Ahead);
+                }
+                if let Some(elder) = &mut self.elder {
+                    elder.handle_note(&mut self.chain.cx(now), from, note, &mut self.liveness);
+                }
+            }
+        }
+        self.notice_mark(now, from, mark);
+        self.settle(now);
+    }
+
+    /// Takes the end of a call.
+    pub fn handle_reply(&mut self, now: Time, id: CallId, result: CallResult) {
+        let Self { chain, .. } = self;
+        if self.liveness.awaits(id) {
+            let member = self.liveness.handle_reply(&mut chain.cx(now), id, result.is_ok());
+            if let (Some(member), Ok(Reply { mark, response })) = (member, result) {
+                if let (Response::Pong { contacts }, true) = (response, mark == chain.out.mark) {
+                    self.directory.compare(&mut chain.cx(now), member, contacts);
+                }
+                self.notice_mark(now, member, mark);
+            }
+        } else if self.custody.awaits(id) {
+            self.custody.handle_reply(&mut chain.cx(now), id, result);
+        } else if chain.navigator.awaits(id) {
+            chain.navigator.handle_reply(now, &mut chain.out, id, result);
+        } else if self.routes.awaits(id) {
+            self.routes.handle_reply(&mut chain.cx(now), id, result);
+        } else if self.archive.awaits(id) {
+            self.archive.handle_reply(&mut chain.cx(now), result);
+        } else if let Some(elder) = self.elder.as_mut().filter(|elder| elder.awaits(id)) {
+            elder.handle_reply(&mut chain.cx(now), id, result);
+        } else if self.directory.awaits(id) {
+            if let Ok(Reply { response: Response::Contacts(contacts), .. }) = result {
+                self.learn(now, contacts);
+            }
+        } else if let Phase::Joining(applicant) = &mut self.phase
+            && let Some(elder) = applicant.asked(id)
+        {
+            let Ok(Reply { mark, response }) = result else { return };
+            let refusal = applicant.handle_response(response);
+            self.events.extend(refusal.map(Event::JoinRefused));
+            self.notice_mark(now, elder, mark);
+        }
+        self.settle(now);
+    }
+
+    /// Takes the end of work on the disk.
+    pub fn handle_disk(&mut self, now: Time, id: DiskId, result: DiskResult) {
+        let cx = &mut self.chain.cx(now);
+        if self.custody.awaits_disk(id) {
+            self.custody.handle_disk(cx, id, result);
+        } else if let Some(elder) = self.elder.as_mut().filter(|elder| elder.awaits_disk(id)) {
+            elder.handle_disk(cx, id, result);
+        } else if self.archive.awaits_disk(id) {
+            self.archive.handle_disk(cx, id, result, &self.routes, &mut self.rng);
+        }
+        self.settle(now);
+    }
+
+    /// Does what is due. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now: Time) {
+        let Self { chain, .. } = self;
+        if now.reached(self.liveness.poll_timeout()) {
+            self.liveness.handle_timeout(&mut chain.cx(now));
+        }
+        if now.reached(self.custody.poll_timeout()) {
+            self.custody.handle_timeout(&mut chain.cx(now));
+        }
+        if now.reached(chain.navigator.poll_timeout()) {
+            chain.navigator.handle_timeout(now, &mut chain.out);
+        }
+        if now.reached(self.routes.poll_timeout()) {
+            self.routes.handle_timeout(&mut chain.cx(now));
+        }
+        if now.reached(self.archive.poll_timeout()) {
+            self.archive.handle_timeout(&mut chain.cx(now));
+        }
+        if now.reached(self.follower.poll_timeout()) {
+            let target = chain.successor();
+            chain.locate(now, &self.routes, target, self.follower.start(target));
+        }
+        if let Some(elder) = &mut self.elder {
+            elder.handle_timeout(&mut chain.cx(now), &mut self.liveness);
+        }
+        if now.reached(self.phase_timeout()) {
+            self.speak(now);
+        }
+        self.settle(now);
+    }
+
+    fn phase_timeout(&self) -> Option<Time> {
+        match &self.phase {
+            Phase::Starting { patience, .. } => *patience,
+            Phase::Joining(applicant) => Some(applicant.poll_timeout()),
+            Phase::Member(member) => member.poll_timeout(),
+            Phase::Out => None,
+        }
+    }
+
+    /// Asks the elders for whatever the node wants of them.
+    fn speak(&mut self, now: Time) {
+        let cx = &mut self.chain.cx(now);
+        match &mut self.phase {
+            Phase::Starting { patience, .. } => *patience = None,
+            Phase::Joining(applicant) => {
+                if !applicant.was_noted() {
+                    self.follower.poll(now);
+                }
+                applicant.ask(cx, self.directory.own());
+            }
+            Phase::Member(member) => {
+                for notice in member.statements(cx) {
+                    cx.notify_elders(&notice);
+                    if let Some(elder) = &mut self.elder {
+                        let note = Note { mark: cx.section.mark(), notice };
+                        elder.handle_note(cx, cx.key.public(), note, &mut self.liveness);
+                    }
+                }
+            }
+            Phase::Out => {}
+        }
+    }
+
+    /// The node can now be dialled elsewhere.
+    pub fn handle_reach(&mut self, now: Time, reach: Reach) {
+        self.directory.move_to(&self.chain.network, &self.chain.identity.key, reach);
+        self.publish_contacts(now);
+    }
+
+    /// Asks to leave. The node goes on serving and voting until its standing is [`Standing::Left`].
+    pub fn leave(&mut self, now: Time) {
+        self.leaving = true;
+        if let Phase::Joining(_) = self.phase {
+            self.phase = Phase::Out;
+        }
+        self.settle(now);
+    }
+
+    /// The next work for the transport.
     pub fn poll_net(&mut self) -> Option<NetOp> {
-        self.out.poll_net()
+        self.chain.out.poll_net()
     }
+
+    /// The next work for the disk.
     pub fn poll_disk(&mut self) -> Option<(DiskId, DiskOp)> {
-        self.out.poll_disk()
+        self.chain.out.poll_disk()
     }
+
+    /// The next news for the node's owner.
     pub fn poll_event(&mut self) -> Option<Event> {
-        None
+        self.events.pop_front()
     }
+
+    /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        earliest([
+            self.liveness.poll_timeout(),
+            self.custody.poll_timeout(),
+            self.chain.navigator.poll_timeout(),
+            self.routes.poll_timeout(),
+            self.archive.poll_timeout(),
+            self.follower.poll_timeout(),
+            self.elder.as_ref().and_then(|elder| elder.poll_timeout(&self.chain.section)),
+            self.phase_timeout(),
+        ])
     }
+
+    /// The node's place in its section.
     pub fn standing(&self) -> Standing {
-        Standing::Starting
+        let Chain { section, address, .. } = &self.chain;
+        match self.phase {
+            Phase::Starting { .. } => Standing::Starting,
+            _ if self.elder.is_some() => Standing::Elder,
+            Phase::Joining(_) => Standing::Joining,
+            Phase::Member(_) if section.members[address].role == Role::Adult => Standing::Adult,
+            Phase::Member(_) => Standing::Newcomer,
+            Phase::Out if section.banned.contains(address) => Standing::Banned,
+            Phase::Out => Standing::Left,
+        }
     }
+
+    /// The node's section; none until it has seen more than the genesis, unless it is the founder.
     pub fn section(&self) -> Option<&Section> {
-        None
+        Some(&self.chain.section).filter(|section| section.generation > 0 || self.chain.is_member())
     }
+
+    /// What the node stores and has moved.
+    pub fn custody(&self) -> custody::Stats {
+        self.custody.stats()
+    }
+
+    fn notice_mark(&mut self, now: Time, from: PublicKey, mark: Mark) {
+        if is_later(mark, self.chain.section.mark()) {
+            self.follower.behind(now, from);
+        }
+    }
+
+    fn learn(&mut self, now: Time, contacts: Vec<Contact>) {
+        if self.chain.learn(contacts) {
+            self.publish_contacts(now);
+        }
+    }
+
+    fn publish_contacts(&mut self, now: Time) {
+        let Chain { network, identity, navigator, .. } = &mut self.chain;
+        self.directory.assert_own(network, &identity.key, navigator.book_mut());
+        self.directory.publish(&mut self.chain.cx(now));
+    }
+
+    /// Takes an entry that this node's voter has decided, or that `from` has sent.
+    fn take_entry(&mut self, now: Time, from: PublicKey, entry: &Entry, mut contacts: Vec<Contact>) {
+        let (header, generation) = (entry.header(), self.chain.section.generation);
+        if header.generation <= generation {
+            // The map keeps what matters of a rival, and anything else is of no consequence.
+            drop(self.chain.compare(entry));
+        } else if self.chain.apply(entry).is_err() {
+            self.follower.behind(now, from);
+        } else {
+            if let Some(elder) = &self.elder {
+                let admitted = chain::admitted(&self.chain.network, entry);
+                contacts.truncate(admitted.len());
+                let own = admitted.iter().filter_map(|address| elder.applicant(address)).cloned();
+                let own: Vec<_> = own.filter(|contact| !contacts.contains(contact)).collect();
+                contacts.extend(own);
+                self.chain.announce(entry, &contacts);
+            }
+            self.follow_map(now, Some(entry), contacts);
+        }
+    }
+
+    /// Stores what the map has accepted, and moves every part on if the section has changed.
+    fn follow_map(&mut self, now: Time, entry: Option<&Entry>, contacts: Vec<Contact>) {
+        let mut records = self.chain.take_steps();
+        let before = self.chain.advance();
+        if before.is_some() {
+            let head = self.chain.section.head();
+            records.extend(self.archive.extend(head, entry.filter(|e| e.header().hash() == head)));
+            records.push(Record::Head(self.chain.section.clone()));
+        }
+        if !records.is_empty() {
+            self.chain.out.disk(DiskOp::Append(records));
+        }
+        let Some(before) = before else { return };
+        self.events.push_back(Event::Accepted(self.chain.section.clone()));
+        self.follower.advanced();
+        self.chain.learn(contacts);
+        self.publish_contacts(now);
+        let cx = &mut self.chain.cx(now);
+        self.routes.handle_section(cx, Some(&before));
+        self.liveness.handle_section(cx);
+        match &mut self.phase {
+            Phase::Starting { log, .. } => log.clear(),
+            _ => self.take_place(now, &before, Vec::new()),
+        }
+    }
+
+    /// Takes the place that the section gives this node. `log` has its votes in the next slot.
+    fn take_place(&mut self, now: Time, before: &Section, log: Vec<Logged>) {
+        let (is_member, is_seated) = (self.chain.is_member(), self.chain.is_seated());
+        let Chain { section, address, identity, .. } = &self.chain;
+        let out = self.leaving || section.banned.contains(address);
+        self.phase = match (std::mem::replace(&mut self.phase, Phase::Out), is_member) {
+            (Phase::Member(member), true) => Phase::Member(member),
+            (_, true) => Phase::Member(Member::default()),
+            (_, false) if out => Phase::Out,
+            (Phase::Joining(mut applicant), false) => {
+                applicant.handle_section(now, section.authority != before.authority);
+                Phase::Joining(applicant)
+            }
+            (_, false) => Phase::Joining(Applicant::new(now, identity.invite.clone())),
+        };
+        let cx = &mut self.chain.cx(now);
+        let mut restarted = true;
+        if let Phase::Member(member) = &mut self.phase {
+            restarted = !member.saw_term_begin(cx);
+            member.handle_section(cx);
+        }
+        match (self.elder.take(), is_seated) {
+            (Some(mut elder), true) => {
+                elder.handle_section(cx, before, &mut self.liveness);
+                self.elder = Some(elder);
+            }
+            (Some(elder), false) => elder.retire(cx),
+            (None, true) => self.elder = Some(Elder::new(cx, log, restarted)),
+            (None, false) => {}
+        }
+        self.custody.handle_section(cx);
+    }
+
+    /// Lets each part see what the last event has changed in the others.
+    fn settle(&mut self, now: Time) {
+        loop {
+            self.follow_map(now, None, Vec::new());
+            if let Some((address, result)) = self.chain.navigator.poll_done() {
+                self.located(now, address, result.is_ok());
+                continue;
+            }
+            self.finish_starting(now);
+            if self.liveness.take_changed() {
+                let suspects = self.liveness.suspects().map(|(address, _)| address).collect();
+                self.custody.set_unreachable(&mut self.chain.cx(now), suspects);
+                self.elder.iter_mut().for_each(|elder| elder.handle_suspects(&self.liveness));
+            }
+            let Some(elder) = &mut self.elder else { break };
+            let (mut cx, map) = self.chain.cx_and_map(now);
+            let senses = Senses { liveness: &self.liveness, map, custody: &self.custody };
+            match elder.poll(&mut cx, &senses) {
+                Some(Need::Decided(entry)) => self.take_entry(now, self.chain.key(), &entry, Vec::new()),
+                Some(Need::Behind(from, mark)) => self.notice_mark(now, from, mark),
+                Some(Need::Locate(address)) => self.chain.locate(now, &self.routes, address, None),
+                None => break,
+            }
+        }
+        if let Phase::Member(member) = &mut self.phase {
+            let promote = self.custody.has_share().then_some(Wish::Promote);
+            member.set_wish(now, if self.leaving { Some(Wish::Leave) } else { promote });
+        }
+        let deaf = self.chain.section.sealed || self.chain.is_superseded() || self.liveness.is_alone();
+        if deaf && !matches!(self.phase, Phase::Starting { .. }) {
+            self.follower.poll(now);
+        }
+        self.tell_owner();
+    }
+
+    fn located(&mut self, now: Time, address: Address, found: bool) {
+        self.follower.finish(now, address, found);
+        // A correction may bring contacts without bringing a later generation.
+        self.publish_contacts(now);
+        let (mut cx, map) = self.chain.cx_and_map(now);
+        if let (Some(elder), Some(section), true) = (&mut self.elder, map.section(&address), found) {
+            elder.handle_located(&mut cx, address, section);
+        }
+    }
+
+    fn finish_starting(&mut self, now: Time) {
+        let Phase::Starting { log, patience } = &mut self.phase else { return };
+        if self.follower.is_idle() && (patience.is_none() || self.liveness.all_answer()) {
+            let log = std::mem::take(log);
+            self.take_place(now, &self.chain.section.clone(), log);
+        }
+    }
+
+    fn tell_owner(&mut self) {
+        let standing = self.standing();
+        if std::mem::replace(&mut self.told.0, standing) != standing {
+            self.events.push_back(Event::Standing(standing));
+        }
+        let rivals = || self.chain.navigator.map().rivals();
+        if std::mem::replace(&mut self.told.1, rivals().count()) != self.told.1 {
+            self.events.extend(rivals().cloned().map(Event::Rivals));
+        }
+    }
+}
+
+/// Whether `mark` claims a later entry of a chain that `other` is on.
+fn is_later(mark: Mark, other: Mark) -> bool {
+    mark.generation > other.generation && mark.prefix.overlaps(other.prefix)
 }

@@ -1,0 +1,273 @@
+//! What should be in the next entry: the requests and evidence that an elder has gathered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::history::{
+    Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Role, Seat,
+    SeatIndex, Section, Slot, Wish,
+};
+use crate::wire::Refusal;
+use crate::{Address, Contact, Network, PublicKey, Signature};
+
+/// Applicants beyond this are told to come back, which bounds memory in a rush.
+const MAX_JOINS: usize = 4 * Batch::MAX_CHANGES;
+
+/// Everything in it has been verified, and still applies to the section.
+#[derive(Debug)]
+pub struct Agenda {
+    joins: BTreeMap<Address, (Join, Contact)>,
+    petitions: BTreeMap<Address, Petition>,
+    bans: BTreeMap<PublicKey, Equivocation>,
+    evidence: Evidence,
+}
+
+/// What holds for one slot only.
+#[derive(Debug)]
+struct Evidence {
+    slot: Slot,
+    reports: BTreeMap<SeatIndex, Report>,
+    ready: BTreeMap<Address, Signature>,
+    /// The elders of both children, if a split is due.
+    split: Option<Vec<Seat>>,
+    /// The preferred elders, if a handover is due.
+    handover: Option<Vec<Seat>>,
+}
+
+impl Evidence {
+    fn new(network: &Network, section: &Section) -> Self {
+        Self {
+            slot: section.slot(),
+            reports: BTreeMap::new(),
+            ready: BTreeMap::new(),
+            split: section.due_split(network.params()).map(|[zero, one]| [zero.1, one.1].concat()),
+            handover: section.due_handover(network.params()),
+        }
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = &Seat> {
+        self.split.iter().chain(&self.handover).flatten()
+    }
+
+    fn all_ready(&self, seats: &Option<Vec<Seat>>) -> Option<BTreeMap<Address, Signature>> {
+        seats.as_ref()?.iter().map(|s| Some((s.address, *self.ready.get(&s.address)?))).collect()
+    }
+
+    /// The findings that a quorum reports.
+    fn agreed(&self, section: &Section) -> BTreeSet<Finding> {
+        let mut counts = BTreeMap::<Finding, usize>::new();
+        for finding in self.reports.values().flat_map(|report| &report.findings) {
+            *counts.entry(*finding).or_default() += 1;
+        }
+        counts.into_iter().filter(|(_, n)| *n >= section.authority.quorum()).map(|(f, _)| f).collect()
+    }
+
+    /// The reports that back any of `findings`.
+    fn backing(&self, findings: &BTreeSet<Finding>) -> BTreeMap<SeatIndex, Report> {
+        let backs = |(_, report): &(&SeatIndex, &Report)| !report.findings.is_disjoint(findings);
+        self.reports.iter().filter(backs).map(|(index, report)| (*index, report.clone())).collect()
+    }
+}
+
+impl Agenda {
+    pub fn new(network: &Network, section: &Section) -> Self {
+        let (joins, petitions, bans) = Default::default();
+        Self { joins, petitions, bans, evidence: Evidence::new(network, section) }
+    }
+
+    /// Keeps the requests that still apply, and drops the evidence of the last slot.
+    pub fn handle_section(&mut self, network: &Network, section: &Section) {
+        self.joins.retain(|_, (join, _)| section.joiner(network, join).is_ok());
+        self.petitions.retain(|_, petition| section.petitioner(petition).is_ok());
+        self.bans.retain(|_, evidence| section.equivocator(evidence).is_ok());
+        self.evidence = Evidence::new(network, section);
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.evidence.slot
+    }
+
+    /// Takes a join that the section could admit at `address`.
+    pub fn add_join(
+        &mut self,
+        network: &Network,
+        address: Address,
+        join: Join,
+        contact: Contact,
+    ) -> Result<(), Refusal> {
+        if self.joins.len() >= MAX_JOINS && !self.joins.contains_key(&address) {
+            return Err(Refusal::Busy);
+        }
+        if contact.peer.key != join.key || !join.verify(network) || !contact.verify(network) {
+            return Err(Refusal::Invalid(Invalid::Forged));
+        }
+        self.joins.insert(address, (join, contact));
+        Ok(())
+    }
+
+    /// The contact that came with a join.
+    pub fn contact(&self, address: &Address) -> Option<&Contact> {
+        self.joins.get(address).map(|(_, contact)| contact)
+    }
+
+    pub fn add_petition(
+        &mut self,
+        network: &Network,
+        section: &Section,
+        petition: Petition,
+    ) -> Result<(), Invalid> {
+        if !petition.verify(network, &section.petitioner(&petition)?.key) {
+            return Err(Invalid::Forged);
+        }
+        self.petitions.insert(petition.address, petition);
+        Ok(())
+    }
+
+    pub fn add_ban(
+        &mut self,
+        network: &Network,
+        section: &Section,
+        evidence: Equivocation,
+    ) -> Result<(), Invalid> {
+        section.equivocator(&evidence)?;
+        if !self.bans.contains_key(&evidence.voter()) && !evidence.verify(network) {
+            return Err(Invalid::Forged);
+        }
+        self.bans.entry(evidence.voter()).or_insert(evidence);
+        Ok(())
+    }
+
+    pub fn bans(&self) -> impl Iterator<Item = &Equivocation> {
+        self.bans.values()
+    }
+
+    /// Takes an elder's report in place of its earlier one.
+    pub fn add_report(
+        &mut self,
+        network: &Network,
+        section: &Section,
+        from: &PublicKey,
+        report: Report,
+    ) -> Result<(), Invalid> {
+        let index = section.authority.index_of(from).ok_or(Invalid::NoSuchMember)?;
+        let known = self.evidence.reports.get(&index) == Some(&report);
+        if !known && !report.verify(network, from, self.slot()) {
+            return Err(Invalid::Forged);
+        }
+        self.evidence.reports.insert(index, report);
+        Ok(())
+    }
+
+    pub fn add_ready(
+        &mut self,
+        network: &Network,
+        from: &PublicKey,
+        signature: Signature,
+    ) -> Result<(), Invalid> {
+        let seat = self.evidence.candidates().find(|seat| seat.key == *from);
+        let address = seat.ok_or(Invalid::NotDue)?.address;
+        if !network.verify(from, &Ready(self.slot()), &signature) {
+            return Err(Invalid::Forged);
+        }
+        self.evidence.ready.insert(address, signature);
+        Ok(())
+    }
+
+    /// The elders-to-be that have not said "ready".
+    pub fn unready(&self) -> impl Iterator<Item = Address> {
+        let addresses = self.evidence.candidates().map(|seat| seat.address);
+        addresses.filter(|address| !self.evidence.ready.contains_key(address))
+    }
+
+    /// The split or handover, if all of its elders are ready.
+    pub fn succession(&self) -> Option<Change> {
+        let evidence = &self.evidence;
+        let split = evidence.all_ready(&evidence.split).map(|ready| Change::Split { ready });
+        split.or_else(|| Some(Change::Handover { ready: evidence.all_ready(&evidence.handover)? }))
+    }
+
+    /// The next step of a merge, if there is one. `sibling` is the sibling as last verified.
+    pub fn merge(
+        &self,
+        network: &Network,
+        section: &Section,
+        sibling: Option<&Section>,
+    ) -> Option<Change> {
+        let asked = self.evidence.agreed(section).into_iter().find_map(|finding| {
+            let reports = self.evidence.backing(&[finding].into());
+            match finding {
+                Finding::MergeAsked(depth) => Some(Change::Pledge { depth, reports }),
+                Finding::SiblingWaits => Some(Change::Seal { reports }),
+                Finding::SiblingSealed(seal) => {
+                    let sealed = sibling.filter(|sibling| sibling.head() == seal)?.clone();
+                    Some(Change::Absorb { sealed, reports })
+                }
+                _ => None,
+            }
+        });
+        let depth = section.due_pledge(network.params());
+        asked.or(depth.map(|depth| Change::Pledge { depth, reports: BTreeMap::new() }))
+    }
+
+    /// As many changes to members as fit together, the most urgent first.
+    pub fn batch(&self, network: &Network, section: &Section) -> Option<Change> {
+        let mut room = Room { section, named: BTreeSet::new(), adults: section.adults().count() };
+        let mut batch = Batch::default();
+        let banned = |evidence: &&Equivocation| {
+            section.equivocator(evidence).is_ok_and(|address| room.take(address, 1))
+        };
+        batch.bans = self.bans.values().filter(banned).copied().collect();
+
+        let agreed = self.evidence.agreed(section);
+        let is_member = |address| section.members.contains_key(&address);
+        batch.findings.extend(agreed.iter().filter(|finding| match **finding {
+            Finding::Unreachable(address) => is_member(address) && room.take(address, 1),
+            _ => false,
+        }));
+        let granted = |petition: &&Petition| match petition.wish {
+            Wish::Leave => room.take(petition.address, 1),
+            Wish::Promote => room.name(petition.address),
+        };
+        batch.petitions = self.petitions.values().filter(granted).copied().collect();
+        // Last of those that cost an adult, as the floor holds for the batch as a whole.
+        let floor = section.demotion_floor(network.params());
+        batch.findings.extend(agreed.iter().filter(|finding| match **finding {
+            Finding::Refuses(address) => room.is_adult(&address) && room.take(address, floor),
+            Finding::Unfit(address) => room.is_adult(&address) && room.name(address),
+            _ => false,
+        }));
+        batch.reports = self.evidence.backing(&batch.findings);
+
+        let mut keys = BTreeSet::new();
+        let joins = self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
+        batch.joins = joins.map(|(_, (join, _))| join.clone()).collect();
+        (batch.changes() > 0).then_some(Change::Batch(batch))
+    }
+}
+
+/// What is left in a batch that is being filled.
+struct Room<'a> {
+    section: &'a Section,
+    named: BTreeSet<Address>,
+    adults: usize,
+}
+
+impl Room<'_> {
+    fn is_adult(&self, address: &Address) -> bool {
+        self.section.members.get(address).is_some_and(|member| member.role == Role::Adult)
+    }
+
+    /// Makes room for a change to `address`, if there is any.
+    fn name(&mut self, address: Address) -> bool {
+        self.named.len() < Batch::MAX_CHANGES && self.named.insert(address)
+    }
+
+    /// The same for a change after which it is no adult, if `floor` others remain.
+    fn take(&mut self, address: Address, floor: usize) -> bool {
+        let left = self.adults - usize::from(self.is_adult(&address));
+        let fits = left >= floor && self.name(address);
+        if fits {
+            self.adults = left;
+        }
+        fits
+    }
+}

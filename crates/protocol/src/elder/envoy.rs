@@ -1,0 +1,97 @@
+//! An elder's dealings with the other side of a merge.
+//!
+//! A pledged section deals only with the section at the first address of its sibling's prefix. If
+//! that side has split meanwhile, the pledge spreads from there in the same way, and its parts
+//! merge pair by pair. Each elder verifies the other side through its own map and reports what it
+//! finds, so no entry has to carry a proof that grows with age.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::history::{Finding, Section};
+use crate::io::{CallId, CallResult, Context};
+use crate::map::Map;
+use crate::wire::{Notice, Request};
+use crate::{Address, Prefix, Time};
+
+/// The pause between looks at the other side starts here and grows by as much each time.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// The other side may have lost its quorum, and then the wait is long.
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub struct Envoy {
+    /// Sides that claim to have pledged. There is at most one for each bit of the prefix.
+    asking: BTreeSet<Prefix>,
+    next_look: Time,
+    pause: Duration,
+    /// The latest roll call of the sibling's elders.
+    pings: BTreeSet<CallId>,
+    /// How many more of them must answer; none before the first roll call.
+    missing: Option<usize>,
+}
+
+impl Envoy {
+    /// Takes an unproved claim that the section `from` wants to merge with this side.
+    pub fn handle_ask(&mut self, section: &Section, from: Prefix) {
+        if other_sides(section.prefix()).any(|side| side == from) {
+            self.asking.insert(from);
+        }
+    }
+
+    /// Starts afresh, as the merge has moved on.
+    pub fn hurry(&mut self) {
+        *self = Self { asking: std::mem::take(&mut self.asking), ..Self::default() };
+    }
+
+    /// When [`Self::take_lookups`] has something.
+    pub fn poll_timeout(&self, section: &Section) -> Option<Time> {
+        (section.pledge.is_some() || !self.asking.is_empty()).then_some(self.next_look)
+    }
+
+    /// The addresses whose sections should be looked up now.
+    pub fn take_lookups(&mut self, now: Time, section: &Section) -> Vec<Address> {
+        let mut sides = std::mem::take(&mut self.asking);
+        sides.extend(section.pledge.and(section.prefix().sibling()));
+        self.pause = (self.pause + LOOK_EVERY).min(LOOK_AT_LEAST_EVERY);
+        self.next_look = now + self.pause;
+        sides.into_iter().map(Prefix::first).collect()
+    }
+
+    /// Acts on a fresh look at the sibling's side: asks it to pledge, or calls its roll.
+    pub fn handle_sibling(&mut self, cx: &mut Context, other: &Section) {
+        let Some(depth) = cx.section.pledge else { return };
+        let elders = other.authority.seats.iter().map(|seat| cx.book.peer(seat.key));
+        if other.pledge.is_none_or(|pledged| pledged > depth) {
+            elders.for_each(|elder| cx.out.notify(elder, Notice::Merge));
+        } else if cx.section.merge_finding(other) == Some(Finding::SiblingWaits) {
+            let ping = |elder| cx.out.call(elder, other.mark(), Request::Ping, PING_TIMEOUT);
+            self.pings = elders.map(ping).collect();
+            self.missing = Some(other.authority.quorum());
+        }
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.pings.contains(&id)
+    }
+
+    pub fn handle_reply(&mut self, id: CallId, result: &CallResult) {
+        if self.pings.remove(&id) && result.is_ok() {
+            self.missing = self.missing.map(|missing| missing.saturating_sub(1));
+        }
+    }
+
+    /// What the map shows of merges that concern `section`. Old news does no harm: a pledge
+    /// stands until its merge is done, and after that the split that it names is gone.
+    pub fn findings(&self, section: &Section, map: &Map) -> impl Iterator<Item = Finding> {
+        other_sides(section.prefix())
+            .filter_map(|side| section.merge_finding(map.section(&side.first())?))
+            .filter(|finding| *finding != Finding::SiblingWaits || self.missing == Some(0))
+    }
+}
+
+/// The sibling of `prefix` and of each of its ancestors.
+fn other_sides(prefix: Prefix) -> impl Iterator<Item = Prefix> {
+    std::iter::successors(Some(prefix), |prefix| prefix.parent()).filter_map(Prefix::sibling)
+}

@@ -1,0 +1,292 @@
+//! Failure detection that does not feed on load.
+//!
+//! Each member probes the next two on the ring of addresses, and each elder the next two elders,
+//! more often. A watcher that gets no answer tells the elders, who then probe for themselves.
+//! So an idle node's cost does not depend on the size of its section, and nobody is removed on
+//! hearsay.
+//!
+//! Silence is counted in probes sent, not in seconds, and any answer however late clears it. An
+//! observer that is paused or starved therefore accuses nobody for it, and one whose timers run
+//! late spaces its probes out further. Nor does an elder count while it cannot reach a quorum:
+//! then the fault is as likely its own, and when a partition heals its verdicts would be wrong.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::io::{CallId, Context};
+use crate::wire::{Notice, Request};
+use crate::{Address, PublicKey, Time};
+
+/// How many answering successors are watched, on the ring of members and on that of elders.
+const WATCHED: usize = 2;
+/// Between probes of a member that answers.
+const MEMBER_PERIOD: Duration = Duration::from_secs(3);
+/// The same for elders: the risk to the quorum grows steeply with the time that a dead one sits.
+const ELDER_PERIOD: Duration = Duration::from_secs(1);
+/// Between probes of a member that is silent.
+const RETRY: Duration = Duration::from_secs(1);
+/// A probe stays open this long, so that a slow answer still counts.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Unanswered probes after which a member is suspected. One may just be a lost packet.
+const SUSPECT_AFTER: u32 = 2;
+/// Unanswered probes after which an elder is found unreachable.
+const ELDER_VERDICT_AFTER: u32 = 5;
+/// The same for other members, whose absence costs less.
+const MEMBER_VERDICT_AFTER: u32 = 7;
+/// How much longer a member's verdict waits for others that fell silent at about the same time,
+/// so that they leave in one entry.
+const GATHER_FOR: u32 = 4;
+/// Beyond this many the member is probably gone for long, and is probed at the idle rate.
+const GIVE_UP_HURRY_AFTER: u32 = 15;
+
+/// A timer that is this late shows that the node itself is short of time.
+const LATE: Duration = Duration::from_millis(400);
+/// Retries are at most this many times further apart.
+const MAX_STRAIN: u32 = 4;
+/// Strain eases by one for each such stretch without a late timer.
+const STRAIN_EASES: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+struct Watch {
+    address: Address,
+    /// None if it is watched only until it answers.
+    period: Option<Duration>,
+    next_probe: Time,
+    /// Whether the last probe is still unanswered.
+    waiting: bool,
+    /// Probes in a row that stayed unanswered until the next was due.
+    missed: u32,
+    /// Those of them that count towards a verdict.
+    counted: u32,
+    unreachable: bool,
+}
+
+impl Watch {
+    fn new(address: Address, now: Time) -> Self {
+        let (missed, counted) = (0, 0);
+        Self {
+            address,
+            period: None,
+            next_probe: now,
+            waiting: false,
+            missed,
+            counted,
+            unreachable: false,
+        }
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.missed >= SUSPECT_AFTER
+    }
+}
+
+/// One node's view of who answers.
+#[derive(Debug, Default)]
+pub struct Liveness {
+    watches: BTreeMap<PublicKey, Watch>,
+    probes: BTreeMap<CallId, PublicKey>,
+    /// Those that answered within [`Self::RECENT`], and perhaps some earlier ones.
+    answered: BTreeMap<PublicKey, Time>,
+    strain: u32,
+    strained_at: Time,
+    due: Option<Time>,
+    changed: bool,
+}
+
+impl Liveness {
+    /// For this long an answer shows that a member is there, and suspicions of it are ignored.
+    const RECENT: Duration = Duration::from_secs(2);
+
+    /// Chooses whom to watch in the new section.
+    pub fn handle_section(&mut self, cx: &mut Context) {
+        let keys = cx.section.keys();
+        let belongs = keys.contains(&cx.key.public());
+        self.watches.retain(|key, _| belongs && keys.contains(key));
+        self.answered.retain(|key, _| keys.contains(key));
+        self.changed = true;
+        self.assign(cx);
+    }
+
+    /// Probes a member that somebody doubts, until it answers.
+    pub fn check(&mut self, cx: &Context, address: Address) {
+        let Some(key) = cx.section.members.get(&address).map(|member| member.key) else { return };
+        if key != cx.key.public() && !self.answers(cx.now, &key) {
+            let watch = self.watches.entry(key).or_insert_with(|| Watch::new(address, cx.now));
+            if !watch.waiting {
+                watch.next_probe = cx.now;
+                self.due = Some(cx.now);
+            }
+        }
+    }
+
+    /// Whether `key` has answered a probe just now.
+    pub fn answers(&self, now: Time, key: &PublicKey) -> bool {
+        self.answered.get(key).is_some_and(|at| now - *at < Self::RECENT)
+    }
+
+    /// Whether every watched member has answered its last probe.
+    pub fn all_answer(&self) -> bool {
+        self.watches.iter().all(|(key, w)| !w.waiting && self.answered.contains_key(key))
+    }
+
+    /// Whether there are members to watch, and all of them are suspected.
+    pub fn is_alone(&self) -> bool {
+        !self.watches.is_empty() && self.watches.values().all(Watch::is_suspect)
+    }
+
+    /// The members that have missed a few probes.
+    pub fn suspects(&self) -> impl Iterator<Item = (Address, PublicKey)> {
+        self.watches.iter().filter(|(_, w)| w.is_suspect()).map(|(key, w)| (w.address, *key))
+    }
+
+    /// The members that this node would testify against.
+    pub fn unreachable(&self) -> impl Iterator<Item = (Address, PublicKey)> {
+        self.watches.iter().filter(|(_, w)| w.unreachable).map(|(key, w)| (w.address, *key))
+    }
+
+    /// Whether the suspects or verdicts have changed since the last call.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Whether `id` is one of the probes.
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.probes.contains_key(&id)
+    }
+
+    /// Takes the end of a probe, and says whose it was. Any reply is a sign of life.
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        id: CallId,
+        replied: bool,
+    ) -> Option<PublicKey> {
+        let key = self.probes.remove(&id).filter(|_| replied)?;
+        let watch = self.watches.get_mut(&key)?;
+        self.answered.insert(key, cx.now);
+        let was_suspect = watch.is_suspect();
+        match watch.period {
+            Some(period) => {
+                let fresh = Watch::new(watch.address, cx.now + period);
+                *watch = Watch { period: Some(period), ..fresh };
+            }
+            None => drop(self.watches.remove(&key)),
+        }
+        if was_suspect {
+            self.changed = true;
+            self.assign(cx);
+        }
+        self.reschedule();
+        Some(key)
+    }
+
+    /// When the next probe is due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.due
+    }
+
+    /// Counts silence and sends the probes that are due.
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
+        self.feel_strain(cx.now);
+        let (now, retry) = (cx.now, RETRY * (1 + self.strain));
+        let (mut missed_any, mut to_report) = (false, Vec::new());
+        for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
+            if watch.waiting {
+                missed_any = true;
+                watch.missed = watch.missed.saturating_add(1);
+                watch.counted = watch.counted.saturating_add(1);
+                self.changed |= watch.missed == SUSPECT_AFTER;
+                // Again and again, as notices get lost and elders change.
+                if watch.period.is_some() && watch.missed % 3 == SUSPECT_AFTER {
+                    to_report.push(watch.address);
+                }
+            }
+            let hurry = watch.missed < GIVE_UP_HURRY_AFTER;
+            watch.next_probe = now + if hurry { retry } else { retry.max(MEMBER_PERIOD) };
+            watch.waiting = true;
+            self.probes.insert(cx.call(*key, Request::Ping, PROBE_TIMEOUT), *key);
+        }
+        if !to_report.is_empty() {
+            cx.notify_elders(&Notice::Suspect(to_report));
+        }
+        if missed_any {
+            self.judge(cx);
+            self.assign(cx);
+        }
+        self.reschedule();
+    }
+
+    fn feel_strain(&mut self, now: Time) {
+        if self.due.is_some_and(|due| now - due > LATE) {
+            (self.strain, self.strained_at) = ((self.strain + 1).min(MAX_STRAIN), now);
+        } else if now - self.strained_at > STRAIN_EASES {
+            (self.strain, self.strained_at) = (self.strain.saturating_sub(1), now);
+        }
+    }
+
+    fn judge(&mut self, cx: &Context) {
+        let authority = &cx.section.authority;
+        let seated = |key: &PublicKey| authority.index_of(key).is_some();
+        let cut_off = self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
+        let patience =
+            |key: &PublicKey| if seated(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER };
+        let undecided = self.watches.iter().any(|(k, w)| w.is_suspect() && w.counted < patience(k));
+        let overdue = |(key, watch): (&PublicKey, &Watch)| {
+            !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR
+        };
+        let release = !undecided || self.watches.iter().any(overdue);
+        for (key, watch) in &mut self.watches {
+            if cut_off {
+                watch.counted = 0;
+            }
+            let unreachable = watch.counted >= patience(key) && (watch.unreachable || release || seated(key));
+            self.changed |= unreachable != watch.unreachable;
+            watch.unreachable = unreachable;
+        }
+    }
+
+    /// Gives a period to the node's successors on each ring, and takes it from everyone else.
+    fn assign(&mut self, cx: &Context) {
+        let own = cx.key.public();
+        let members = cx.section.members.iter().map(|(address, member)| (*address, member.key));
+        let seats = cx.section.authority.seats.iter().map(|seat| (seat.address, seat.key));
+        let rings = [(members.collect(), MEMBER_PERIOD), (seats.collect(), ELDER_PERIOD)];
+        let mut chosen = BTreeMap::new();
+        for (ring, period) in rings {
+            chosen.extend(self.successors(ring, own).into_iter().map(|(a, key)| (key, (a, period))));
+        }
+        // A silent member that is no longer ours to watch is still owed the end of its probing.
+        self.watches.retain(|key, watch| {
+            watch.period = None;
+            watch.waiting || chosen.contains_key(key)
+        });
+        for (key, (address, period)) in chosen {
+            self.watches.entry(key).or_insert_with(|| Watch::new(address, cx.now)).period = Some(period);
+        }
+        self.reschedule();
+    }
+
+    /// Those after `own` on the ring. Each suspect among them brings in two more, so that a long
+    /// run of dead members is found in a few steps.
+    fn successors(
+        &self,
+        mut ring: Vec<(Address, PublicKey)>,
+        own: PublicKey,
+    ) -> Vec<(Address, PublicKey)> {
+        let Some(at) = ring.iter().position(|(_, key)| *key == own) else { return Vec::new() };
+        ring.rotate_left(at);
+        let suspects: BTreeSet<_> = self.suspects().map(|(_, key)| key).collect();
+        let mut wanted = WATCHED;
+        let more = |(_, key): &(Address, PublicKey)| {
+            let go_on = wanted > 0;
+            wanted = if suspects.contains(key) { wanted + 1 } else { wanted.saturating_sub(1) };
+            go_on
+        };
+        ring.into_iter().skip(1).take_while(more).collect()
+    }
+
+    fn reschedule(&mut self) {
+        self.due = self.watches.values().map(|watch| watch.next_probe).min();
+    }
+}

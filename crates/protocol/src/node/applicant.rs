@@ -1,0 +1,85 @@
+//! Asking for admission, until the history shows it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::history::{Invalid, Join};
+use crate::io::{CallId, Context};
+use crate::wire::{Refusal, Request, Response};
+use crate::{Contact, Invite, PublicKey, Time, Zone};
+
+/// The pause between requests starts here and grows by as much each time.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub struct Applicant {
+    invite: Invite,
+    zone: Zone,
+    calls: BTreeMap<CallId, PublicKey>,
+    /// Whether an elder took the last request.
+    noted: bool,
+    pause: Duration,
+    next: Time,
+    refusal: Option<Refusal>,
+}
+
+impl Applicant {
+    pub fn new(now: Time, invite: Invite) -> Self {
+        let (zone, calls) = (invite.zone.unwrap_or(Zone::Unknown), BTreeMap::new());
+        Self { invite, zone, calls, noted: false, pause: Duration::ZERO, next: now, refusal: None }
+    }
+
+    /// The section has moved on without admitting the node. A request that the elders hold stays
+    /// good, unless they have changed.
+    pub fn handle_section(&mut self, now: Time, new_elders: bool) {
+        if new_elders || !(self.noted || self.refusal == Some(Refusal::TooSoon)) {
+            (self.next, self.pause) = (now, Duration::ZERO);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.next
+    }
+
+    /// Asks every elder, so that whoever proposes next can batch all who are waiting.
+    pub fn ask(&mut self, cx: &mut Context, contact: &Contact) {
+        let section = cx.section;
+        let join = Join::new(cx.network, &self.invite, cx.key, self.zone, section.generation);
+        let request = Request::Join(Box::new((join, contact.clone())));
+        let elders = section.authority.seats.iter().filter(|seat| seat.key != contact.peer.key);
+        self.calls = elders.map(|seat| (cx.call(seat.key, request.clone(), ASK_TIMEOUT), seat.key)).collect();
+        self.noted = false;
+        self.pause = (self.pause + ASK_EVERY).min(ASK_AT_LEAST_EVERY);
+        self.next = cx.now + self.pause;
+    }
+
+    pub fn was_noted(&self) -> bool {
+        self.noted
+    }
+
+    /// The elder that the call `id` went to, if it is one of the last request's.
+    pub fn asked(&self, id: CallId) -> Option<PublicKey> {
+        self.calls.get(&id).copied()
+    }
+
+    /// Gives a refusal that the node's owner has not been told of yet.
+    pub fn handle_response(&mut self, response: Response) -> Option<Refusal> {
+        match response {
+            Response::Noted => self.noted = true,
+            // One elder that agrees is enough, so a liar's word on the zone costs one more try.
+            Response::Refused(Refusal::Zone(zone)) if self.invite.zone.is_none() => self.zone = zone,
+            Response::Refused(
+                Refusal::Starting
+                | Refusal::NotResponsible
+                | Refusal::Invalid(Invalid::Stale | Invalid::WrongSection),
+            ) => {}
+            Response::Refused(refusal) => {
+                return Some(refusal).filter(|_| self.refusal.replace(refusal) != Some(refusal));
+            }
+            _ => {}
+        }
+        None
+    }
+}

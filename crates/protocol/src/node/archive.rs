@@ -1,0 +1,179 @@
+//! Keeps the whole history behind the node's section on disk, for whoever wants to audit it.
+//!
+//! A node joins, and catches up, from a proof and a snapshot. The entries that it skipped are
+//! fetched afterwards and without hurry, backwards from a hash that it trusts. The invariant is
+//! that each parent of a stored entry is either stored or a known gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::disk::{DiskOp, DiskResult, Done, Record};
+use crate::history::{Change, Entry};
+use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
+use crate::map::Routes;
+use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
+use crate::{Hash, Peer, Time};
+
+/// Most gaps are an entry or two, so pages start small and grow.
+const FIRST_PAGE_BYTES: u32 = 2 * 1024;
+/// Leaves room in a message for the entry that passes the limit.
+const MAX_PAGE_BYTES: u32 = (MAX_CONTROL_BYTES / 4) as u32;
+/// Pages being read for others at once.
+const MAX_SERVING: usize = 8;
+/// Long enough for a page at the lowest priority on a slow link.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause after a failure grows by this much each time.
+const RETRY: Duration = Duration::from_millis(250);
+const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
+
+const FAILURES_AMONG_ELDERS: u32 = 2;
+
+/// The work on one gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Task {
+    Waiting(Time),
+    /// Is it on disk after all?
+    Checking(Hash, DiskId),
+    Fetching(Hash, CallId),
+}
+
+#[derive(Debug)]
+pub struct Archive {
+    gaps: BTreeSet<Hash>,
+    task: Task,
+    page_bytes: u32,
+    failures: u32,
+    serving: BTreeMap<DiskId, RequestId>,
+}
+
+impl Archive {
+    pub fn new(gaps: BTreeSet<Hash>) -> Self {
+        let task = Task::Waiting(Time::default());
+        Self { gaps, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving: BTreeMap::new() }
+    }
+
+    /// The records that go with a new head, which came with its `entry` or without.
+    pub fn extend(&mut self, head: Hash, entry: Option<&Entry>) -> Vec<Record> {
+        let gap = entry.map_or(Some(head), absorbed);
+        let gaps = gap.is_some_and(|gap| self.gaps.insert(gap)).then(|| self.gaps.clone());
+        entry.cloned().map(Record::Entry).into_iter().chain(gaps.map(Record::Gaps)).collect()
+    }
+
+    pub fn serve(&mut self, cx: &mut Context, id: RequestId, last: Hash, max_bytes: u32) {
+        if self.serving.len() >= MAX_SERVING {
+            return cx.out.reply(id, Response::Refused(Refusal::Busy));
+        }
+        let max_bytes = max_bytes.min(MAX_PAGE_BYTES) as usize;
+        self.serving.insert(cx.out.disk(DiskOp::ReadEntries { last, max_bytes }), id);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        match self.task {
+            Task::Waiting(until) if !self.gaps.is_empty() => Some(until),
+            _ => None,
+        }
+    }
+
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
+        // In turn, so that one gap that nobody can fill does not hold up the others.
+        if let Some(&last) = self.gaps.iter().nth(self.failures as usize % self.gaps.len().max(1)) {
+            self.task = Task::Checking(last, cx.out.disk(DiskOp::ReadEntries { last, max_bytes: 0 }));
+        }
+    }
+
+    pub fn awaits_disk(&self, id: DiskId) -> bool {
+        self.serving.contains_key(&id) || matches!(self.task, Task::Checking(_, own) if own == id)
+    }
+
+    pub fn handle_disk(
+        &mut self,
+        cx: &mut Context,
+        id: DiskId,
+        result: DiskResult,
+        routes: &Routes,
+        rng: &mut fastrand::Rng,
+    ) {
+        let entries = match result {
+            Ok(Done::Entries(entries)) => Some(entries),
+            _ => None,
+        };
+        if let Some(request) = self.serving.remove(&id) {
+            let failed = Response::Refused(Refusal::DiskFailed);
+            return cx.out.reply(request, entries.map_or(failed, Response::Entries));
+        }
+        let Task::Checking(last, _) = self.task else { return };
+        if entries.is_some_and(|entries| !entries.is_empty()) {
+            self.page_bytes = FIRST_PAGE_BYTES;
+            self.fill(cx, last, Vec::new());
+        } else if let Some(peer) = self.source(cx, routes, rng) {
+            let request = Request::Entries { last, max_bytes: self.page_bytes };
+            self.task = Task::Fetching(last, cx.out.call(peer, cx.section.mark(), request, FETCH_TIMEOUT));
+        } else {
+            self.retry(cx.now);
+        }
+    }
+
+    /// An elder, to whom there may be a connection already. After a few failures anyone, as the
+    /// entries before a split are in other sections too.
+    fn source(&self, cx: &Context, routes: &Routes, rng: &mut fastrand::Rng) -> Option<Peer> {
+        let mut peers: Vec<_> = match self.failures {
+            0..FAILURES_AMONG_ELDERS => cx.section.authority.seats.iter().map(|s| s.key).collect(),
+            _ => cx.section.keys(),
+        }
+        .into_iter()
+        .map(|key| cx.book.peer(key))
+        .collect();
+        if let (Some(sibling), FAILURES_AMONG_ELDERS..) = (cx.section.prefix().sibling(), self.failures) {
+            let leads = routes.leads(cx.section, cx.book, &sibling.first());
+            peers.extend(leads.into_iter().map(|lead| lead.peer));
+        }
+        peers.retain(|peer| peer.key != cx.key.public());
+        rng.choice(peers)
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        matches!(self.task, Task::Fetching(_, own) if own == id)
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, result: CallResult) {
+        let Task::Fetching(last, _) = self.task else { return };
+        let Ok(Reply { response: Response::Entries(mut page), .. }) = result else {
+            return self.retry(cx.now);
+        };
+        // The hash chain makes each entry trusted, and with it the authority that it names.
+        let mut expected = last;
+        let sound = page.iter().take_while(|entry| {
+            let linked = std::mem::replace(&mut expected, entry.header().parent);
+            entry.header().hash() == linked && entry.verify(cx.network).is_ok()
+        });
+        page.truncate(sound.count());
+        if page.is_empty() {
+            return self.retry(cx.now);
+        }
+        self.page_bytes = (self.page_bytes * 4).min(MAX_PAGE_BYTES);
+        self.fill(cx, last, page);
+    }
+
+    fn fill(&mut self, cx: &mut Context, gap: Hash, page: Vec<Entry>) {
+        self.gaps.remove(&gap);
+        let parent = page.last().map(|oldest| oldest.header().parent);
+        self.gaps.extend(parent.filter(|parent| *parent != cx.network.id()));
+        self.gaps.extend(page.iter().filter_map(absorbed));
+        let records = page.into_iter().map(Record::Entry).chain([Record::Gaps(self.gaps.clone())]);
+        cx.out.disk(DiskOp::Append(records.collect()));
+        (self.task, self.failures) = (Task::Waiting(cx.now), 0);
+    }
+
+    fn retry(&mut self, now: Time) {
+        self.failures = self.failures.saturating_add(1);
+        self.task = Task::Waiting(now + RETRY.saturating_mul(self.failures).min(RETRY_AT_LEAST_EVERY));
+    }
+}
+
+/// The seal that `entry` absorbs, which is its second parent.
+fn absorbed(entry: &Entry) -> Option<Hash> {
+    match &*entry.change {
+        Change::Absorb { sealed, .. } => Some(sealed.head()),
+        _ => None,
+    }
+}

@@ -1,0 +1,180 @@
+//! The node's own section, and the verified history behind it.
+
+use std::collections::BTreeSet;
+
+use super::directory::contacts_of;
+use crate::contact::Book;
+use crate::disk::{Identity, Journal, Record};
+use crate::history::{Change, Entry, Generation, Invalid, Seat, Section};
+use crate::io::{Context, Outbox};
+use crate::map::{Correction, Lineage, Map, Navigator, Rejected, Routes};
+use crate::wire::Notice;
+use crate::{Address, Contact, Network, PublicKey, Time};
+
+/// Who the node is and what it has verified: all that goes into a [`Context`].
+pub struct Chain {
+    pub network: Network,
+    pub identity: Identity,
+    pub address: Address,
+    pub section: Section,
+    pub navigator: Navigator,
+    pub out: Outbox,
+    lineage: Lineage,
+}
+
+impl Chain {
+    pub fn new(network: Network, identity: Identity, journal: &Journal, rng: fastrand::Rng) -> Self {
+        let (mut map, mut lineage, mut book) = (Map::new(&network), Lineage::default(), Book::default());
+        for step in &journal.steps {
+            map.adopt_step(step).expect("stored steps were accepted in this order");
+            lineage.insert(step);
+        }
+        let section = journal.head.clone().unwrap_or_else(|| Section::genesis(&network));
+        map.adopt(&section).expect("the stored head follows from the stored steps");
+        map.take_steps();
+        for contact in &journal.contacts {
+            book.learn(&network, contact.clone());
+        }
+        let stored = journal.leads.iter().map(|lead| &lead.peer);
+        let leads = (identity.invite.ticket.peers.iter().chain(stored))
+            .filter(|peer| peer.key != identity.key.public())
+            .cloned()
+            .collect();
+        let mut out = Outbox::default();
+        out.mark = section.mark();
+        Self {
+            address: identity.invite.invitation().address(&network),
+            navigator: Navigator::new(network.clone(), map, book, leads, rng),
+            network,
+            identity,
+            section,
+            out,
+            lineage,
+        }
+    }
+
+    pub fn cx(&mut self, now: Time) -> Context<'_> {
+        self.cx_and_map(now).0
+    }
+
+    pub fn cx_and_map(&mut self, now: Time) -> (Context<'_>, &Map) {
+        let Self { network, identity, address, section, navigator, out, .. } = self;
+        let (key, book) = (&identity.key, navigator.book());
+        (Context { now, network, key, address: *address, section, book, out }, navigator.map())
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.identity.key.public()
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.section.is_member(&self.address, &self.key())
+    }
+
+    pub fn is_seated(&self) -> bool {
+        !self.section.sealed && self.section.authority.index_of(&self.key()).is_some()
+    }
+
+    /// Puts the outcome of the next entry on the map.
+    pub fn apply(&mut self, entry: &Entry) -> Result<(), Invalid> {
+        let sections = self.section.advance(&self.network, entry)?;
+        let map = self.navigator.map_mut();
+        // The map refuses only a rival to what it has, and keeps that as an alarm.
+        sections.iter().try_for_each(|section| map.adopt(section)).map_err(|_| Invalid::Stale)
+    }
+
+    /// Shows the map an entry that is not the next, in case it is a rival to one that it has.
+    pub fn compare(&mut self, entry: &Entry) -> Result<(), Rejected> {
+        let steps = vec![entry.certified.clone()];
+        let correction = Correction { steps, section: None, contacts: Vec::new() };
+        self.navigator.map_mut().correct(&self.network, &correction)
+    }
+
+    /// The records of the steps that the map has accepted since the last call.
+    pub fn take_steps(&mut self) -> Vec<Record> {
+        let steps = self.navigator.map_mut().take_steps();
+        steps.iter().for_each(|step| self.lineage.insert(step));
+        steps.into_iter().map(Record::Step).collect()
+    }
+
+    /// Moves to the map's section if that is a later one, and gives the one before.
+    pub fn advance(&mut self) -> Option<Section> {
+        let latest = self.navigator.map().section(&self.address)?;
+        if latest.generation <= self.section.generation {
+            return None;
+        }
+        self.out.mark = latest.mark();
+        Some(std::mem::replace(&mut self.section, latest.clone()))
+    }
+
+    /// Whether a proof has shown a later generation without its state.
+    pub fn is_superseded(&self) -> bool {
+        self.navigator.map().anchor(&self.address).1.generation > self.section.generation
+    }
+
+    /// Where the section's next entry will come from: itself, or if it is sealed its absorber.
+    pub fn successor(&self) -> Address {
+        let sibling = self.section.prefix().sibling();
+        let waits = self.section.sealed && !self.is_superseded();
+        sibling.filter(|_| waits).map_or(self.address, |sibling| sibling.first())
+    }
+
+    /// Looks the section of `address` up: first at `claimant`, who says that this node is behind.
+    pub fn locate(&mut self, now: Time, routes: &Routes, address: Address, claimant: Option<PublicKey>) {
+        let Self { section, navigator, out, .. } = self;
+        let at_least = claimant.map_or(0, |_| section.generation + 1);
+        let mut ask_first = Vec::from_iter(claimant.map(|key| navigator.book().peer(key)));
+        if !section.prefix().covers(&address) {
+            let leads = routes.leads(section, navigator.book(), &address);
+            ask_first.extend(leads.into_iter().map(|lead| lead.peer));
+        }
+        navigator.refresh(now, out, address, at_least, ask_first);
+    }
+
+    pub fn correction(&self, since: Generation) -> Correction {
+        let contacts = || contacts_of(&self.section, self.navigator.book());
+        self.lineage.correction(&self.section, since, contacts)
+    }
+
+    /// Keeps those of `contacts` that are members' and newer, and says whether there were any.
+    pub fn learn(&mut self, contacts: Vec<Contact>) -> bool {
+        let mut keys = self.section.keys();
+        let book = self.navigator.book_mut();
+        let news = contacts.into_iter().filter(|contact| keys.remove(&contact.peer.key));
+        news.map(|contact| book.learn(&self.network, contact)).fold(false, |any, new| any | new)
+    }
+
+    /// Sends `entry`, which has been applied but not yet advanced to, to this elder's share of
+    /// those whom it concerns. Each hears from the closest elder that decided it, which keeps
+    /// connections few and lasting. Whoever is missed hears from the marks on its next probes.
+    pub fn announce(&mut self, entry: &Entry, contacts: &[Contact]) {
+        let Self { section: before, navigator, out, .. } = self;
+        let outcomes = entry.header().outcomes.iter();
+        let after: Vec<_> = outcomes.filter_map(|o| navigator.map().section(&o.prefix.first())).collect();
+        let stays = |seat: &&Seat| after.iter().any(|section| section.is_present(seat));
+        let mut heralds: Vec<_> = before.authority.seats.iter().filter(stays).collect();
+        if heralds.is_empty() {
+            heralds = before.authority.seats.iter().collect();
+        }
+        let audience: BTreeSet<_> = (after.iter().copied().chain([&*before]))
+            .flat_map(|section| section.members.iter().map(|(address, m)| (*address, m.key)))
+            .collect();
+        let own = self.identity.key.public();
+        for (address, key) in audience {
+            let others = heralds.iter().filter(|seat| seat.key != key);
+            if others.min_by_key(|seat| seat.address.distance(&address)).is_some_and(|s| s.key == own) {
+                let fresh = contacts.iter().find(|contact| contact.peer.key == key);
+                let peer = fresh.map_or_else(|| navigator.book().peer(key), |c| c.peer.clone());
+                out.notify(peer, Notice::Decided { entry: entry.clone(), contacts: contacts.to_vec() });
+            }
+        }
+    }
+}
+
+/// The addresses that `entry` admits.
+pub fn admitted(network: &Network, entry: &Entry) -> Vec<Address> {
+    match &*entry.change {
+        Change::Batch(batch) => batch.joins.iter().map(|j| j.invitation.address(network)).collect(),
+        _ => Vec::new(),
+    }
+}

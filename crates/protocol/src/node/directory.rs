@@ -1,0 +1,99 @@
+//! Keeps the contacts of the node's own section current, its own among them.
+//!
+//! A node that moves tells the members. Whoever misses that finds out from a probe's answer,
+//! which carries a digest of the answerer's contacts, and the two then swap lists.
+
+use std::time::Duration;
+
+use crate::contact::Book;
+use crate::disk::{DiskOp, Record};
+use crate::history::Section;
+use crate::io::{CallId, Context};
+use crate::wire::{Notice, Request};
+use crate::{Contact, Hash, Network, PublicKey, Reach, SecretKey, Time};
+
+/// Bounds what a member that lies about its digest can cost.
+const SWAP_AT_MOST_EVERY: Duration = Duration::from_secs(2);
+const SWAP_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub struct Directory {
+    own: Contact,
+    /// Whether the members have yet to hear of `own`.
+    moved: bool,
+    digest: u64,
+    swap: Option<CallId>,
+    next_swap: Time,
+}
+
+impl Directory {
+    /// `book` is as the node last stored it.
+    pub fn new(network: &Network, key: &SecretKey, book: &Book, reach: Reach) -> Self {
+        let stored = book.get(&key.public());
+        let own = stored.cloned().unwrap_or_else(|| Contact::new(network, key, reach.clone(), 0));
+        let mut directory = Self { own, moved: false, digest: 0, swap: None, next_swap: Time::default() };
+        directory.move_to(network, key, reach);
+        directory
+    }
+
+    pub fn own(&self) -> &Contact {
+        &self.own
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn move_to(&mut self, network: &Network, key: &SecretKey, reach: Reach) {
+        if *self.own.peer.reach != reach {
+            self.own = Contact::new(network, key, reach, self.own.version + 1);
+            self.moved = true;
+        }
+    }
+
+    /// Puts the node's own contact in `book`. After a restore from an old disk, the book may have
+    /// learnt a later one, which must be outbid.
+    pub fn assert_own(&mut self, network: &Network, key: &SecretKey, book: &mut Book) {
+        let known = book.get(&key.public());
+        if let Some(rival) = known.filter(|c| c.version >= self.own.version && **c != self.own) {
+            self.own = Contact::new(network, key, Reach::clone(&self.own.peer.reach), rival.version + 1);
+            self.moved = true;
+        }
+        book.learn(network, self.own.clone());
+    }
+
+    /// Stores and announces whatever has changed in the book.
+    pub fn publish(&mut self, cx: &mut Context) {
+        let mut contacts = contacts_of(cx.section, cx.book);
+        let versions: Vec<_> = contacts.iter().map(|c| (c.peer.key, c.version)).collect();
+        let digest = u64::from_le_bytes(Hash::of("contacts", &versions).0.as_chunks().0[0]);
+        if self.digest != digest || self.moved {
+            self.digest = digest;
+            contacts.push(self.own.clone());
+            cx.out.disk(DiskOp::Append(vec![Record::Contacts(contacts)]));
+        }
+        if std::mem::take(&mut self.moved) && cx.section.knows(&self.own.peer.key) {
+            for key in cx.section.keys().into_iter().filter(|key| *key != self.own.peer.key) {
+                cx.notify(key, Notice::Moved(self.own.clone()));
+            }
+        }
+    }
+
+    /// Takes the digest of a member that is at the same generation.
+    pub fn compare(&mut self, cx: &mut Context, member: PublicKey, digest: u64) {
+        if digest != self.digest && self.next_swap <= cx.now {
+            let request = Request::Contacts(contacts_of(cx.section, cx.book));
+            self.swap = Some(cx.call(member, request, SWAP_TIMEOUT));
+            self.next_swap = cx.now + SWAP_AT_MOST_EVERY;
+        }
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.swap == Some(id)
+    }
+}
+
+/// What `book` has on the members and elders of `section`.
+pub fn contacts_of(section: &Section, book: &Book) -> Vec<Contact> {
+    section.keys().iter().filter_map(|key| book.get(key)).cloned().collect()
+}

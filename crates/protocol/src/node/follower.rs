@@ -1,0 +1,71 @@
+//! Decides when the node looks its own section up.
+//!
+//! Marks are unproved, so they never say how far to catch up, only that it is worth asking. A
+//! liar gains one lookup now and then, and cannot keep the node from a real one.
+
+use std::time::Duration;
+
+use crate::{Address, PublicKey, Time};
+
+/// The entry itself is usually on its way, and is a fraction of the size of a correction.
+const WAIT_FOR_PUSH: Duration = Duration::from_millis(120);
+/// After a lookup that brought nothing.
+const AFTER_FAILURE: Duration = Duration::from_millis(500);
+/// Between lookups that nothing but silence calls for.
+const POLL_EVERY: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub struct Follower {
+    /// When to look, and whom to ask first.
+    due: Option<(Time, Option<PublicKey>)>,
+    looking: Option<Address>,
+    not_before: Time,
+}
+
+impl Follower {
+    /// `from` claims a later generation.
+    pub fn behind(&mut self, now: Time, from: PublicKey) {
+        let at = (now + WAIT_FOR_PUSH).max(self.not_before);
+        let at = self.due.map_or(at, |(due, _)| due.min(at));
+        self.due = Some((at, Some(from)));
+    }
+
+    /// The node has no way of hearing that it is behind, so it asks from time to time.
+    pub fn poll(&mut self, now: Time) {
+        if self.looking.is_none() {
+            self.due.get_or_insert((now + POLL_EVERY, None));
+        }
+    }
+
+    /// The node wants to look as soon as it may.
+    pub fn hurry(&mut self, now: Time) {
+        self.due = Some((now.max(self.not_before), self.due.and_then(|(_, from)| from)));
+    }
+
+    /// The node's section has moved on. If that was not far enough, the next mark will show it.
+    pub fn advanced(&mut self) {
+        (self.due, self.not_before) = (None, Time::default());
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.looking.is_none() && self.due.is_none()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.due.filter(|_| self.looking.is_none()).map(|(at, _)| at)
+    }
+
+    /// Starts the lookup that is due, and says whom to ask first.
+    pub fn start(&mut self, target: Address) -> Option<PublicKey> {
+        self.looking = Some(target);
+        self.due.take().and_then(|(_, from)| from)
+    }
+
+    /// Takes the end of a lookup, which may be someone else's.
+    pub fn finish(&mut self, now: Time, target: Address, found: bool) {
+        if self.looking.take_if(|looking| *looking == target).is_some() && !found {
+            self.not_before = now + AFTER_FAILURE;
+            self.due = self.due.map(|(at, from)| (at.max(self.not_before), from));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a member tells the elders about itself.
+
+use std::time::Duration;
+
+use crate::history::{Petition, Ready, Role, Wish};
+use crate::io::Context;
+use crate::wire::Notice;
+use crate::{Hash, Time};
+
+/// Notices get lost, so each is repeated while it matters.
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
+/// Then the section is probably without a quorum, and repeating often helps nobody.
+const REPEAT_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub struct Member {
+    wish: Option<Wish>,
+    /// Whether it is among the elders that a due handover or split would install.
+    candidate: bool,
+    /// The entry after which it last said "ready".
+    readied_after: Option<Hash>,
+    pause: Duration,
+    next: Option<Time>,
+}
+
+impl Member {
+    pub fn handle_section(&mut self, cx: &Context) {
+        let (section, params) = (cx.section, cx.network.params());
+        let children = section.due_split(params).into_iter().flatten().flat_map(|(_, seats)| seats);
+        let mut seats = children.chain(section.due_handover(params).into_iter().flatten());
+        self.candidate = seats.any(|seat| seat.address == cx.address);
+        (self.pause, self.next) = (Duration::ZERO, Some(cx.now));
+    }
+
+    /// Whether this run of the node saw its term begin, and so cannot have votes to recall.
+    pub fn saw_term_begin(&self, cx: &Context) -> bool {
+        let authority = &cx.section.authority;
+        self.readied_after == Some(authority.origin) && authority.since == cx.section.generation
+    }
+
+    pub fn set_wish(&mut self, now: Time, wish: Option<Wish>) {
+        if std::mem::replace(&mut self.wish, wish) != wish {
+            self.next = Some(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.next
+    }
+
+    /// What to tell the elders now.
+    pub fn statements(&mut self, cx: &Context) -> Vec<Notice> {
+        let mut notices = Vec::new();
+        if let (Some(wish), Some(member)) = (self.wish, cx.member())
+            && (wish == Wish::Leave || member.role == Role::Newcomer)
+        {
+            let petition = Petition::new(cx.network, cx.key, cx.address, member.since, wish);
+            notices.push(Notice::Petition(petition));
+        }
+        if self.candidate && self.wish != Some(Wish::Leave) {
+            let slot = cx.section.slot();
+            self.readied_after = Some(slot.parent);
+            notices.push(Notice::Ready(cx.network.sign(cx.key, &Ready(slot))));
+        }
+        self.pause = (self.pause + REPEAT_EVERY / 4).clamp(REPEAT_EVERY, REPEAT_AT_LEAST_EVERY);
+        self.next = (!notices.is_empty()).then_some(cx.now + self.pause);
+        notices
+    }
+}

@@ -1,0 +1,61 @@
+//! What a node starts from, and what it tells its owner.
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Identity, Journal};
+use crate::history::Section;
+use crate::map::Rivals;
+use crate::wire::Refusal;
+use crate::{Address, Network, Reach, custody};
+
+/// All that a node starts from.
+#[derive(Clone, Debug)]
+pub struct Boot {
+    /// The network of the identity's invite.
+    pub network: Network,
+    /// Who it is. This must be on disk already.
+    pub identity: Identity,
+    /// What it wrote before; empty the first time.
+    pub journal: Journal,
+    /// The address and length of each chunk on its disk.
+    pub chunks: Vec<(Address, u32)>,
+    /// What its owner allows it to use.
+    pub limits: custody::Limits,
+    /// Where it can be dialled.
+    pub reach: Reach,
+    /// Secret, and fresh for every start.
+    pub seed: [u8; 32],
+}
+
+/// A node's place in its section.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is catching up, and neither votes nor takes writes.
+    Starting,
+    /// It is no member, and asks to be.
+    Joining,
+    /// It is fetching its share.
+    Newcomer,
+    /// It stores.
+    Adult,
+    /// It has a seat.
+    Elder,
+    /// It has left at its own wish, and can be stopped.
+    Left,
+    /// Its address is banned.
+    Banned,
+}
+
+/// What a node's owner may want to know.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This is now the node's section. A node that was behind may skip generations.
+    Accepted(Section),
+    /// Its standing has changed.
+    Standing(Standing),
+    /// An elder has refused to admit it. That is one elder's word, so it keeps trying.
+    JoinRefused(Refusal),
+    /// It has seen two certified histories.
+    Rivals(Rivals),
+}
+
