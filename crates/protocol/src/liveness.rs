@@ -228,7 +228,8 @@ impl Liveness {
     fn judge(&mut self, cx: &Context) {
         let authority = &cx.section.authority;
         let seated = |key: &PublicKey| authority.index_of(key).is_some();
-        let cut_off = self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
+        let cut_off =
+            self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
         let patience =
             |key: &PublicKey| if seated(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER };
         let undecided = self.watches.iter().any(|(k, w)| w.is_suspect() && w.counted < patience(k));
@@ -240,7 +241,8 @@ impl Liveness {
             if cut_off {
                 watch.counted = 0;
             }
-            let unreachable = watch.counted >= patience(key) && (watch.unreachable || release || seated(key));
+            let unreachable =
+                watch.counted >= patience(key) && (watch.unreachable || release || seated(key));
             self.changed |= unreachable != watch.unreachable;
             watch.unreachable = unreachable;
         }
@@ -254,7 +256,8 @@ impl Liveness {
         let rings = [(members.collect(), MEMBER_PERIOD), (seats.collect(), ELDER_PERIOD)];
         let mut chosen = BTreeMap::new();
         for (ring, period) in rings {
-            chosen.extend(self.successors(ring, own).into_iter().map(|(a, key)| (key, (a, period))));
+            chosen
+                .extend(self.successors(ring, own).into_iter().map(|(a, key)| (key, (a, period))));
         }
         // A silent member that is no longer ours to watch is still owed the end of its probing.
         self.watches.retain(|key, watch| {
@@ -262,7 +265,8 @@ impl Liveness {
             watch.waiting || chosen.contains_key(key)
         });
         for (key, (address, period)) in chosen {
-            self.watches.entry(key).or_insert_with(|| Watch::new(address, cx.now)).period = Some(period);
+            self.watches.entry(key).or_insert_with(|| Watch::new(address, cx.now)).period =
+                Some(period);
         }
         self.reschedule();
     }

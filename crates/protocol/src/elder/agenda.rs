@@ -58,7 +58,11 @@ impl Evidence {
         for finding in self.reports.values().flat_map(|report| &report.findings) {
             *counts.entry(*finding).or_default() += 1;
         }
-        counts.into_iter().filter(|(_, n)| *n >= section.authority.quorum()).map(|(f, _)| f).collect()
+        counts
+            .into_iter()
+            .filter(|(_, n)| *n >= section.authority.quorum())
+            .map(|(f, _)| f)
+            .collect()
     }
 
     /// The reports that back any of `findings`.
@@ -238,7 +242,8 @@ impl Agenda {
         batch.reports = self.evidence.backing(&batch.findings);
 
         let mut keys = BTreeSet::new();
-        let joins = self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
+        let joins =
+            self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
         batch.joins = joins.map(|(_, (join, _))| join.clone()).collect();
         (batch.changes() > 0).then_some(Change::Batch(batch))
     }

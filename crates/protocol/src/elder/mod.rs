@@ -155,11 +155,23 @@ impl Elder {
     }
 
     /// Takes [`Request::Recall`] and [`Request::Confirm`].
-    pub fn handle_request(&mut self, cx: &mut Context, id: RequestId, from: PublicKey, request: Request) {
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        id: RequestId,
+        from: PublicKey,
+        request: Request,
+    ) {
         self.voter.handle_request(cx, id, from, request);
     }
 
-    pub fn handle_note(&mut self, cx: &mut Context, from: PublicKey, note: Note, liveness: &mut Liveness) {
+    pub fn handle_note(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        note: Note,
+        liveness: &mut Liveness,
+    ) {
         match note.notice {
             Notice::Consensus(message) => self.voter.handle_message(cx, from, note.mark, message),
             Notice::Merge => self.envoy.handle_ask(cx.section, note.mark.prefix),
@@ -200,7 +212,8 @@ impl Elder {
             }
             Notice::Ready(signature) => self.agenda.add_ready(network, &from, signature),
             Notice::Petition(petition)
-                if petition.wish == Wish::Leave || self.promotions.allows(cx.now, &petition.address) =>
+                if petition.wish == Wish::Leave
+                    || self.promotions.allows(cx.now, &petition.address) =>
             {
                 self.agenda.add_petition(network, section, petition)
             }
@@ -245,7 +258,11 @@ impl Elder {
     }
 
     pub fn poll_timeout(&self, section: &Section) -> Option<Time> {
-        earliest([Some(self.next_tick), self.voter.poll_timeout(), self.envoy.poll_timeout(section)])
+        earliest([
+            Some(self.next_tick),
+            self.voter.poll_timeout(),
+            self.envoy.poll_timeout(section),
+        ])
     }
 
     pub fn handle_timeout(&mut self, cx: &mut Context, liveness: &mut Liveness) {
@@ -313,7 +330,8 @@ impl Elder {
         let unreachable = senses.liveness.unreachable().filter(is_member);
         // Ranking last changes nothing for the one who already does.
         let last = section.unfit.iter().max_by_key(|(address, at)| (*at, *address)).map(|(a, _)| a);
-        let unfit = self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
+        let unfit =
+            self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
         (self.envoy.findings(section, senses.map))
             .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
             .chain(unfit.map(|(address, _)| Finding::Unfit(*address)))

@@ -34,7 +34,8 @@ impl Throttle {
     pub fn allows(&self, now: Time, address: &Address) -> bool {
         let Some((times, last)) = self.seen.get(address) else { return true };
         times.checked_sub(self.free + 1).is_none_or(|doublings| {
-            now - *last >= self.first_wait.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST)
+            now - *last
+                >= self.first_wait.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST)
         })
     }
 }

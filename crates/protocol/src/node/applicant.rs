@@ -49,7 +49,9 @@ impl Applicant {
         let join = Join::new(cx.network, &self.invite, cx.key, self.zone, section.generation);
         let request = Request::Join(Box::new((join, contact.clone())));
         let elders = section.authority.seats.iter().filter(|seat| seat.key != contact.peer.key);
-        self.calls = elders.map(|seat| (cx.call(seat.key, request.clone(), ASK_TIMEOUT), seat.key)).collect();
+        self.calls = elders
+            .map(|seat| (cx.call(seat.key, request.clone(), ASK_TIMEOUT), seat.key))
+            .collect();
         self.noted = false;
         self.pause = (self.pause + ASK_EVERY).min(ASK_AT_LEAST_EVERY);
         self.next = cx.now + self.pause;
@@ -69,7 +71,9 @@ impl Applicant {
         match response {
             Response::Noted => self.noted = true,
             // One elder that agrees is enough, so a liar's word on the zone costs one more try.
-            Response::Refused(Refusal::Zone(zone)) if self.invite.zone.is_none() => self.zone = zone,
+            Response::Refused(Refusal::Zone(zone)) if self.invite.zone.is_none() => {
+                self.zone = zone
+            }
             Response::Refused(
                 Refusal::Starting
                 | Refusal::NotResponsible

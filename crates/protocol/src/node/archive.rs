@@ -77,7 +77,8 @@ impl Archive {
     pub fn handle_timeout(&mut self, cx: &mut Context) {
         // In turn, so that one gap that nobody can fill does not hold up the others.
         if let Some(&last) = self.gaps.iter().nth(self.failures as usize % self.gaps.len().max(1)) {
-            self.task = Task::Checking(last, cx.out.disk(DiskOp::ReadEntries { last, max_bytes: 0 }));
+            self.task =
+                Task::Checking(last, cx.out.disk(DiskOp::ReadEntries { last, max_bytes: 0 }));
         }
     }
 
@@ -107,7 +108,8 @@ impl Archive {
             self.fill(cx, last, Vec::new());
         } else if let Some(peer) = self.source(cx, routes, rng) {
             let request = Request::Entries { last, max_bytes: self.page_bytes };
-            self.task = Task::Fetching(last, cx.out.call(peer, cx.section.mark(), request, FETCH_TIMEOUT));
+            self.task =
+                Task::Fetching(last, cx.out.call(peer, cx.section.mark(), request, FETCH_TIMEOUT));
         } else {
             self.retry(cx.now);
         }
@@ -123,7 +125,9 @@ impl Archive {
         .into_iter()
         .map(|key| cx.book.peer(key))
         .collect();
-        if let (Some(sibling), FAILURES_AMONG_ELDERS..) = (cx.section.prefix().sibling(), self.failures) {
+        if let (Some(sibling), FAILURES_AMONG_ELDERS..) =
+            (cx.section.prefix().sibling(), self.failures)
+        {
             let leads = routes.leads(cx.section, cx.book, &sibling.first());
             peers.extend(leads.into_iter().map(|lead| lead.peer));
         }
@@ -166,7 +170,8 @@ impl Archive {
 
     fn retry(&mut self, now: Time) {
         self.failures = self.failures.saturating_add(1);
-        self.task = Task::Waiting(now + RETRY.saturating_mul(self.failures).min(RETRY_AT_LEAST_EVERY));
+        self.task =
+            Task::Waiting(now + RETRY.saturating_mul(self.failures).min(RETRY_AT_LEAST_EVERY));
     }
 }
 

@@ -23,8 +23,14 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(network: Network, identity: Identity, journal: &Journal, rng: fastrand::Rng) -> Self {
-        let (mut map, mut lineage, mut book) = (Map::new(&network), Lineage::default(), Book::default());
+    pub fn new(
+        network: Network,
+        identity: Identity,
+        journal: &Journal,
+        rng: fastrand::Rng,
+    ) -> Self {
+        let (mut map, mut lineage, mut book) =
+            (Map::new(&network), Lineage::default(), Book::default());
         for step in &journal.steps {
             map.adopt_step(step).expect("stored steps were accepted in this order");
             lineage.insert(step);
@@ -120,7 +126,13 @@ impl Chain {
     }
 
     /// Looks the section of `address` up: first at `claimant`, who says that this node is behind.
-    pub fn locate(&mut self, now: Time, routes: &Routes, address: Address, claimant: Option<PublicKey>) {
+    pub fn locate(
+        &mut self,
+        now: Time,
+        routes: &Routes,
+        address: Address,
+        claimant: Option<PublicKey>,
+    ) {
         let Self { section, navigator, out, .. } = self;
         let at_least = claimant.map_or(0, |_| section.generation + 1);
         let mut ask_first = Vec::from_iter(claimant.map(|key| navigator.book().peer(key)));
@@ -150,7 +162,8 @@ impl Chain {
     pub fn announce(&mut self, entry: &Entry, contacts: &[Contact]) {
         let Self { section: before, navigator, out, .. } = self;
         let outcomes = entry.header().outcomes.iter();
-        let after: Vec<_> = outcomes.filter_map(|o| navigator.map().section(&o.prefix.first())).collect();
+        let after: Vec<_> =
+            outcomes.filter_map(|o| navigator.map().section(&o.prefix.first())).collect();
         let stays = |seat: &&Seat| after.iter().any(|section| section.is_present(seat));
         let mut heralds: Vec<_> = before.authority.seats.iter().filter(stays).collect();
         if heralds.is_empty() {
@@ -162,10 +175,16 @@ impl Chain {
         let own = self.identity.key.public();
         for (address, key) in audience {
             let others = heralds.iter().filter(|seat| seat.key != key);
-            if others.min_by_key(|seat| seat.address.distance(&address)).is_some_and(|s| s.key == own) {
+            if others
+                .min_by_key(|seat| seat.address.distance(&address))
+                .is_some_and(|s| s.key == own)
+            {
                 let fresh = contacts.iter().find(|contact| contact.peer.key == key);
                 let peer = fresh.map_or_else(|| navigator.book().peer(key), |c| c.peer.clone());
-                out.notify(peer, Notice::Decided { entry: entry.clone(), contacts: contacts.to_vec() });
+                out.notify(
+                    peer,
+                    Notice::Decided { entry: entry.clone(), contacts: contacts.to_vec() },
+                );
             }
         }
     }

@@ -31,7 +31,8 @@ impl Directory {
     pub fn new(network: &Network, key: &SecretKey, book: &Book, reach: Reach) -> Self {
         let stored = book.get(&key.public());
         let own = stored.cloned().unwrap_or_else(|| Contact::new(network, key, reach.clone(), 0));
-        let mut directory = Self { own, moved: false, digest: 0, swap: None, next_swap: Time::default() };
+        let mut directory =
+            Self { own, moved: false, digest: 0, swap: None, next_swap: Time::default() };
         directory.move_to(network, key, reach);
         directory
     }
@@ -56,7 +57,8 @@ impl Directory {
     pub fn assert_own(&mut self, network: &Network, key: &SecretKey, book: &mut Book) {
         let known = book.get(&key.public());
         if let Some(rival) = known.filter(|c| c.version >= self.own.version && **c != self.own) {
-            self.own = Contact::new(network, key, Reach::clone(&self.own.peer.reach), rival.version + 1);
+            self.own =
+                Contact::new(network, key, Reach::clone(&self.own.peer.reach), rival.version + 1);
             self.moved = true;
         }
         book.learn(network, self.own.clone());

@@ -47,8 +47,9 @@ impl Follower {
         (self.due, self.not_before) = (None, Time::default());
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.looking.is_none() && self.due.is_none()
+    /// Whether the node is as far as it can get. Claims that came to nothing do not hold it up.
+    pub fn is_caught_up(&self, now: Time) -> bool {
+        self.looking.is_none() && (self.due.is_none() || now < self.not_before)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

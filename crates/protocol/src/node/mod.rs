@@ -53,7 +53,10 @@ const START_PATIENCE: Duration = Duration::from_secs(3);
 /// What the node is about, apart from a seat, which can outlast its membership.
 enum Phase {
     /// Hearing from its neighbours. `log` holds its votes for the slot after its stored head.
-    Starting { log: Vec<Logged>, patience: Option<Time> },
+    Starting {
+        log: Vec<Logged>,
+        patience: Option<Time>,
+    },
     Joining(Applicant),
     Member(Member),
     /// It has left, or is banned.
@@ -89,7 +92,12 @@ impl Node {
             elder: None,
             follower: Follower::default(),
             archive: Archive::new(journal.gaps),
-            directory: Directory::new(&chain.network, &chain.identity.key, chain.navigator.book(), reach),
+            directory: Directory::new(
+                &chain.network,
+                &chain.identity.key,
+                chain.navigator.book(),
+                reach,
+            ),
             routes: Routes::new(journal.leads, nonces.rng()),
             liveness: Liveness::default(),
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0)),
@@ -119,7 +127,13 @@ impl Node {
     }
 
     /// Gives the response, unless a part has taken it upon itself to reply.
-    fn serve(&mut self, now: Time, id: RequestId, from: Origin, request: Request) -> Option<Response> {
+    fn serve(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        from: Origin,
+        request: Request,
+    ) -> Option<Response> {
         let Self { chain, routes, .. } = self;
         let leads = |to| Response::Leads(routes.leads(&chain.section, chain.navigator.book(), to));
         Some(match request {
@@ -154,7 +168,13 @@ impl Node {
         })
     }
 
-    fn serve_as_elder(&mut self, now: Time, id: RequestId, from: Origin, request: Request) -> Option<Response> {
+    fn serve_as_elder(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        from: Origin,
+        request: Request,
+    ) -> Option<Response> {
         let cx = &mut self.chain.cx(now);
         match (&mut self.elder, request) {
             (None, _) => Some(Response::Refused(match self.phase {
@@ -393,7 +413,13 @@ impl Node {
     }
 
     /// Takes an entry that this node's voter has decided, or that `from` has sent.
-    fn take_entry(&mut self, now: Time, from: PublicKey, entry: &Entry, mut contacts: Vec<Contact>) {
+    fn take_entry(
+        &mut self,
+        now: Time,
+        from: PublicKey,
+        entry: &Entry,
+        mut contacts: Vec<Contact>,
+    ) {
         let (header, generation) = (entry.header(), self.chain.section.generation);
         if header.generation <= generation {
             // The map keeps what matters of a rival, and anything else is of no consequence.
@@ -490,7 +516,9 @@ impl Node {
             let (mut cx, map) = self.chain.cx_and_map(now);
             let senses = Senses { liveness: &self.liveness, map, custody: &self.custody };
             match elder.poll(&mut cx, &senses) {
-                Some(Need::Decided(entry)) => self.take_entry(now, self.chain.key(), &entry, Vec::new()),
+                Some(Need::Decided(entry)) => {
+                    self.take_entry(now, self.chain.key(), &entry, Vec::new())
+                }
                 Some(Need::Behind(from, mark)) => self.notice_mark(now, from, mark),
                 Some(Need::Locate(address)) => self.chain.locate(now, &self.routes, address, None),
                 None => break,
@@ -500,7 +528,8 @@ impl Node {
             let promote = self.custody.has_share().then_some(Wish::Promote);
             member.set_wish(now, if self.leaving { Some(Wish::Leave) } else { promote });
         }
-        let deaf = self.chain.section.sealed || self.chain.is_superseded() || self.liveness.is_alone();
+        let deaf =
+            self.chain.section.sealed || self.chain.is_superseded() || self.liveness.is_alone();
         if deaf && !matches!(self.phase, Phase::Starting { .. }) {
             self.follower.poll(now);
         }
@@ -512,14 +541,15 @@ impl Node {
         // A correction may bring contacts without bringing a later generation.
         self.publish_contacts(now);
         let (mut cx, map) = self.chain.cx_and_map(now);
-        if let (Some(elder), Some(section), true) = (&mut self.elder, map.section(&address), found) {
+        if let (Some(elder), Some(section), true) = (&mut self.elder, map.section(&address), found)
+        {
             elder.handle_located(&mut cx, address, section);
         }
     }
 
     fn finish_starting(&mut self, now: Time) {
         let Phase::Starting { log, patience } = &mut self.phase else { return };
-        if self.follower.is_idle() && (patience.is_none() || self.liveness.all_answer()) {
+        if self.follower.is_caught_up(now) && (patience.is_none() || self.liveness.all_answer()) {
             let log = std::mem::take(log);
             self.take_place(now, &self.chain.section.clone(), log);
         }

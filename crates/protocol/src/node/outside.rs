@@ -58,4 +58,3 @@ pub enum Event {
     /// It has seen two certified histories.
     Rivals(Rivals),
 }
-
