@@ -52,4 +52,14 @@ impl Census {
     pub fn lacking(&self, map: &Map, chunk: &Address, count: usize) -> Vec<Address> {
         map.closest(chunk, count).into_iter().filter(|node| !self.has(node, chunk)).collect()
     }
+
+    /// Those of `chunks` that are not on `count` adults, the closest.
+    pub fn short(&self, map: &Map, chunks: &BTreeSet<Address>, count: usize) -> Vec<Address> {
+        chunks.iter().filter(|chunk| !self.is_placed(map, chunk, count)).copied().collect()
+    }
+
+    /// Whether `chunk` is on `count` adults, the closest.
+    pub fn is_placed(&self, map: &Map, chunk: &Address, count: usize) -> bool {
+        map.closest(chunk, count).iter().filter(|node| self.has(node, chunk)).count() == count
+    }
 }

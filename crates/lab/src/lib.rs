@@ -4,11 +4,26 @@
 //! shares no code with it, so a mistake in the protocol's idea of who holds what cannot hide itself.
 
 pub mod census;
+pub mod content;
+pub mod faults;
+pub mod gateway;
+pub mod load;
 pub mod map;
 pub mod network;
 pub mod wait;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 pub use census::Census;
+pub use content::Content;
+pub use faults::Victims;
+pub use gateway::{Failure, Gateway, Record, Routes};
+pub use load::{Load, Workload};
 pub use map::{Address, Map, Section};
 pub use network::{Network, Node};
-pub use wait::{wait_for, wait_until};
+pub use wait::{sleep_until, wait_for, wait_until};
+
+/// One test's panic must not fail the others.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

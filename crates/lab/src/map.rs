@@ -10,6 +10,8 @@ use serde::Deserialize;
 
 /// The adults responsible for each chunk.
 pub const HOLDERS: usize = 5;
+/// The holders that may fail together without the loss of a saved chunk.
+pub const SURVIVABLE: usize = 3;
 
 /// The address of a node or a chunk.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
@@ -125,6 +127,13 @@ impl Map {
     /// The elders of all sections.
     pub fn elders(&self) -> BTreeSet<Address> {
         self.sections.iter().flat_map(|section| &section.elders).copied().collect()
+    }
+
+    /// The map as it would be if only these adults were left.
+    #[must_use]
+    pub fn only(mut self, adults: &BTreeSet<Address>) -> Self {
+        self.sections.iter_mut().for_each(|section| section.adults.retain(|a| adults.contains(a)));
+        self
     }
 
     /// Whether every address has exactly one owner.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, Mutex, PoisonError};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use crate::{Address, Census, Map};
+use crate::{Address, Census, Gateway, Map, Routes, lock, wait_for};
 
 /// What `dev.json` says.
 #[derive(Clone, Debug, Deserialize)]
@@ -23,14 +23,14 @@ pub struct Dev {
     /// Lets HTTP clients write.
     pub token: String,
     /// The gateways.
-    pub gateways: Vec<Gateway>,
+    pub gateways: Vec<GatewayProcess>,
     /// Every node that was ever started.
     pub nodes: Vec<Node>,
 }
 
 /// A gateway's process.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Gateway {
+pub struct GatewayProcess {
     /// Where it listens.
     pub url: String,
     /// Its process id.
@@ -38,7 +38,7 @@ pub struct Gateway {
 }
 
 /// A node's process. After a restart it is another.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Node {
     /// Its number in the network.
     pub index: usize,
@@ -48,6 +48,8 @@ pub struct Node {
     pub dir: PathBuf,
     /// Its address.
     pub address: Address,
+    /// `failed` if it has ended by itself.
+    pub state: String,
 }
 
 /// A running network. If it was started here, dropping it ends its processes and deletes its
@@ -57,6 +59,8 @@ pub struct Network {
     dir: PathBuf,
     /// The index and process id of each node killed here, as `dev.json` goes on listing them.
     killed: Mutex<BTreeSet<(usize, i32)>>,
+    /// The prefix, generation and hash of every section that `status` has shown.
+    heads: Mutex<BTreeSet<(String, u64, String)>>,
     owned: Option<(TempDir, Turn)>,
 }
 
@@ -75,7 +79,8 @@ impl Network {
 
     /// The network that someone else runs in `dir`.
     pub fn attach(binary: impl Into<PathBuf>, dir: PathBuf) -> Self {
-        Self { binary: binary.into(), dir, killed: Mutex::default(), owned: None }
+        let (killed, heads) = Default::default();
+        Self { binary: binary.into(), dir, killed, heads, owned: None }
     }
 
     /// Keeps the folder when the network ends.
@@ -120,21 +125,43 @@ impl Network {
         Ok(serde_json::from_slice(&text)?)
     }
 
+    /// A client for each gateway.
+    pub fn gateways(&self) -> Result<Vec<Gateway>> {
+        let Dev { gateways, token, .. } = self.dev()?;
+        Ok(gateways.iter().map(|g| Gateway::new(&g.url, Some(&token), Routes::default())).collect())
+    }
+
+    /// A client for the first gateway.
+    pub fn gateway(&self) -> Result<Gateway> {
+        self.gateways()?.into_iter().next().context("the network has no gateway")
+    }
+
     /// The verified map, from `status`.
     pub fn map(&self) -> Result<Map> {
         let status = self.run(&["status", "--json", "--ticket", &self.dev()?.ticket])?;
-        Ok(serde_json::from_str(&status)?)
+        let map: Map = serde_json::from_str(&status)?;
+        let heads = map.sections.iter().cloned().map(|s| (s.prefix, s.generation, s.hash));
+        lock(&self.heads).extend(heads);
+        Ok(map)
     }
 
-    /// Runs `audit`, which fails if a promise is broken.
-    pub fn audit(&self) -> Result<String> {
-        self.run(&["audit", "--ticket", &self.dev()?.ticket])
+    /// Checks that no node has crashed, that no two maps so far have disagreed about a generation,
+    /// and that `audit` passes with these `options`.
+    pub fn audit(&self, options: &[&str]) -> Result<String> {
+        let Dev { nodes, ticket, .. } = self.dev()?;
+        let crashed = Vec::from_iter(nodes.iter().filter(|node| node.state == "failed"));
+        ensure!(crashed.is_empty(), "crashed: {crashed:?}");
+        let heads = Vec::from_iter(lock(&self.heads).clone());
+        let fork = heads.array_windows().find(|[a, b]| (&a.0, a.1) == (&b.0, b.1));
+        ensure!(fork.is_none(), "forked: {fork:?}");
+        self.run(&[&["audit", "--ticket", &ticket], options].concat())
     }
 
     /// The nodes that have not been killed. They may be paused.
     pub fn nodes(&self) -> Result<Vec<Node>> {
         let (mut nodes, killed) = (self.dev()?.nodes, lock(&self.killed));
         nodes.retain(|node| !killed.contains(&(node.index, node.pid)));
+        nodes.retain(|node| node.state != "killed");
         Ok(nodes)
     }
 
@@ -142,6 +169,36 @@ impl Network {
     pub fn node(&self, address: &Address) -> Result<Node> {
         let node = self.nodes()?.into_iter().find(|node| node.address == *address);
         node.with_context(|| format!("no node runs at {address}"))
+    }
+
+    /// The addresses of the nodes that have not been killed.
+    pub fn addresses(&self) -> Result<BTreeSet<Address>> {
+        Ok(self.nodes()?.iter().map(|node| node.address).collect())
+    }
+
+    /// Waits until the sections tile the address space, their adults are exactly the nodes that
+    /// have not been killed, and all their elders are among those.
+    pub fn settle(&self) -> Result<Map> {
+        wait_for("the map to match the running nodes", || {
+            let (map, running) = (self.map()?, self.addresses()?);
+            let (adults, elders) = (map.adults(), map.elders());
+            let absent = Vec::from_iter(running.difference(&adults));
+            let dead = Vec::from_iter(adults.union(&elders).filter(|a| !running.contains(a)));
+            ensure!(absent.is_empty() && dead.is_empty(), "no adults: {absent:?}; dead: {dead:?}");
+            ensure!(map.tiles(), "the sections do not tile");
+            Ok(map)
+        })
+    }
+
+    /// Waits until each of `chunks` is on the disks of its `count` closest adults that still run.
+    pub fn await_copies(&self, chunks: &BTreeSet<Address>, count: usize) -> Result<()> {
+        wait_for("the copies to be in place", || {
+            let (map, census) = (self.map()?.only(&self.addresses()?), self.census()?);
+            let short = census.short(&map, chunks, count);
+            let example = short.first().map(|chunk| (chunk, census.lacking(&map, chunk, count)));
+            ensure!(short.is_empty(), "{} chunks lack some, such as {example:?}", short.len());
+            Ok(())
+        })
     }
 
     /// The copies on the disks of the nodes that have not been killed.
@@ -192,11 +249,6 @@ impl Drop for Network {
 fn signal(node: &Node, signal: Signal) -> Result<()> {
     let pid = Pid::from_raw(node.pid).context("a process id is never 0")?;
     kill_process(pid, signal).with_context(|| format!("node {} has ended by itself", node.index))
-}
-
-/// One test's panic must not fail the others.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The right to run a network, of which a small machine has few.

@@ -1,4 +1,4 @@
-//! Waiting for a condition, never for a length of time.
+//! Waiting, for a condition or for a moment in a schedule.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -30,4 +30,9 @@ pub fn wait_until(what: &str, mut check: impl FnMut() -> Result<bool>) -> Result
         ensure!(check()?, "it has not happened");
         Ok(())
     })
+}
+
+/// Sleeps until `time`, if that has not passed. It is for schedules, which must not drift.
+pub fn sleep_until(time: Instant) {
+    sleep(time.saturating_duration_since(Instant::now()));
 }

@@ -1,0 +1,102 @@
+//! The `lab` command: load for any gateway, and the project's figures from real processes.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand};
+use sectionstore_lab::faults::{Fault, Phase};
+use sectionstore_lab::{Gateway, Load, Network, Routes, Victims, Workload};
+
+#[derive(Parser)]
+#[command(about)]
+struct Cli {
+    /// The sectionstore binary [default: the one beside this]
+    #[arg(long, global = true)]
+    binary: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Loads a gateway through a timeline of faults, checks every byte, and prints percentiles
+    Load(Box<LoadArgs>),
+}
+
+#[derive(clap::Args)]
+struct LoadArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The bearer token for uploads to --gateway
+    #[arg(long, env = "SECTIONSTORE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The timeline, each as FAULT[=NODES]:SECONDS, with calm, kill, freeze, restart or add
+    #[arg(long, value_delimiter = ',', default_value = "calm:30")]
+    phases: Vec<Phase>,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Workload")]
+    workload: Workload,
+    #[command(flatten, next_help_heading = "Other stores")]
+    routes: Routes,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Target {
+    /// Start a network for this run with these options of `sectionstore dev`, such as '--nodes 16'
+    #[arg(long, allow_hyphen_values = true)]
+    dev: Option<String>,
+    /// Use the network that `sectionstore dev` runs in this folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Use these URLs, with calm phases only
+    #[arg(long, value_delimiter = ',')]
+    gateway: Vec<String>,
+}
+
+fn main() -> Result<()> {
+    let cli = Cli::parse();
+    let binary = match cli.binary {
+        Some(binary) => binary,
+        None => std::env::current_exe()?.with_file_name("sectionstore"),
+    };
+    match cli.command {
+        Command::Load(args) => load(binary, *args),
+    }
+}
+
+fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
+    let LoadArgs { target, token, phases, json, workload, routes } = args;
+    let network = match target.dev {
+        Some(options) => Some(Network::start(binary, &options)?),
+        None => target.dir.map(|dir| Network::attach(binary, dir)),
+    };
+    let (urls, token) = match network.as_ref().map(Network::dev).transpose()? {
+        Some(dev) => (dev.gateways.into_iter().map(|g| g.url).collect(), Some(dev.token)),
+        None => (target.gateway, token),
+    };
+    let mut victims = network.as_ref().map(|network| Victims::new(network, workload.seed));
+    let calm = phases.iter().all(|phase| phase.fault == Fault::Calm);
+    ensure!(calm || victims.is_some(), "faults need --dev or --dir");
+
+    let gateways = urls.iter().map(|url| Gateway::new(url, token.as_deref(), routes.clone()));
+    let length = phases.iter().map(|phase| phase.length).sum();
+    let mut load = Load::start(gateways.collect(), &workload, length).context("saving records")?;
+    for phase in &phases {
+        eprintln!("{} for {:?}", phase.name, phase.length);
+        load.phase(&phase.name);
+        match &mut victims {
+            Some(victims) => victims.play(phase)?,
+            None => std::thread::sleep(phase.length),
+        }
+    }
+    let (report, _) = load.finish()?;
+    if let Some(skipped) = victims.map(|victims| victims.skipped).filter(|skipped| *skipped > 0) {
+        eprintln!("{skipped} faults were skipped, as they would have broken a quorum");
+    }
+    println!("{}", if json { serde_json::to_string_pretty(&report)? } else { report.to_string() });
+    ensure!(report.violations.is_empty(), "the store broke a promise");
+    Ok(())
+}
