@@ -101,7 +101,7 @@ impl Elder {
 
     pub fn handle_section(&mut self, cx: &mut Context, before: &Section, liveness: &mut Liveness) {
         let section = cx.section;
-        for (address, member) in section.members.iter().filter(|(_, m)| m.role == Role::Newcomer) {
+        for (address, _) in section.members.iter().filter(|(_, m)| m.role == Role::Newcomer) {
             match before.members.get(address) {
                 None => self.admissions.record(cx.now, *address),
                 Some(was) if was.role == Role::Adult => self.promotions.record(cx.now, *address),

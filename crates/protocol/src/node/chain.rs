@@ -7,7 +7,7 @@ use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
 use crate::history::{Change, Entry, Generation, Invalid, Seat, Section};
 use crate::io::{Context, Outbox};
-use crate::map::{Correction, Lineage, Map, Navigator, Rejected, Routes};
+use crate::map::{Correction, Lineage, Map, Navigator, Routes};
 use crate::wire::Notice;
 use crate::{Address, Contact, Network, PublicKey, Time};
 
@@ -90,10 +90,11 @@ impl Chain {
     }
 
     /// Shows the map an entry that is not the next, in case it is a rival to one that it has.
-    pub fn compare(&mut self, entry: &Entry) -> Result<(), Rejected> {
+    pub fn compare(&mut self, entry: &Entry) {
         let steps = vec![entry.certified.clone()];
         let correction = Correction { steps, section: None, contacts: Vec::new() };
-        self.navigator.map_mut().correct(&self.network, &correction)
+        // The map keeps a rival as an alarm, and any other fault in an old entry is of no concern.
+        self.navigator.map_mut().correct(&self.network, &correction).ok();
     }
 
     /// The records of the steps that the map has accepted since the last call.

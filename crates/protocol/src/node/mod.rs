@@ -57,7 +57,7 @@ enum Phase {
         log: Vec<Logged>,
         patience: Option<Time>,
     },
-    Joining(Applicant),
+    Joining(Box<Applicant>),
     Member(Member),
     /// It has left, or is banned.
     Out,
@@ -422,8 +422,7 @@ impl Node {
     ) {
         let (header, generation) = (entry.header(), self.chain.section.generation);
         if header.generation <= generation {
-            // The map keeps what matters of a rival, and anything else is of no consequence.
-            drop(self.chain.compare(entry));
+            self.chain.compare(entry);
         } else if self.chain.apply(entry).is_err() {
             self.follower.behind(now, from);
         } else {
@@ -478,7 +477,7 @@ impl Node {
                 applicant.handle_section(now, section.authority != before.authority);
                 Phase::Joining(applicant)
             }
-            (_, false) => Phase::Joining(Applicant::new(now, identity.invite.clone())),
+            (_, false) => Phase::Joining(Applicant::new(now, identity.invite.clone()).into()),
         };
         let cx = &mut self.chain.cx(now);
         let mut restarted = true;
