@@ -1,0 +1,104 @@
+//! A saved chunk is lost only if more than 3 of its copies fail within one repair window, which
+//! runs from a failure until five holders have the chunk again.
+//!
+//! A copy counts while it is sound and its node runs and serves it. A copy that a node deletes is
+//! gone, but has not failed.
+
+use std::collections::BTreeMap;
+
+use sectionstore_protocol::network::{HOLDERS, RECEIPTS};
+use sectionstore_protocol::{Address, Time};
+
+use super::{History, Verdict, Violation, ensure};
+
+#[derive(Default)]
+pub struct Copies(BTreeMap<Address, Tracked>);
+
+#[derive(Default)]
+struct Tracked {
+    /// The addresses of the nodes that have a copy.
+    keepers: Vec<Address>,
+    /// The failures in the present repair window.
+    failures: usize,
+    /// When it was first acknowledged.
+    saved: Option<Time>,
+    /// It has had no copy at some time in the present window, though one may have come back.
+    vanished: bool,
+}
+
+impl Copies {
+    /// Whether `chunk` was saved before `time`, and has not been lost since.
+    pub fn was_safe_at(&self, chunk: &Address, time: Time) -> bool {
+        self.0.get(chunk).is_some_and(|t| !t.vanished && t.saved.is_some_and(|at| at <= time))
+    }
+
+    /// The saved chunks of which there is a copy.
+    pub fn saved(&self) -> impl Iterator<Item = &Address> {
+        let kept = self.0.iter().filter(|(_, t)| t.saved.is_some() && !t.keepers.is_empty());
+        kept.map(|(chunk, _)| chunk)
+    }
+
+    pub fn keepers(&self, chunk: &Address) -> &[Address] {
+        self.0.get(chunk).map_or(&[], |tracked| &tracked.keepers)
+    }
+
+    /// A writer has been told that `chunk` is saved. Each liar among its holders has failed.
+    pub fn acknowledged(&mut self, now: Time, chunk: Address, liars: usize) -> Verdict {
+        let tracked = self.0.entry(chunk).or_default();
+        tracked.saved.get_or_insert(now);
+        tracked.failures += liars;
+        tracked.vanished = false;
+        tracked.check(chunk)
+    }
+
+    pub fn gained(&mut self, history: &History, chunk: Address, node: Address) {
+        let tracked = self.0.entry(chunk).or_default();
+        if !tracked.keepers.contains(&node) {
+            tracked.keepers.push(node);
+            tracked.close_window(history, &chunk);
+        }
+    }
+
+    pub fn deleted(&mut self, history: &History, chunk: Address, node: Address) -> Verdict {
+        self.remove(history, chunk, node, 0)
+    }
+
+    pub fn failed(&mut self, history: &History, chunk: Address, node: Address) -> Verdict {
+        self.remove(history, chunk, node, 1)
+    }
+
+    fn remove(
+        &mut self,
+        history: &History,
+        chunk: Address,
+        node: Address,
+        failures: usize,
+    ) -> Verdict {
+        let Some(tracked) = self.0.get_mut(&chunk).filter(|t| t.keepers.contains(&node)) else {
+            return Ok(());
+        };
+        tracked.close_window(history, &chunk);
+        tracked.failures += failures;
+        tracked.keepers.retain(|keeper| *keeper != node);
+        tracked.check(chunk)
+    }
+}
+
+impl Tracked {
+    /// Ends the repair window if five holders have the chunk.
+    fn close_window(&mut self, history: &History, chunk: &Address) {
+        if self.failures > 0 {
+            let holders = history.section(chunk).holders(chunk);
+            if holders.iter().filter(|(holder, _)| self.keepers.contains(holder)).count() == HOLDERS
+            {
+                (self.failures, self.vanished) = (0, false);
+            }
+        }
+    }
+
+    fn check(&mut self, chunk: Address) -> Verdict {
+        let lost = self.keepers.is_empty() && self.saved.is_some();
+        self.vanished |= lost;
+        ensure(!lost || self.failures >= RECEIPTS, Violation::Lost(chunk, self.failures))
+    }
+}

@@ -1,0 +1,124 @@
+//! The one true history: for any address, the entries that cover it form one chain.
+//!
+//! An entry enters when the first node writes it down, and must then continue the chain of every
+//! address that it covers. Whatever anyone accepts afterwards must be one of those entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sectionstore_protocol::history::{Change, Draft, Entry, Section, Slot};
+use sectionstore_protocol::{Address, Hash, Network, Prefix, Time};
+
+use super::{Verdict, Violation, ensure};
+
+/// One entry of the true history.
+#[derive(Clone, Debug)]
+pub struct Decision {
+    /// When the first node wrote it down.
+    pub at: Time,
+    /// The section that decided it.
+    pub before: Section,
+    /// The entry.
+    pub entry: Entry,
+    /// The resulting section, or both children.
+    pub after: Vec<Section>,
+}
+
+impl Decision {
+    /// What it changed.
+    pub fn change(&self) -> &Change {
+        &self.entry.change
+    }
+}
+
+/// All that has been decided in a world.
+pub struct History {
+    network: Network,
+    sections: BTreeMap<Prefix, Section>,
+    decisions: Vec<Decision>,
+    entries: BTreeSet<Hash>,
+    /// The value of each slot, and the first moment at which it had a quorum of precommits.
+    certified: BTreeMap<Slot, (Hash, Time)>,
+}
+
+impl History {
+    pub(crate) fn new(network: &Network) -> Self {
+        Self {
+            network: network.clone(),
+            sections: [(Prefix::ROOT, Section::genesis(network))].into(),
+            decisions: Vec::new(),
+            entries: [network.id()].into(),
+            certified: BTreeMap::new(),
+        }
+    }
+
+    /// The sections as they are now, in the order of addresses.
+    pub fn sections(&self) -> impl ExactSizeIterator<Item = &Section> {
+        self.sections.values()
+    }
+
+    /// The section that owns `address` now.
+    pub fn section(&self, address: &Address) -> &Section {
+        let found = self.sections.range(..=Prefix::of(address, Prefix::MAX_DEPTH)).next_back();
+        found.expect("the sections tile the space").1
+    }
+
+    /// Every entry so far, oldest first.
+    pub fn decisions(&self) -> &[Decision] {
+        &self.decisions
+    }
+
+    /// The entries from `time` on.
+    pub fn since(&self, time: Time) -> &[Decision] {
+        &self.decisions[self.decisions.partition_point(|decision| decision.at < time)..]
+    }
+
+    /// The generations of `address` that were current at some moment from `time` on.
+    pub(crate) fn current_since(
+        &self,
+        address: &Address,
+        time: Time,
+    ) -> impl Iterator<Item = &Section> {
+        let earlier = self.since(time).iter().map(|decision| &decision.before);
+        let covering = earlier.filter(|section| section.prefix().covers(address));
+        covering.chain([self.section(address)]).filter(move |section| {
+            self.certified.get(&section.slot()).is_none_or(|(_, ended)| *ended >= time)
+        })
+    }
+
+    /// A quorum has precommitted `value`, whether or not anybody knows it.
+    pub(crate) fn certify(&mut self, now: Time, slot: Slot, value: Hash) -> Verdict {
+        let (first, _) = *self.certified.entry(slot).or_insert((value, now));
+        ensure(first == value, Violation::TwoCertified(first, value))
+    }
+
+    /// Somebody has accepted the entry `head` for `prefix`.
+    pub(crate) fn accept(&self, prefix: Prefix, head: Hash) -> Verdict {
+        ensure(self.entries.contains(&head), Violation::Fork { prefix, entry: head })
+    }
+
+    /// A node writes `entry` down. Says whether it is the first to.
+    pub(crate) fn record(&mut self, now: Time, entry: &Entry) -> Result<bool, Violation> {
+        let (header, hash) = (entry.header(), entry.header().hash());
+        if !self.entries.insert(hash) {
+            return Ok(false);
+        }
+        self.certify(now, header.slot(), hash)?;
+        let before = self.end_chain(header.authority.prefix, header.parent, hash)?;
+        if let Change::Absorb { sealed, .. } = &*entry.change {
+            self.end_chain(sealed.prefix(), sealed.head(), hash)?;
+        }
+        let draft = Draft { header: header.clone(), change: entry.change.clone() };
+        let after = (before.check(&self.network, &draft))
+            .and_then(|()| before.advance(&self.network, entry))
+            .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))?;
+        self.sections.extend(after.iter().map(|section| (section.prefix(), section.clone())));
+        self.decisions.push(Decision { at: now, before, entry: entry.clone(), after });
+        Ok(true)
+    }
+
+    /// Takes out the section that `entry` continues, which must stand at `head`.
+    fn end_chain(&mut self, prefix: Prefix, head: Hash, entry: Hash) -> Result<Section, Violation> {
+        let section = self.sections.remove(&prefix).filter(|section| section.head() == head);
+        section.ok_or(Violation::Fork { prefix, entry })
+    }
+}

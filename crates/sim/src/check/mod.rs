@@ -1,0 +1,60 @@
+//! One checker for each promise. They judge by what hosts send and what their disks hold, and
+//! not by what any machine says of itself.
+
+mod copies;
+mod history;
+mod removals;
+mod votes;
+mod writes;
+
+pub use copies::Copies;
+pub use history::{Decision, History};
+pub use removals::Witnesses;
+use sectionstore_protocol::history::{Finding, Invalid, Mark, Vote};
+use sectionstore_protocol::{Address, Hash, Prefix};
+pub use votes::Votes;
+pub use writes::Writes;
+
+use crate::HostId;
+
+/// A broken promise.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Violation {
+    #[error("fork: entry {entry:?} does not continue the one chain of {prefix:?}")]
+    Fork { prefix: Prefix, entry: Hash },
+    #[error("fork: {0:?} and {1:?} are both certified in one slot")]
+    TwoCertified(Hash, Hash),
+    #[error("an invalid entry was certified after {0:?}: {1}")]
+    InvalidEntry(Mark, Invalid),
+    #[error("false alarm: {0:?} reports rival histories")]
+    FalseAlarm(HostId),
+    #[error("honest {0:?} contradicted itself with {1:?}")]
+    HonestEquivocation(HostId, Vote),
+    #[error("honest {0:?} sent {1:?} before it was on disk")]
+    VoteNotDurable(HostId, Vote),
+    #[error("honest {0:?} gave a receipt for {1:?} without a sound copy on disk")]
+    ReceiptNotDurable(HostId, Address),
+    #[error("the write of {0:?} was acknowledged without receipts from 4 current holders")]
+    BadAcknowledgment(Address),
+    #[error("a read of {0:?} gave wrong bytes")]
+    WrongBytes(Address),
+    #[error("a read of the saved chunk {0:?} gave \"not found\"")]
+    NotFound(Address),
+    #[error("the saved chunk {0:?} is lost after only {1} failures in one repair window")]
+    Lost(Address, usize),
+    #[error("180 s after the last fault, {0:?} is still missing on {1:?}")]
+    NotRepaired(Address, HostId),
+    #[error("healthy {0:?} was found {1:?}")]
+    HealthyRemoved(HostId, Finding),
+    #[error("honest {0:?} was banned")]
+    HonestBanned(HostId),
+}
+
+/// What a checker finds.
+pub type Verdict = Result<(), Violation>;
+
+/// A violation unless `condition` holds.
+pub fn ensure(condition: bool, otherwise: Violation) -> Verdict {
+    if condition { Ok(()) } else { Err(otherwise) }
+}

@@ -1,0 +1,64 @@
+//! No healthy node is removed, and no honest one is banned.
+//!
+//! A member is healthy if it is honest, and for a while it has been running at its normal pace
+//! and able to talk with enough honest elders that the rest are no quorum. Loss is no excuse.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sectionstore_protocol::history::{Change, Finding, Section};
+use sectionstore_protocol::{PublicKey, Time};
+
+use super::{Decision, Verdict, Violation, ensure};
+use crate::host::{Host, Pace};
+use crate::world::Cut;
+use crate::{HostId, secs};
+
+/// A node that has recovered may still be removed on evidence from before. Removing a dead one
+/// takes up to 20 s, and a height that was begun then may need some rounds.
+const GRACE: Duration = secs(30);
+
+/// What is known of everyone's health.
+pub struct Witnesses<'a> {
+    pub now: Time,
+    pub hosts: &'a [Host],
+    pub by_key: &'a BTreeMap<PublicKey, HostId>,
+    pub cuts: &'a [Cut],
+}
+
+impl Witnesses<'_> {
+    pub fn check(&self, decision: &Decision) -> Verdict {
+        let Change::Batch(batch) = decision.change() else { return Ok(()) };
+        for host in batch.bans.iter().map(|ban| self.host(&ban.voter())) {
+            ensure(host.may_equivocate(), Violation::HonestBanned(host.id))?;
+        }
+        for finding in &batch.findings {
+            if let Finding::Unreachable(address) = finding {
+                let key = &decision.before.members[address].key;
+                let violation = Violation::HealthyRemoved(self.host(key).id, *finding);
+                ensure(!self.is_healthy(key, &decision.before), violation)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_healthy(&self, key: &PublicKey, section: &Section) -> bool {
+        let host = self.host(key);
+        let is_recent = |time: Time| self.now - time < GRACE;
+        let was_cut = |elder: &Host| {
+            let mut recent = self.cuts.iter().filter(|cut| cut.healed.is_none_or(is_recent));
+            recent.any(|cut| cut.blocks(host.id, elder.id) || cut.blocks(elder.id, host.id))
+        };
+        let elders = section.authority.seats.iter().map(|seat| self.host(&seat.key));
+        let accusers = elders.filter(|elder| elder.liar.is_some() || was_cut(elder));
+        host.key == *key
+            && host.liar.is_none()
+            && host.process.as_ref().is_some_and(|process| process.pace == Pace::Normal)
+            && !is_recent(host.last_trouble)
+            && accusers.count() < section.authority.quorum()
+    }
+
+    fn host(&self, key: &PublicKey) -> &Host {
+        &self.hosts[self.by_key[key].index()]
+    }
+}

@@ -1,0 +1,47 @@
+//! An honest elder never contradicts itself, and sends no vote before it is on disk.
+
+use std::collections::BTreeMap;
+
+use sectionstore_protocol::history::{SignedVote, Slot, VoteKind};
+use sectionstore_protocol::{Hash, PublicKey};
+
+use super::{Verdict, Violation, ensure};
+use crate::HostId;
+
+#[derive(Default)]
+pub struct Votes(BTreeMap<(Slot, u32, VoteKind), Step>);
+
+/// The votes of one step of one round.
+#[derive(Default)]
+struct Step {
+    durable: Vec<(PublicKey, Option<Hash>)>,
+    sent: Vec<(PublicKey, Option<Hash>)>,
+}
+
+impl Votes {
+    /// The voter's own disk has made `vote` durable.
+    pub fn logged(&mut self, vote: &SignedVote) {
+        self.step(vote).durable.push((vote.voter, vote.vote.value));
+    }
+
+    /// An honest `host` is about to send a vote of its own.
+    pub fn check(&mut self, host: HostId, vote: &SignedVote) -> Verdict {
+        let (step, cast) = (self.step(vote), (vote.voter, vote.vote.value));
+        ensure(step.durable.contains(&cast), Violation::VoteNotDurable(host, vote.vote))?;
+        let consistent = step.sent.iter().all(|sent| sent.0 != vote.voter || *sent == cast);
+        ensure(consistent, Violation::HonestEquivocation(host, vote.vote))
+    }
+
+    /// Anybody sends `vote`. Gives how many elders have now cast the same.
+    pub fn sent(&mut self, vote: &SignedVote) -> usize {
+        let (step, cast) = (self.step(vote), (vote.voter, vote.vote.value));
+        if !step.sent.contains(&cast) {
+            step.sent.push(cast);
+        }
+        step.sent.iter().filter(|(_, value)| *value == vote.vote.value).count()
+    }
+
+    fn step(&mut self, SignedVote { vote, .. }: &SignedVote) -> &mut Step {
+        self.0.entry((vote.slot, vote.round, vote.kind)).or_default()
+    }
+}

@@ -1,0 +1,150 @@
+//! What is durable on one node's disk. Work that is still under way lives with the process.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use sectionstore_protocol::chunk::{self, Chunk, Slice};
+use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Identity, Journal, Record};
+use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::{Address, Hash, Time, codec};
+
+/// A node's folder. A clone is a backup.
+#[derive(Clone, Debug)]
+pub struct Disk {
+    /// Who the node is.
+    pub identity: Identity,
+    /// What it would start from.
+    pub journal: Journal,
+    entries: BTreeMap<Hash, Entry>,
+    files: BTreeMap<Address, File>,
+    used_bytes: u64,
+    /// A chunk that would pass this is refused, whatever the node believes its capacity to be.
+    pub(crate) room_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+struct File {
+    chunk: Chunk,
+    /// Since when it fails its check, which is the only way in which a node can tell.
+    damaged: Option<Time>,
+}
+
+impl Disk {
+    pub(crate) fn new(identity: Identity) -> Self {
+        let (journal, entries, files) = Default::default();
+        Self { identity, journal, entries, files, used_bytes: 0, room_bytes: u64::MAX }
+    }
+
+    /// Whether it has a sound copy of the chunk.
+    pub fn has(&self, address: &Address) -> bool {
+        self.files.get(address).is_some_and(|file| file.damaged.is_none())
+    }
+
+    /// Whether it has a damaged or torn copy of the chunk.
+    pub fn has_damaged(&self, address: &Address) -> bool {
+        self.files.get(address).is_some_and(|file| file.damaged.is_some())
+    }
+
+    /// The address and length of every file, sound or not.
+    pub fn files(&self) -> impl Iterator<Item = (Address, u32)> {
+        self.files.iter().map(|(address, file)| (*address, file.chunk.bytes.len() as u32))
+    }
+
+    /// The bytes of all files.
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    /// Whether it has the entry with this hash.
+    pub fn has_entry(&self, hash: &Hash) -> bool {
+        self.entries.contains_key(hash)
+    }
+
+    /// Whether it has a copy that was sound at some moment after `time`.
+    pub(crate) fn had_after(&self, address: &Address, time: Time) -> bool {
+        self.files.get(address).is_some_and(|file| file.damaged.is_none_or(|since| since >= time))
+    }
+
+    pub(crate) fn damage(&mut self, now: Time, address: &Address) {
+        if let Some(file) = self.files.get_mut(address) {
+            file.damaged.get_or_insert(now);
+        }
+    }
+
+    /// Leaves half of a chunk whose writing was cut short, unless there is a whole one.
+    pub(crate) fn tear(&mut self, address: Address, mut chunk: Chunk) {
+        if !self.files.contains_key(&address) {
+            chunk.bytes.truncate(chunk.bytes.len() / 2);
+            self.used_bytes += chunk.bytes.len() as u64;
+            self.files.insert(address, File { chunk, damaged: Some(Time::default()) });
+        }
+    }
+
+    pub(crate) fn execute(&mut self, op: DiskOp) -> DiskResult {
+        match op {
+            DiskOp::Append(records) => records.into_iter().for_each(|record| self.append(record)),
+            DiskOp::ReadEntries { last, max_bytes } => {
+                return Ok(Done::Entries(self.read_entries(last, max_bytes)));
+            }
+            DiskOp::Put { address, chunk } => self.put(address, chunk)?,
+            DiskOp::Get(address) => return self.get(&address).cloned().map(Done::Chunk),
+            DiskOp::GetSlice { address, range } => return self.slice(address, &range),
+            DiskOp::Delete(address) => self.delete(&address),
+        }
+        Ok(Done::Durable)
+    }
+
+    fn append(&mut self, record: Record) {
+        match record {
+            Record::Step(step) => self.journal.steps.push(step),
+            Record::Entry(entry) => drop(self.entries.insert(entry.header().hash(), entry)),
+            Record::Head(section) => {
+                self.journal.head = Some(section);
+                self.journal.votes = Vec::new();
+            }
+            Record::Vote(logged) => self.journal.votes.push(logged),
+            Record::Gaps(gaps) => self.journal.gaps = gaps,
+            Record::Contacts(contacts) => self.journal.contacts = contacts,
+            Record::Leads(leads) => self.journal.leads = leads,
+        }
+    }
+
+    fn read_entries(&self, last: Hash, max_bytes: usize) -> Vec<Entry> {
+        let parent = |entry: &&Entry| self.entries.get(&entry.header().parent);
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let before = bytes;
+            bytes += codec::encoded_len(entry);
+            before <= max_bytes
+        };
+        std::iter::successors(self.entries.get(&last), parent).take_while(fits).cloned().collect()
+    }
+
+    fn put(&mut self, address: Address, chunk: Chunk) -> Result<(), DiskError> {
+        let bytes = chunk.bytes.len() as u64;
+        if self.used_bytes + bytes > self.room_bytes {
+            return Err(DiskError::Full);
+        }
+        self.delete(&address);
+        self.used_bytes += bytes;
+        self.files.insert(address, File { chunk, damaged: None });
+        Ok(())
+    }
+
+    fn get(&self, address: &Address) -> Result<&Chunk, DiskError> {
+        let file = self.files.get(address).ok_or(DiskError::Missing)?;
+        file.damaged.map_or(Ok(&file.chunk), |_| Err(DiskError::Corrupt))
+    }
+
+    fn slice(&self, address: Address, range: &Range<u32>) -> DiskResult {
+        let bytes = &self.get(&address)?.bytes[..];
+        let slice = Slice::cut(address, bytes, bytes.len() as u32, &chunk::tree(bytes), range);
+        slice.map(Done::Slice).map_err(|_| DiskError::Corrupt)
+    }
+
+    fn delete(&mut self, address: &Address) {
+        if let Some(file) = self.files.remove(address) {
+            self.used_bytes -= file.chunk.bytes.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! A machine, and the process that runs on it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use sectionstore_protocol::client::Client;
+use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::disk::{DiskOp, DiskResult};
+use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
+use sectionstore_protocol::node::Node;
+use sectionstore_protocol::wire::{Call, Note, Priority, Request};
+use sectionstore_protocol::{Address, PublicKey, Reach, Time};
+
+use crate::liar::Liar;
+use crate::link::{Link, TransferId};
+use crate::{Bandwidth, Disk, Kind, Traffic, millis, secs};
+
+/// Names a node's or a client's machine. It stays the same through restarts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostId(pub(crate) u32);
+
+impl fmt::Debug for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "h{}", self.0)
+    }
+}
+
+impl HostId {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+
+    /// The host that a socket made by [`Host::socket`] belongs to.
+    pub(crate) fn at(socket: &SocketAddr) -> Option<Self> {
+        let IpAddr::V6(ip) = socket.ip() else { return None };
+        Some(Self(ip.to_bits() as u32))
+    }
+}
+
+pub struct Host {
+    pub id: HostId,
+    pub key: PublicKey,
+    pub zone: Option<u16>,
+    /// Changes when the host moves.
+    pub port: u16,
+    /// Counts its starts, so that nothing meant for one process reaches the next.
+    pub life: u32,
+    pub process: Option<Process>,
+    /// Up, then down.
+    pub links: [Link; 2],
+    /// The time of the next event for its links that is in the queue.
+    pub next_finish: Option<Time>,
+    pub sent: Traffic,
+    /// None for a client.
+    pub volunteer: Option<Box<Volunteer>>,
+    pub liar: Option<Box<dyn Liar>>,
+    /// When it last was down, paused or overloaded, or moved.
+    pub last_trouble: Time,
+}
+
+/// What only a node's machine has.
+pub struct Volunteer {
+    pub address: Address,
+    pub disk: Disk,
+    pub limits: Limits,
+    /// The longest that the disk takes over one piece of work.
+    pub disk_delay: Duration,
+    /// Its disk has been put back in time under the same key, so it counts among the f.
+    pub rolled_back: bool,
+}
+
+impl Volunteer {
+    /// A spinning disk's sync.
+    pub const DISK_DELAY: Duration = millis(10);
+}
+
+impl Host {
+    pub fn new(id: HostId, key: PublicKey, zone: Option<u16>, bandwidth: Bandwidth) -> Self {
+        Self {
+            id,
+            key,
+            zone,
+            port: 1,
+            life: 0,
+            process: None,
+            links: [bandwidth.up, bandwidth.down].map(Link::new),
+            next_finish: None,
+            sent: Traffic::default(),
+            volunteer: None,
+            liar: None,
+            last_trouble: Time::default(),
+        }
+    }
+
+    /// A public address whose /32 is the zone's, or a private one. It ends in the host's number.
+    pub fn socket(&self) -> SocketAddr {
+        let network = self.zone.map_or(0xfd00_0000, |zone| 0x3fff_0000 + u128::from(zone));
+        (Ipv6Addr::from_bits(network << 96 | u128::from(self.id.0)), self.port).into()
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach { sockets: vec![self.socket()], relay: None }
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        match &self.process.as_ref()?.machine {
+            Machine::Node(node) => Some(node),
+            _ => None,
+        }
+    }
+
+    pub fn volunteer(&self) -> &Volunteer {
+        self.volunteer.as_ref().expect("the host is a node's")
+    }
+
+    pub fn volunteer_mut(&mut self) -> &mut Volunteer {
+        self.volunteer.as_mut().expect("the host is a node's")
+    }
+
+    /// Whether it counts among the f elders that may contradict themselves.
+    pub fn may_equivocate(&self) -> bool {
+        self.liar.is_some() || self.volunteer().rolled_back
+    }
+
+    /// Whether the copies on its disk are of any use to others.
+    pub fn serves_chunks(&self) -> bool {
+        self.process.is_some() && self.liar.as_ref().is_none_or(|liar| liar.keeps_chunks())
+    }
+}
+
+/// The state machine that a process drives.
+pub enum Machine {
+    Node(Box<Node>),
+    Client(Box<Client>),
+    /// Makes whatever call a scenario wants, and keeps the result.
+    Stranger(Box<(Outbox, Option<CallResult>)>),
+}
+
+/// Something for a machine to handle.
+pub enum Input {
+    Request(RequestId, Origin, Call),
+    Note(PublicKey, Note),
+    Result(CallId, CallResult),
+    Disk(DiskId, DiskResult),
+    Reach(Reach),
+    Leave,
+    Timeout,
+}
+
+impl Machine {
+    pub fn handle(&mut self, now: Time, input: Input) {
+        match (self, input) {
+            (Self::Node(node), Input::Request(id, from, call)) => {
+                node.handle_request(now, id, from, call);
+            }
+            (Self::Node(node), Input::Note(from, note)) => node.handle_note(now, from, note),
+            (Self::Node(node), Input::Result(id, result)) => node.handle_reply(now, id, result),
+            (Self::Node(node), Input::Disk(id, result)) => node.handle_disk(now, id, result),
+            (Self::Node(node), Input::Reach(reach)) => node.handle_reach(now, reach),
+            (Self::Node(node), Input::Leave) => node.leave(now),
+            (Self::Node(node), Input::Timeout) => node.handle_timeout(now),
+            (Self::Client(client), Input::Result(id, result)) => {
+                client.handle_reply(now, id, result);
+            }
+            (Self::Client(client), Input::Timeout) => client.handle_timeout(now),
+            (Self::Stranger(stranger), Input::Result(_, result)) => stranger.1 = Some(result),
+            // Only nodes listen.
+            (Self::Client(_) | Self::Stranger(_), _) => {}
+        }
+    }
+
+    pub fn poll_net(&mut self) -> Option<NetOp> {
+        match self {
+            Self::Node(node) => node.poll_net(),
+            Self::Client(client) => client.poll_net(),
+            Self::Stranger(stranger) => stranger.0.poll_net(),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        match self {
+            Self::Node(node) => node.poll_timeout(),
+            Self::Client(client) => client.poll_timeout(),
+            Self::Stranger(_) => None,
+        }
+    }
+}
+
+/// A call that has not ended yet.
+pub struct Pending {
+    /// By the process's clock.
+    pub deadline: Time,
+    /// Its request or its reply, while a link carries it.
+    pub transfer: Option<TransferId>,
+    /// Only a reply that is already on its way still arrives.
+    pub cancelled: bool,
+}
+
+/// A request that has not been answered yet.
+pub struct Asked {
+    pub by: HostId,
+    pub key: PublicKey,
+    pub call: Option<(u32, CallId)>,
+    pub request: Request,
+    pub kind: Kind,
+    pub priority: Priority,
+    pub at: Time,
+}
+
+/// How a process gets the processor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Normal,
+    /// In bursts, up to this far apart.
+    Overloaded(Duration),
+    Paused,
+}
+
+/// All that is lost when a node or client stops.
+pub struct Process {
+    pub machine: Machine,
+    /// How far its clock is ahead of the world's.
+    pub clock_offset: Duration,
+    /// The world's time of the next wake-up that is in the queue.
+    pub wake: Option<Time>,
+    pub pace: Pace,
+    /// What has come while it could not run.
+    pub inbox: VecDeque<Input>,
+    pub calls: BTreeMap<CallId, Pending>,
+    pub deadlines: BTreeSet<(Time, CallId)>,
+    pub asked: BTreeMap<RequestId, Asked>,
+    pub disk_work: BTreeMap<DiskId, DiskOp>,
+    /// When the last work on the journal ends. Such work is done in order.
+    pub journal_busy: Time,
+    /// Who has lately sent it something, and when. Hosts that share a place evict each other.
+    connections: Box<[(u32, u32); Self::CONNECTIONS]>,
+}
+
+impl Process {
+    /// More than a section's members.
+    const CONNECTIONS: usize = 256;
+    /// The transport closes a connection that is idle for about this long.
+    const IDLE: Duration = secs(30);
+
+    pub fn new(machine: Machine, clock_offset: Duration) -> Self {
+        Self {
+            machine,
+            clock_offset,
+            wake: None,
+            pace: Pace::Normal,
+            inbox: VecDeque::new(),
+            calls: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            asked: BTreeMap::new(),
+            disk_work: BTreeMap::new(),
+            journal_busy: Time::default(),
+            connections: Box::new([(u32::MAX, 0); Self::CONNECTIONS]),
+        }
+    }
+
+    pub fn note_connection(&mut self, now: Time, with: HostId) {
+        self.connections[with.index() % Self::CONNECTIONS] = (with.0, now.0.as_secs() as u32);
+    }
+
+    pub fn is_connected(&self, now: Time, with: HostId) -> bool {
+        let (host, last) = self.connections[with.index() % Self::CONNECTIONS];
+        host == with.0 && now.0 < secs(last.into()) + Self::IDLE
+    }
+
+    pub fn end_call(&mut self, id: CallId) -> Option<Pending> {
+        let pending = self.calls.remove(&id)?;
+        self.deadlines.remove(&(pending.deadline, id));
+        Some(pending)
+    }
+}

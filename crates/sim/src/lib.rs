@@ -1,0 +1,41 @@
+//! A deterministic simulator. It drives the real [`Node`](sectionstore_protocol::node::Node) and
+//! [`Client`](sectionstore_protocol::client::Client) from a seed, over simulated links, disks and
+//! clocks, and checks the promises at every step.
+//!
+//! A scenario builds a [`World`], does things to it, and lets time pass:
+//!
+//! ```
+//! use sectionstore_sim::{Setup, World};
+//!
+//! let mut world = World::grown(Setup::new(1), 12);
+//! let client = world.add_client();
+//! let chunk = world.save(client, 1)[0];
+//! world.kill(world.holders(&chunk)[0]);
+//! assert!(world.read(client, chunk).is_ok());
+//! world.settle();
+//! ```
+//!
+//! A broken promise is a panic that names the [`Violation`], and says how to replay the run.
+//! One seed gives one trace. `SIM_TRACE=story` prints it, and `SIM_TRACE=messages` adds every
+//! message. `SIM_SEED` runs a scenario with another seed than its own.
+
+mod check;
+mod disk;
+mod host;
+pub mod liar;
+mod link;
+mod message;
+mod queue;
+mod scheme;
+mod setup;
+mod trace;
+mod world;
+
+pub use check::{Decision, History, Violation};
+pub use disk::Disk;
+pub use host::HostId;
+pub use link::Bandwidth;
+pub use message::{Count, Envelope, Kind, Message, Traffic};
+pub use setup::{Conditions, Setup, millis, secs};
+pub use trace::Detail;
+pub use world::{Direction, Fate, FilterId, Op, Recording, World};

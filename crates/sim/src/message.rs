@@ -1,0 +1,196 @@
+//! Messages on their way, and how they are counted.
+
+use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::ops::{AddAssign, Sub};
+
+use sectionstore_protocol::io::CallId;
+use sectionstore_protocol::wire::{Call, Note, Notice, Priority, Reply, Request, Response};
+use sectionstore_protocol::{PublicKey, codec};
+
+use crate::HostId;
+
+/// Anything that one host sends another.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Message {
+    Call(Call),
+    Reply(Reply),
+    Note(Note),
+}
+
+impl Message {
+    /// The request, if this is a call.
+    pub fn request(&self) -> Option<&Request> {
+        if let Self::Call(call) = self { Some(&call.request) } else { None }
+    }
+
+    /// The response, if this is a reply.
+    pub fn response(&self) -> Option<&Response> {
+        if let Self::Reply(reply) = self { Some(&reply.response) } else { None }
+    }
+
+    /// The note, if this is one.
+    pub fn note(&self) -> Option<&Note> {
+        if let Self::Note(note) = self { Some(note) } else { None }
+    }
+
+    /// Its length on the wire.
+    pub fn encoded_len(&self) -> usize {
+        match self {
+            Self::Call(call) => codec::encoded_len(call),
+            Self::Reply(reply) => codec::encoded_len(reply),
+            Self::Note(note) => codec::encoded_len(note),
+        }
+    }
+
+    /// How much of it is a chunk's content. A challenge's range is as small whatever the chunk.
+    pub fn chunk_bytes(&self) -> usize {
+        match (self.request(), self.response()) {
+            (Some(Request::Write { chunk: Some(chunk), .. }), _) => chunk.bytes.len(),
+            (_, Some(Response::Whole(bytes))) => bytes.len(),
+            (_, Some(Response::Slice(slice))) => slice.encoded.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// A message with all that the transport knows of it.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Envelope {
+    pub from: HostId,
+    pub to: HostId,
+    /// A reply has the kind and priority of its request.
+    pub kind: Kind,
+    pub priority: Priority,
+    pub message: Message,
+    /// Only a process with the key `receiver` gets it.
+    pub(crate) sender: PublicKey,
+    pub(crate) receiver: PublicKey,
+    /// Which call of which of the caller's lives a reply belongs to.
+    pub(crate) call: Option<(u32, CallId)>,
+}
+
+/// What a message is about: the name of its request or notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub enum Kind {
+    Ping,
+    Map,
+    Leads,
+    Entries,
+    Contacts,
+    Join,
+    Recall,
+    Confirm,
+    Read,
+    Write,
+    Custody,
+    Ahead,
+    Consensus,
+    Report,
+    Ready,
+    Petition,
+    Suspect,
+    Equivocation,
+    Merge,
+    Decided,
+    Moved,
+}
+
+impl From<&Request> for Kind {
+    fn from(request: &Request) -> Self {
+        match request {
+            Request::Ping => Self::Ping,
+            Request::Map { .. } => Self::Map,
+            Request::Leads(_) => Self::Leads,
+            Request::Entries { .. } => Self::Entries,
+            Request::Contacts(_) => Self::Contacts,
+            Request::Join(_) => Self::Join,
+            Request::Recall => Self::Recall,
+            Request::Confirm { .. } => Self::Confirm,
+            Request::Read { .. } => Self::Read,
+            Request::Write { .. } => Self::Write,
+            Request::Custody(_) => Self::Custody,
+        }
+    }
+}
+
+impl From<&Notice> for Kind {
+    fn from(notice: &Notice) -> Self {
+        match notice {
+            Notice::Ahead => Self::Ahead,
+            Notice::Consensus(_) => Self::Consensus,
+            Notice::Report(_) => Self::Report,
+            Notice::Ready(_) => Self::Ready,
+            Notice::Petition(_) => Self::Petition,
+            Notice::Suspect(_) => Self::Suspect,
+            Notice::Equivocation(_) => Self::Equivocation,
+            Notice::Merge => Self::Merge,
+            Notice::Decided { .. } => Self::Decided,
+            Notice::Moved(_) => Self::Moved,
+        }
+    }
+}
+
+/// An amount of traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Count {
+    /// Calls, replies and notes.
+    pub messages: u64,
+    /// Their encoded bytes, without the transport's own.
+    pub bytes: u64,
+    /// The part of those that is chunks' content, not weighted.
+    pub chunk_bytes: u64,
+}
+
+impl AddAssign for Count {
+    fn add_assign(&mut self, other: Self) {
+        self.messages += other.messages;
+        self.bytes += other.bytes;
+        self.chunk_bytes += other.chunk_bytes;
+    }
+}
+
+impl Sub for Count {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            messages: self.messages - earlier.messages,
+            bytes: self.bytes - earlier.bytes,
+            chunk_bytes: self.chunk_bytes - earlier.chunk_bytes,
+        }
+    }
+}
+
+impl Sum for Count {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        let mut total = Self::default();
+        counts.for_each(|count| total += count);
+        total
+    }
+}
+
+/// What has been sent, by kind. A cancelled transfer counts in full.
+#[derive(Clone, Debug, Default)]
+pub struct Traffic(pub BTreeMap<Kind, Count>);
+
+impl Traffic {
+    /// The traffic of one kind.
+    pub fn of(&self, kind: Kind) -> Count {
+        self.0.get(&kind).copied().unwrap_or_default()
+    }
+
+    /// The traffic of all kinds.
+    pub fn total(&self) -> Count {
+        self.0.values().copied().sum()
+    }
+
+    /// What has been added since `earlier`.
+    #[must_use]
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self(self.0.iter().map(|(kind, count)| (*kind, *count - earlier.of(*kind))).collect())
+    }
+}

@@ -1,0 +1,89 @@
+//! What a world is made from.
+
+use std::time::Duration;
+
+use sectionstore_protocol::Params;
+use sectionstore_protocol::custody::Limits;
+
+use crate::{Bandwidth, Detail};
+
+/// So many seconds.
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// So many milliseconds.
+pub const fn millis(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// All that decides a run, beside what is then done to the world.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// Every random choice follows from it.
+    pub seed: u32,
+    /// The network's sizes.
+    pub params: Params,
+    /// New nodes are dealt out to this many zones. With none, every zone is unknown.
+    pub zones: u16,
+    /// The state of the network at the start.
+    pub conditions: Conditions,
+    /// A new node's link. Clients' links have no limit.
+    pub bandwidth: Bandwidth,
+    /// Each byte of a chunk weighs this much on a link, so that small chunks can stand for large.
+    pub chunk_weight: u64,
+    /// What a new node's owner allows it.
+    pub limits: Limits,
+    /// How much of the trace to print.
+    pub detail: Detail,
+}
+
+impl Setup {
+    /// Small sections of 7 elders, on home links. The environment may change the seed and detail.
+    pub fn new(seed: u32) -> Self {
+        let variable = |name| std::env::var(name).ok();
+        Self {
+            seed: variable("SIM_SEED").map_or(seed, |s| s.parse().expect("SIM_SEED is a number")),
+            params: Params { elders: 7, split_at: 12, merge_at: 9, ..Params::default() },
+            zones: 0,
+            conditions: Conditions::HOME,
+            bandwidth: Bandwidth::HOME,
+            chunk_weight: 1,
+            limits: Limits::default(),
+            detail: variable("SIM_TRACE").map_or(Detail::Nothing, |detail| {
+                clap::ValueEnum::from_str(&detail, true).expect("SIM_TRACE is story or messages")
+            }),
+        }
+    }
+
+    /// The same with other section sizes.
+    #[must_use]
+    pub fn sections(self, elders: u8, split_at: u16, merge_at: u16) -> Self {
+        Self { params: Params { elders, split_at, merge_at, ..self.params }, ..self }
+    }
+
+    /// The same with one section that never splits.
+    #[must_use]
+    pub fn one_section(self, elders: u8) -> Self {
+        self.sections(elders, Params::MAX_SPLIT_AT, Params::MAX_ELDERS.into())
+    }
+}
+
+/// What happens to each message on its way.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    /// The least time that it takes.
+    pub delay: Duration,
+    /// It takes up to this much longer, which reorders messages.
+    pub jitter: Duration,
+    /// The chance that it is lost whole. The real transport would resend a lost packet.
+    pub loss: f64,
+    /// The chance that it arrives a second time, up to a few seconds late.
+    pub duplication: f64,
+}
+
+impl Conditions {
+    /// A round trip of 60 ms on average.
+    pub const HOME: Self =
+        Self { delay: millis(25), jitter: millis(10), loss: 0.0, duplication: 0.0 };
+}

@@ -1,0 +1,236 @@
+//! Clients and their operations, and calls made by hand.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::client::{Client, OpId, Outcome, Proof, ReadError, Saved, WriteError};
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::io::CallResult;
+use sectionstore_protocol::map::LookupError;
+use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::{Address, PublicKey, Ticket, Time};
+
+use super::{World, require};
+use crate::check::{Verdict, ensure};
+use crate::host::{HostId, Machine};
+use crate::{Bandwidth, Violation, secs};
+
+/// Every operation ends by itself, well within this.
+const LONGEST_OPERATION: Duration = secs(180);
+
+/// Names an operation of a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Op(HostId, OpId);
+
+pub struct Operation {
+    address: Address,
+    range: Option<Range<u32>>,
+    began: Time,
+    ended: Option<(Time, Outcome)>,
+}
+
+impl World {
+    /// Starts a client with a fresh ticket and no map.
+    pub fn add_client(&mut self) -> HostId {
+        let ticket = self.ticket();
+        self.add_client_with(&ticket, None)
+    }
+
+    /// Starts a client from a ticket, and what an earlier one had saved.
+    pub fn add_client_with(&mut self, ticket: &Ticket, saved: Option<Saved>) -> HostId {
+        let (network, seed) = (self.network().clone(), self.secret());
+        self.add_outsider(|now| {
+            Machine::Client(Client::new(now, network, ticket, saved, seed).into())
+        })
+    }
+
+    fn add_outsider(&mut self, make: impl FnOnce(Time) -> Machine) -> HostId {
+        let key = PublicKey(self.secret());
+        let id = self.add_host(key, None);
+        self.set_bandwidth(id, Bandwidth::UNLIMITED);
+        self.start(id, make);
+        id
+    }
+
+    /// The host's client.
+    pub fn client(&self, host: HostId) -> &Client {
+        match self.host(host).process.as_ref().map(|process| &process.machine) {
+            Some(Machine::Client(client)) => client,
+            _ => panic!("{host:?} runs no client"),
+        }
+    }
+
+    /// Stamps `bytes` as a chunk. Reads of it are checked against these bytes.
+    pub fn chunk_of(&mut self, bytes: Bytes) -> (Address, Chunk) {
+        let address = Address::of_chunk(&bytes);
+        self.contents.insert(address, bytes.clone());
+        (address, Chunk { stamp: self.grant.stamp(self.network(), address), bytes })
+    }
+
+    /// A stamped chunk of `len` random bytes.
+    pub fn new_chunk(&mut self, len: usize) -> (Address, Chunk) {
+        let mut bytes = vec![0; len];
+        self.rng.fill(&mut bytes);
+        self.chunk_of(bytes.into())
+    }
+
+    /// Begins a write.
+    pub fn begin_write(&mut self, client: HostId, (address, chunk): (Address, Chunk)) -> Op {
+        self.begin(client, address, None, |client, now| client.write(now, address, chunk, false))
+    }
+
+    /// Begins a write that offers the address before the bytes, as a retry does.
+    pub fn begin_rewrite(&mut self, client: HostId, (address, chunk): (Address, Chunk)) -> Op {
+        self.begin(client, address, None, |client, now| client.write(now, address, chunk, true))
+    }
+
+    /// Begins a read.
+    pub fn begin_read(&mut self, client: HostId, chunk: Address, range: Option<Range<u32>>) -> Op {
+        self.begin(client, chunk, range.clone(), |client, now| client.read(now, chunk, range))
+    }
+
+    /// Begins to fetch the section of `address` afresh.
+    pub fn begin_locate(&mut self, client: HostId, address: Address) -> Op {
+        self.begin(client, address, None, |client, now| client.locate(now, address))
+    }
+
+    fn begin(
+        &mut self,
+        host: HostId,
+        address: Address,
+        range: Option<Range<u32>>,
+        begin: impl FnOnce(&mut Client, Time) -> OpId,
+    ) -> Op {
+        let (now, process) = (self.now, self.process(host));
+        let Machine::Client(client) = &mut process.machine else { panic!("{host:?} is no client") };
+        let op = Op(host, begin(client, now + process.clock_offset));
+        self.ops.insert(op, Operation { address, range, began: now, ended: None });
+        self.drain(host);
+        op
+    }
+
+    /// How the operation ended, if it has.
+    pub fn outcome(&self, op: Op) -> Option<&Outcome> {
+        self.ops[&op].ended.as_ref().map(|(_, outcome)| outcome)
+    }
+
+    /// How long the operation took, if it has ended.
+    pub fn latency(&self, op: Op) -> Option<Duration> {
+        let operation = &self.ops[&op];
+        operation.ended.as_ref().map(|(ended, _)| *ended - operation.began)
+    }
+
+    /// Whether the operation has ended without an error.
+    pub fn succeeded(&self, op: Op) -> bool {
+        use Outcome::{Located, Read, Written};
+        matches!(self.outcome(op), Some(Read(Ok(_)) | Written(Ok(_)) | Located(Ok(_))))
+    }
+
+    /// Lets time pass until the operation ends.
+    #[track_caller]
+    pub fn finish(&mut self, op: Op) -> Outcome {
+        self.step_until("an operation ends", LONGEST_OPERATION, |w| w.outcome(op).is_some());
+        self.outcome(op).expect("it has ended").clone()
+    }
+
+    /// Writes a chunk, and waits for the end.
+    #[track_caller]
+    pub fn write(&mut self, client: HostId, chunk: (Address, Chunk)) -> Result<Proof, WriteError> {
+        let op = self.begin_write(client, chunk);
+        let Outcome::Written(result) = self.finish(op) else { unreachable!("it is a write") };
+        result
+    }
+
+    /// Reads a whole chunk, and waits for the end.
+    #[track_caller]
+    pub fn read(&mut self, client: HostId, chunk: Address) -> Result<Bytes, ReadError> {
+        let op = self.begin_read(client, chunk, None);
+        let Outcome::Read(result) = self.finish(op) else { unreachable!("it is a read") };
+        result
+    }
+
+    /// Fetches the section of `address`, and waits for the end.
+    #[track_caller]
+    pub fn locate(&mut self, client: HostId, address: Address) -> Result<Section, LookupError> {
+        let op = self.begin_locate(client, address);
+        let Outcome::Located(result) = self.finish(op) else { unreachable!("it is a lookup") };
+        result
+    }
+
+    /// Writes so many new chunks of 1 KiB, a few at a time. Panics unless all are saved.
+    #[track_caller]
+    pub fn save(&mut self, client: HostId, count: usize) -> Vec<Address> {
+        let chunks: Vec<_> = (0..count).map(|_| self.new_chunk(1024)).collect();
+        for batch in chunks.chunks(32) {
+            let ops: Vec<_> = batch.iter().map(|c| self.begin_write(client, c.clone())).collect();
+            for op in ops {
+                let outcome = self.finish(op);
+                assert!(self.succeeded(op), "a write failed: {outcome:?}");
+            }
+        }
+        chunks.into_iter().map(|(address, _)| address).collect()
+    }
+
+    /// Has a stranger ask `node` something, and waits for the end.
+    #[track_caller]
+    pub fn ask(&mut self, node: HostId, request: Request) -> CallResult {
+        let id = self.add_outsider(|_| Machine::Stranger(Box::default()));
+        let (peer, known) = (self.peer(node), self.section_of(node).mark());
+        if let Machine::Stranger(stranger) = &mut self.process(id).machine {
+            stranger.0.call(peer, known, request, secs(10));
+        }
+        self.drain(id);
+        let result = |world: &Self| match &world.host(id).process.as_ref()?.machine {
+            Machine::Stranger(stranger) => stranger.1.clone(),
+            _ => None,
+        };
+        self.step_until("a call ends", LONGEST_OPERATION, |world| result(world).is_some());
+        result(self).expect("it has ended")
+    }
+
+    pub(super) fn end_operation(&mut self, host: HostId, id: OpId, outcome: Outcome) {
+        let op = Op(host, id);
+        let Operation { address, began, .. } = self.ops[&op];
+        let summary = match &outcome {
+            Outcome::Read(result) => format_args!("read {:?}", result.as_ref().map(Bytes::len)),
+            Outcome::Written(result) => format_args!("write {:?}", result.as_ref().map(drop)),
+            Outcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.mark())),
+        };
+        self.tell(format_args!("{host:?} {address:?} after {:.3?}: {summary}", self.now - began));
+        require(self.judge(op, &outcome));
+        let operation = self.ops.get_mut(&op).expect("it was begun");
+        assert!(operation.ended.replace((self.now, outcome)).is_none(), "{op:?} ended twice");
+    }
+
+    fn judge(&mut self, op: Op, outcome: &Outcome) -> Verdict {
+        let Operation { address, began, ref range, .. } = self.ops[&op];
+        let (prefix, anchor) = self.client(op.0).map().anchor(&address);
+        self.history.accept(prefix, anchor.head)?;
+        match outcome {
+            Outcome::Read(Ok(bytes)) => {
+                let Range { start, end } = range.clone().unwrap_or(0..u32::MAX);
+                let expected = self.contents.get(&address).map(|whole| {
+                    &whole[whole.len().min(start as usize)..whole.len().min(end as usize)]
+                });
+                ensure(expected == Some(bytes), Violation::WrongBytes(address))
+            }
+            Outcome::Read(Err(ReadError::NotFound)) => {
+                ensure(!self.copies.was_safe_at(&address, began), Violation::NotFound(address))
+            }
+            Outcome::Written(Ok(proof)) => {
+                let section = &proof.confirmed.section;
+                self.history.accept(section.prefix(), section.head())?;
+                let proved = proof.verify(self.network()).is_ok();
+                ensure(proved, Violation::BadAcknowledgment(address))?;
+                self.writes.acknowledged(&self.history, op.0, address, began)?;
+                let holders = proof.holders.keys().map(|holder| self.host(self.node_at(holder)));
+                let liars = holders.filter(|host| host.liar.is_some() && !host.serves_chunks());
+                self.copies.acknowledged(self.now, address, liars.count())
+            }
+            Outcome::Located(Ok(section)) => self.history.accept(section.prefix(), section.head()),
+            _ => Ok(()),
+        }
+    }
+}

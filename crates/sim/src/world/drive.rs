@@ -1,0 +1,182 @@
+//! Being each machine's driver: inputs, timers and the disk.
+
+use std::time::Duration;
+
+use sectionstore_protocol::disk::{DiskOp, DiskResult};
+use sectionstore_protocol::io::{CallError, DiskId, earliest};
+
+use super::{Event, World};
+use crate::host::{HostId, Input, Machine, Pace, Process};
+use crate::{Detail, secs};
+
+impl World {
+    pub(super) fn process(&mut self, host: HostId) -> &mut Process {
+        self.host_mut(host).process.as_mut().expect("the host is running")
+    }
+
+    /// Starts a process, with a clock of its own.
+    pub(super) fn start(
+        &mut self,
+        id: HostId,
+        make: impl FnOnce(sectionstore_protocol::Time) -> Machine,
+    ) {
+        let clock_offset = self.up_to(secs(1_000_000));
+        let process = Process::new(make(self.now + clock_offset), clock_offset);
+        let (now, host) = (self.now, self.host_mut(id));
+        assert!(host.process.replace(process).is_none(), "{id:?} is running already");
+        host.life += 1;
+        host.last_trouble = now;
+        self.drain(id);
+    }
+
+    /// Hands a running host something, now or when it next gets the processor.
+    pub(super) fn input(&mut self, host: HostId, input: Input) {
+        let process = self.process(host);
+        if process.pace == Pace::Normal {
+            self.handle(host, input);
+        } else {
+            process.inbox.push_back(input);
+        }
+    }
+
+    fn handle(&mut self, host: HostId, input: Input) {
+        let now = self.now;
+        let process = self.process(host);
+        process.machine.handle(now + process.clock_offset, input);
+        self.drain(host);
+    }
+
+    /// Takes all of a machine's output. The disk comes first, so that the checkers have seen
+    /// an entry before anything that follows from it.
+    pub(super) fn drain(&mut self, host: HostId) {
+        while let Machine::Node(node) = &mut self.process(host).machine
+            && let Some((id, op)) = node.poll_disk()
+        {
+            self.start_disk(host, id, op);
+        }
+        while let Machine::Node(node) = &mut self.process(host).machine
+            && let Some(event) = node.poll_event()
+        {
+            self.watch_event(host, event);
+        }
+        while let Machine::Client(client) = &mut self.process(host).machine
+            && let Some((id, outcome)) = client.poll_done()
+        {
+            self.end_operation(host, id, outcome);
+        }
+        while let Some(op) = self.process(host).machine.poll_net() {
+            self.execute(host, op);
+        }
+        self.set_alarm(host);
+    }
+
+    /// Queues a wake-up, unless an earlier one is there already.
+    pub(super) fn set_alarm(&mut self, host: HostId) {
+        let (now, life) = (self.now, self.host(host).life);
+        let process = self.process(host);
+        let call = process.deadlines.first().map(|(deadline, _)| *deadline);
+        let Some(due) = earliest([process.machine.poll_timeout(), call]) else { return };
+        let at = now + (due - (now + process.clock_offset));
+        if process.wake.is_none_or(|wake| at < wake) {
+            process.wake = Some(at);
+            self.queue.push(at, Event::Wake(host, life));
+        }
+    }
+
+    pub(super) fn wake(&mut self, host: HostId) {
+        let now = self.now;
+        let process = self.process(host);
+        if process.wake.take_if(|wake| *wake == now).is_some() && process.pace == Pace::Normal {
+            self.fire_timers(host);
+        }
+    }
+
+    fn fire_timers(&mut self, host: HostId) {
+        /// A part may need a turn for each thing that is due, but never as many as this.
+        const MOST_TURNS: usize = 1000;
+        let now = self.now + self.process(host).clock_offset;
+        while let Some(&(_, id)) = self.process(host).deadlines.first().filter(|d| d.0 <= now) {
+            let pending = self.process(host).end_call(id).expect("a deadline has its call");
+            self.abort_transfer(pending.transfer);
+            if !pending.cancelled {
+                self.handle(host, Input::Result(id, Err(CallError::TimedOut)));
+            }
+        }
+        let mut turns = 0;
+        while self.process(host).machine.poll_timeout().is_some_and(|due| due <= now) {
+            turns += 1;
+            assert!(turns < MOST_TURNS, "{host:?} has a timeout that never moves on");
+            self.handle(host, Input::Timeout);
+        }
+        self.set_alarm(host);
+    }
+
+    pub(super) fn set_pace(&mut self, id: HostId, pace: Pace) {
+        self.host_mut(id).last_trouble = self.now;
+        let before = std::mem::replace(&mut self.process(id).pace, pace);
+        if !matches!(before, Pace::Overloaded(_)) || pace == Pace::Normal {
+            self.burst(id);
+        }
+    }
+
+    /// Lets a host that has been held up handle all that is due, timers first or last.
+    pub(super) fn burst(&mut self, host: HostId) {
+        match self.process(host).pace {
+            Pace::Paused => return,
+            Pace::Normal => {}
+            Pace::Overloaded(most) => {
+                let next = self.now + self.up_to(most);
+                self.queue.push(next, Event::Burst(host, self.host(host).life));
+            }
+        }
+        if self.rng.bool() {
+            self.fire_timers(host);
+        }
+        while let Some(input) = self.process(host).inbox.pop_front() {
+            self.handle(host, input);
+        }
+        self.fire_timers(host);
+    }
+
+    fn start_disk(&mut self, host: HostId, id: DiskId, op: DiskOp) {
+        let most = self.host(host).volunteer().disk_delay;
+        let mut done =
+            self.now + (most / 4 + self.up_to(most * 3 / 4)).max(Duration::from_micros(1));
+        if let DiskOp::Append(records) = &op {
+            self.watch_records(records);
+        }
+        let process = self.process(host);
+        if matches!(op, DiskOp::Append(_) | DiskOp::ReadEntries { .. }) {
+            done = done.max(process.journal_busy);
+            process.journal_busy = done;
+        }
+        process.disk_work.insert(id, op);
+        self.queue.push(done, Event::Disk(host, self.host(host).life, id));
+    }
+
+    pub(super) fn finish_disk(&mut self, host: HostId, id: DiskId) {
+        let op = self.process(host).disk_work.remove(&id).expect("the work is under way");
+        let result = self.apply(host, op);
+        self.input(host, Input::Disk(id, result));
+    }
+
+    /// Makes `op` take effect on the host's disk.
+    pub(super) fn apply(&mut self, host: HostId, op: DiskOp) -> DiskResult {
+        let changed = match &op {
+            DiskOp::Append(records) => {
+                self.watch_durable(host, records);
+                None
+            }
+            DiskOp::Put { address, .. } | DiskOp::Delete(address) => {
+                self.trace.tell(Detail::Messages, self.now, format_args!("{host:?} disk {op:?}"));
+                Some(*address)
+            }
+            _ => None,
+        };
+        let result = self.host_mut(host).volunteer_mut().disk.execute(op);
+        if let Some(chunk) = changed {
+            self.watch_file(host, chunk);
+        }
+        result
+    }
+}

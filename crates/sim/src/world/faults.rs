@@ -1,0 +1,235 @@
+//! What can be done to nodes and to the network.
+
+use std::time::Duration;
+
+use sectionstore_protocol::Address;
+use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::disk::{DiskOp, Identity};
+
+use super::{Cut, Direction, Fate, FilterId, World, require};
+use crate::host::{HostId, Input, Pace, Volunteer};
+use crate::liar::Liar;
+use crate::{Bandwidth, Disk, Envelope};
+
+impl World {
+    /// Kills the host's process, if it runs. Some of what it had given its disk still gets there.
+    pub fn kill(&mut self, host: HostId) {
+        self.tell(format_args!("{host:?} is killed"));
+        let landing = self.host(host).process.as_ref().map_or(0, |p| p.disk_work.len());
+        for _ in 0..self.rng.usize(..=landing) {
+            let (_, op) = self.process(host).disk_work.pop_first().expect("it was counted");
+            // The process does not live to see how it went.
+            drop(self.apply(host, op));
+        }
+        self.stop(host);
+    }
+
+    /// Cuts the node's power. Whatever is not durable is lost, and a chunk being written is torn.
+    pub fn cut_power(&mut self, node: HostId) {
+        self.tell(format_args!("{node:?} loses power"));
+        for op in self.stop(node) {
+            if let DiskOp::Put { address, chunk } = op {
+                self.volunteer(node).disk.tear(address, chunk);
+            }
+        }
+    }
+
+    /// Ends the process, and gives its unfinished work on the disk.
+    fn stop(&mut self, id: HostId) -> Vec<DiskOp> {
+        let host = self.host_mut(id);
+        let Some(process) = host.process.take() else { return Vec::new() };
+        for transfer in host.links.iter().flat_map(|link| link.transfers()).collect::<Vec<_>>() {
+            self.abort_transfer(Some(transfer));
+        }
+        if self.host(id).volunteer.is_some() {
+            self.watch_service(id);
+        }
+        process.disk_work.into_values().collect()
+    }
+
+    /// Whether the node has work under way on its disk for which `wanted` holds.
+    pub fn is_writing(&self, node: HostId, wanted: impl Fn(&DiskOp) -> bool) -> bool {
+        self.host(node).process.as_ref().is_some_and(|p| p.disk_work.values().any(wanted))
+    }
+
+    /// Starts the node again with the same disk, after killing it if it runs.
+    pub fn restart(&mut self, node: HostId) {
+        if self.node(node).is_some() {
+            self.kill(node);
+        }
+        self.tell(format_args!("{node:?} starts"));
+        self.boot(node);
+    }
+
+    /// The same with an earlier clone of its [`disk`](Self::disk). It then counts among the f.
+    pub fn restart_from(&mut self, node: HostId, backup: Disk) {
+        self.kill(node);
+        self.volunteer(node).rolled_back = true;
+        self.replace_disk(node, backup);
+    }
+
+    /// The same with an empty disk, and so a new key. Its invite has a fresh ticket.
+    pub fn restart_empty(&mut self, node: HostId) {
+        self.kill(node);
+        let mut invite = self.disk(node).identity.invite.clone();
+        invite.ticket = self.ticket();
+        let key = self.secret().into();
+        self.replace_disk(node, Disk::new(Identity { key, invite }));
+    }
+
+    fn replace_disk(&mut self, node: HostId, disk: Disk) {
+        let key = disk.identity.key.public();
+        self.tell(format_args!("{node:?} gets another disk, with key {key:?}"));
+        self.by_key.insert(key, node);
+        self.host_mut(node).key = key;
+        self.volunteer(node).disk = disk;
+        self.restart(node);
+    }
+
+    /// Asks the node to leave. It goes on running until it is killed.
+    pub fn leave(&mut self, node: HostId) {
+        self.tell(format_args!("{node:?} asks to leave"));
+        self.input(node, Input::Leave);
+    }
+
+    /// Freezes the process. Its clock runs on, and messages wait for it.
+    pub fn pause(&mut self, host: HostId) {
+        self.tell(format_args!("{host:?} is paused"));
+        self.set_pace(host, Pace::Paused);
+    }
+
+    /// Lets the process run only in bursts, up to `stall` apart.
+    pub fn overload(&mut self, host: HostId, stall: Duration) {
+        self.tell(format_args!("{host:?} is overloaded, and stalls for up to {stall:?}"));
+        self.set_pace(host, Pace::Overloaded(stall));
+    }
+
+    /// Ends a pause or an overload.
+    pub fn resume(&mut self, host: HostId) {
+        self.tell(format_args!("{host:?} resumes"));
+        self.set_pace(host, Pace::Normal);
+    }
+
+    /// Moves the host's clock forwards.
+    pub fn jump_clock(&mut self, host: HostId, by: Duration) {
+        self.tell(format_args!("{host:?}'s clock jumps by {by:?}"));
+        self.process(host).clock_offset += by;
+        self.set_alarm(host);
+    }
+
+    /// Gives the node another socket. What is sent to the old one is lost, but connections last.
+    pub fn move_home(&mut self, node: HostId) {
+        self.tell(format_args!("{node:?} moves"));
+        let (now, host) = (self.now, self.host_mut(node));
+        host.port += 1;
+        host.last_trouble = now;
+        let reach = host.reach();
+        if host.process.is_some() {
+            self.input(node, Input::Reach(reach));
+        }
+    }
+
+    /// Makes the node a liar, also in its later lives.
+    pub fn corrupt(&mut self, node: HostId, liar: impl Liar + 'static) {
+        self.tell(format_args!("{node:?} turns into {liar:?}"));
+        self.host_mut(node).liar = Some(Box::new(liar));
+        self.watch_service(node);
+    }
+
+    /// Makes the node's disk take up to `delay` over each piece of work; none for the usual.
+    pub fn slow_disk(&mut self, node: HostId, delay: Option<Duration>) {
+        self.tell(format_args!("{node:?}'s disk takes {delay:?}"));
+        self.volunteer(node).disk_delay = delay.unwrap_or(Volunteer::DISK_DELAY);
+    }
+
+    /// Leaves the node's disk so many bytes free, behind the node's back; none for no end.
+    pub fn fill_disk(&mut self, node: HostId, free_bytes: Option<u64>) {
+        self.tell(format_args!("{node:?}'s disk has {free_bytes:?} bytes free"));
+        let disk = &mut self.volunteer(node).disk;
+        disk.room_bytes = free_bytes.map_or(u64::MAX, |free| disk.used_bytes() + free);
+    }
+
+    /// Damages the node's copy of `chunk`, if it has one. It finds out when it next reads it.
+    pub fn damage(&mut self, node: HostId, chunk: Address) {
+        self.tell(format_args!("{node:?}'s copy of {chunk:?} rots"));
+        let (now, address) = (self.now, self.address(node));
+        self.volunteer(node).disk.damage(now, &chunk);
+        require(self.copies.failed(&self.history, chunk, address));
+    }
+
+    /// Sets what the node's owner allows it, from its next start.
+    pub fn set_limits(&mut self, node: HostId, limits: Limits) {
+        self.volunteer(node).limits = limits;
+    }
+
+    /// Sets the speed of the host's link.
+    pub fn set_bandwidth(&mut self, id: HostId, bandwidth: Bandwidth) {
+        let (now, [up, down]) = (self.now, &mut self.host_mut(id).links);
+        up.set_rate(now, bandwidth.up);
+        down.set_rate(now, bandwidth.down);
+        self.expect_finish(id);
+    }
+
+    /// Cuts `side` off from all other hosts, later ones too, until [`Self::heal`].
+    pub fn partition(&mut self, side: &[HostId], direction: Direction) {
+        self.tell(format_args!("{side:?} are cut off: {direction:?}"));
+        self.net.cuts.push(Cut { side: side.iter().copied().collect(), direction, healed: None });
+    }
+
+    /// Ends every partition.
+    pub fn heal(&mut self) {
+        self.tell(format_args!("all partitions heal"));
+        for cut in &mut self.net.cuts {
+            cut.healed.get_or_insert(self.now);
+        }
+    }
+
+    /// Shows `filter` every message as it leaves its sender's link, lost or not, and lets it
+    /// delay or drop it. A dropped message is no excuse for removing a node.
+    pub fn filter(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) -> FilterId {
+        let id = FilterId(self.issue());
+        self.net.filters.insert(id, Box::new(filter));
+        id
+    }
+
+    /// Drops every message for which `unwanted` holds.
+    pub fn drop_messages(&mut self, unwanted: impl Fn(&Envelope) -> bool + 'static) -> FilterId {
+        self.filter(move |envelope| if unwanted(envelope) { Fate::Drop } else { Fate::Deliver })
+    }
+
+    /// Keeps a copy of every message from now on for which `wanted` holds.
+    pub fn record(&mut self, wanted: impl Fn(&Envelope) -> bool + 'static) -> Recording {
+        let recording = Recording::default();
+        let tape = recording.0.clone();
+        self.filter(move |envelope| {
+            tape.borrow_mut().extend(wanted(envelope).then(|| envelope.clone()));
+            Fate::Deliver
+        });
+        recording
+    }
+
+    /// Removes a filter.
+    pub fn unfilter(&mut self, id: FilterId) {
+        self.net.filters.remove(&id);
+    }
+
+    fn volunteer(&mut self, node: HostId) -> &mut Volunteer {
+        self.host_mut(node).volunteer_mut()
+    }
+}
+
+/// The messages that [`World::record`] has kept.
+#[derive(Default)]
+pub struct Recording(std::rc::Rc<std::cell::RefCell<Vec<Envelope>>>);
+
+impl Recording {
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.borrow().len()
+    }
+
+    /// Takes them out, oldest first. The recording goes on.
+    pub fn take(&self) -> Vec<Envelope> {
+        self.0.take()
+    }
+}

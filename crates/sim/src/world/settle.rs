@@ -1,0 +1,115 @@
+//! What must come true once the faults have stopped.
+
+use std::time::Duration;
+
+use sectionstore_protocol::Address;
+use sectionstore_protocol::history::{Role, Section};
+use sectionstore_protocol::network::HOLDERS;
+use sectionstore_protocol::node::Standing;
+
+use super::{World, require};
+use crate::host::Host;
+use crate::{HostId, Violation, millis, secs};
+
+impl World {
+    /// Every saved chunk is back at full replication this long after the last fault.
+    pub const REPAIR_TIME: Duration = secs(180);
+    /// No promise bounds the time to calm, but a network that needs longer than this is stuck.
+    pub const CALM_TIME: Duration = secs(600);
+    /// Looking costs a pass over every node and chunk.
+    const SURVEY: Duration = millis(500);
+
+    /// Lets time pass until the network is calm, and gives how long that took.
+    #[track_caller]
+    pub fn calm_down(&mut self) -> Duration {
+        let start = self.now;
+        while let Some(unrest) = self.unrest() {
+            assert!(self.now - start < Self::CALM_TIME, "the network does not calm down: {unrest}");
+            self.run_for(Self::SURVEY);
+        }
+        self.now - start
+    }
+
+    /// Lets time pass until every saved chunk is on its five holders, and gives how long that
+    /// took. The faults must have stopped: more than 180 s is a broken promise.
+    #[track_caller]
+    pub fn await_repair(&mut self) -> Duration {
+        let start = self.now;
+        while let Some((chunk, holder)) = self.missing_copy() {
+            if self.now - start >= Self::REPAIR_TIME {
+                require(Err(Violation::NotRepaired(chunk, holder)));
+            }
+            self.run_for(Self::SURVEY);
+        }
+        self.now - start
+    }
+
+    /// Demands repair on time and then calm, with every chunk still in place. Gives the time to
+    /// repair. The changes on the way to calm are churn too, so they get their own 180 s.
+    #[track_caller]
+    pub fn settle(&mut self) -> Duration {
+        self.tell(format_args!("the faults have stopped"));
+        let repair = self.await_repair();
+        self.calm_down();
+        self.await_repair();
+        repair
+    }
+
+    /// A saved chunk that one of its five closest usable adults lacks, and that adult. An adult
+    /// is not usable if it is down or lies about chunks, or if it is full and lacks this one.
+    pub fn missing_copy(&self) -> Option<(Address, HostId)> {
+        self.copies.saved().find_map(|chunk| {
+            let adults = self.history.section(chunk).closest(chunk, usize::MAX);
+            let hosts = adults.iter().map(|(address, key)| (self.host(self.node_at(address)), key));
+            let usable =
+                hosts.filter(|(host, key)| host.key == **key && self.is_usable(host, chunk));
+            let (lacking, _) =
+                usable.take(HOLDERS).find(|(host, _)| !host.volunteer().disk.has(chunk))?;
+            Some((*chunk, lacking.id))
+        })
+    }
+
+    fn is_usable(&self, host: &Host, chunk: &Address) -> bool {
+        let volunteer = host.volunteer();
+        let room = volunteer.disk.room_bytes.min(volunteer.limits.capacity.unwrap_or(u64::MAX));
+        let fits = volunteer.disk.used_bytes() + self.contents[chunk].len() as u64 <= room;
+        host.serves_chunks() && (fits || volunteer.disk.has(chunk))
+    }
+
+    /// Why the network is not calm. It is calm when the members are exactly the nodes that run,
+    /// every honest one is an adult and up to date, and no handover, split or merge is due.
+    /// Liars may be members or not.
+    pub fn unrest(&self) -> Option<String> {
+        let mut honest = self.hosts.iter().filter(|h| h.node().is_some() && h.liar.is_none());
+        (self.history.sections().find_map(|section| self.unrest_in(section)))
+            .or_else(|| honest.find_map(|host| self.unrest_of(host.id)))
+    }
+
+    fn unrest_in(&self, section: &Section) -> Option<String> {
+        let params = self.network().params();
+        let gone = section.members.iter().map(|(a, m)| (self.host(self.node_at(a)), m.key));
+        let mut gone = gone.filter(|(host, key)| host.process.is_none() || host.key != *key);
+        let what = if let Some((host, _)) = gone.next() {
+            format!("{:?} is gone but still a member", host.id)
+        } else if section.pledge.or(section.due_pledge(params)).is_some() {
+            format!("a merge is due, with pledge {:?}", section.pledge)
+        } else if section.due_split(params).is_some() {
+            "a split is due".into()
+        } else {
+            section.due_handover(params).map(|_| "a handover is due".into())?
+        };
+        Some(format!("in {:?}, {what}", section.mark()))
+    }
+
+    fn unrest_of(&self, node: HostId) -> Option<String> {
+        let (section, standing) = (self.section_of(node), self.standing(node)?);
+        let member = section.members.get(&self.address(node)).filter(|_| self.is_member(node));
+        let settled = match (member.map(|member| member.role), standing) {
+            (None, Standing::Left | Standing::Banned) => true,
+            (Some(Role::Adult), Standing::Adult | Standing::Elder) => self.is_up_to_date(node),
+            _ => false,
+        };
+        let own = self.node(node)?.section().map(|own| own.mark());
+        (!settled).then(|| format!("{node:?} is {standing:?} at {own:?} of {:?}", section.mark()))
+    }
+}

@@ -1,0 +1,108 @@
+//! Showing the checkers what happens.
+
+use sectionstore_protocol::Address;
+use sectionstore_protocol::disk::Record;
+use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::node::Event;
+use sectionstore_protocol::wire::{Note, Request, Response};
+
+use super::{World, require};
+use crate::check::{Witnesses, ensure};
+use crate::host::{Asked, HostId};
+use crate::{Detail, Violation, trace};
+
+impl World {
+    /// A node has asked its disk to write `records`.
+    pub(super) fn watch_records(&mut self, records: &[Record]) {
+        for record in records {
+            if let Record::Entry(entry) = record {
+                self.watch_entry(entry);
+            }
+        }
+        for record in records {
+            match record {
+                Record::Head(section) => {
+                    require(self.history.accept(section.prefix(), section.head()))
+                }
+                Record::Step(step) => {
+                    require(self.history.accept(step.header.authority.prefix, step.header.hash()));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn watch_entry(&mut self, entry: &Entry) {
+        match self.history.record(self.now, entry) {
+            Ok(true) => {}
+            known => return require(known.map(drop)),
+        }
+        let decision = self.history.decisions().last().expect("it was just recorded");
+        self.trace.mix([u64::from_le_bytes(entry.header().change.0.as_chunks().0[0])]);
+        if self.trace.tells(Detail::Story) {
+            let name = |address: &Address| format!("{:?}", self.node_at(address));
+            self.tell(format_args!(
+                "{:?} generation {} (round {}): {}",
+                decision.before.prefix(),
+                entry.header().generation,
+                entry.certified.certificate.round,
+                trace::describe(self.network(), &entry.change, name),
+            ));
+        }
+        let (hosts, by_key, cuts) = (&self.hosts[..], &self.by_key, &self.net.cuts[..]);
+        require(Witnesses { now: self.now, hosts, by_key, cuts }.check(decision));
+    }
+
+    /// The host's disk has made `records` durable.
+    pub(super) fn watch_durable(&mut self, host: HostId, records: &[Record]) {}
+
+    /// The host's file of `chunk` has been written or deleted.
+    pub(super) fn watch_file(&mut self, id: HostId, chunk: Address) {
+        let host = &self.hosts[id.index()];
+        let node = host.volunteer().address;
+        if !host.volunteer().disk.has(&chunk) {
+            require(self.copies.deleted(&self.history, chunk, node));
+        } else if host.serves_chunks() {
+            self.copies.gained(&self.history, chunk, node);
+        }
+    }
+
+    /// The host has begun or ceased to serve all that is on its disk.
+    pub(super) fn watch_service(&mut self, id: HostId) {
+        let host = &self.hosts[id.index()];
+        let (node, disk) = (host.volunteer().address, &host.volunteer().disk);
+        for (chunk, _) in disk.files() {
+            if host.serves_chunks() && disk.has(&chunk) {
+                self.copies.gained(&self.history, chunk, node);
+            } else {
+                require(self.copies.failed(&self.history, chunk, node));
+            }
+        }
+    }
+
+    pub(super) fn watch_event(&mut self, host: HostId, event: Event) {
+        match event {
+            Event::Accepted(section) => {
+                require(self.history.accept(section.prefix(), section.head()));
+                let line = format_args!("{host:?} is at {:?}", section.mark());
+                self.trace.tell(Detail::Messages, self.now, line);
+            }
+            Event::Standing(standing) => self.tell(format_args!("{host:?} is {standing:?}")),
+            Event::JoinRefused(why) => self.tell(format_args!("{host:?} is not admitted: {why}")),
+            Event::Rivals(_) => require(Err(Violation::FalseAlarm(host))),
+        }
+    }
+
+    pub(super) fn watch_note(&mut self, from: HostId, note: &Note) {}
+
+    pub(super) fn watch_reply(&mut self, from: HostId, asked: &Asked, response: &Response) {
+        if let (&Request::Write { address, .. }, Response::Receipt(_)) = (&asked.request, response)
+        {
+            let host = &self.hosts[from.index()];
+            let durable = host.volunteer().disk.had_after(&address, asked.at);
+            let violation = Violation::ReceiptNotDurable(from, address);
+            require(ensure(durable || !host.serves_chunks(), violation));
+            self.writes.receipt(self.now, asked.by, address, host.key);
+        }
+    }
+}
