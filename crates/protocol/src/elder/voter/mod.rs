@@ -1,38 +1,119 @@
-//! Deciding entries.
-#![allow(unused, missing_docs)]
+//! Deciding entries: one Tendermint height for each slot, run by Malachite.
+//!
+//! A [`Voter`] exists while the node has a seat. Its owner says *what* to propose; the voter says
+//! when, and holds to these rules:
+//!
+//! - **It never contradicts itself.** Nothing that it signs leaves before the [`log`] that led to it
+//!   is durable. After a restart it replays the log and [`recall`]s its votes from the others. If
+//!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot.
+//! - **It confirms a generation only while it has precommitted no value after it.**
+//! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
+//!   more than f elders, who ask for an empty one now and then to check [`attendance`].
+//! - **It believes nothing unchecked**, and what it keeps for a peer is bounded ([`inbox`]).
+//!
+//! Catching up is not its job. An elder that has decided falls silent on that slot; the rest keep
+//! resending, and the node answers their old marks.
 
-use std::collections::BTreeSet;
+mod aftermath;
+mod attendance;
+mod ballots;
+mod confirm;
+mod engine;
+mod height;
+mod inbox;
+mod log;
+mod malachite;
+mod message;
+mod recall;
 
-use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use aftermath::Aftermath;
+use attendance::Attendance;
+use confirm::Confirmations;
+use height::Height;
+use log::Log;
+pub use message::{Logged, Message};
+use recall::Recall;
 
 use crate::disk::DiskResult;
 use crate::history::{Change, Entry, Equivocation, Mark};
-use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
-use crate::wire::Request;
+use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
+use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, PublicKey, Time};
 
-/// What elders send each other to decide one entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {}
+/// All that an elder sends in a first round: work or a proposal, and two votes, with one to spare.
+const EARLY_PER_ELDER: usize = 4;
 
-/// One record of the write-ahead log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Logged {}
-
+/// What the voter tells its owner.
 #[derive(Clone, Debug)]
 pub enum VoterEvent {
+    /// The next entry, certified.
     Decided(Entry),
+    /// An elder has voted both ways.
     Equivocation(Box<Equivocation>),
+    /// This elder says that it is in a later generation.
     Behind(PublicKey, Mark),
 }
 
-pub struct Voter {}
+/// One elder's part in deciding entries.
+pub struct Voter {
+    height: Height,
+    previous: Option<Aftermath>,
+    /// Unchecked messages from elders that are ahead of us.
+    early: BTreeMap<PublicKey, VecDeque<Message>>,
+    log: Log,
+    recall: Option<Recall>,
+    confirmations: Confirmations,
+    attendance: Attendance,
+    absent: BTreeSet<PublicKey>,
+    events: VecDeque<VoterEvent>,
+}
 
 impl Voter {
-    pub fn new(cx: &mut Context, log: Vec<Logged>, restarted: bool) -> Self {
-        Self {}
+    /// `logged` is the log of the slot after `cx.section`. An elder that is `restarted` may have
+    /// voted in an earlier run of the program.
+    pub fn new(cx: &mut Context, logged: Vec<Logged>, restarted: bool) -> Self {
+        let mut log = Log::default();
+        let mut voter = Self {
+            height: Height::new(cx, &mut log, logged),
+            previous: None,
+            early: BTreeMap::new(),
+            log,
+            recall: restarted.then(|| Recall::new(cx)),
+            confirmations: Confirmations::default(),
+            attendance: Attendance::new(cx.now),
+            absent: BTreeSet::new(),
+            events: VecDeque::new(),
+        };
+        voter.advance(cx);
+        voter
     }
-    pub fn handle_section(&mut self, cx: &mut Context) {}
+
+    /// Moves on to the slot after the new `cx.section`, whose head is on its way to the disk.
+    pub fn handle_section(&mut self, cx: &mut Context) {
+        if cx.section.slot() == self.height.slot() {
+            return;
+        }
+        self.log.close_slot();
+        let next = Height::new(cx, &mut self.log, Vec::new());
+        let ended = std::mem::replace(&mut self.height, next);
+        let attended = ended.was_attended();
+        self.previous = Aftermath::new(cx, &mut self.log, ended.into_ballots());
+        let witnessed = self.previous.as_ref().filter(|_| attended);
+        let mut missing = witnessed.map(|slot| slot.ballots.abstainers()).unwrap_or_default();
+        missing.remove(&cx.key.public());
+        self.attendance.close_height(cx.now, cx.section, &missing);
+        self.recall = self.recall.take().and_then(|recall| recall.follow(cx));
+        for (from, messages) in std::mem::take(&mut self.early) {
+            for message in messages {
+                self.route(cx, from, message);
+            }
+        }
+        self.advance(cx);
+    }
+
+    /// Takes a message from anyone, whose own section is `mark`.
     pub fn handle_message(
         &mut self,
         cx: &mut Context,
@@ -40,7 +121,19 @@ impl Voter {
         mark: Mark,
         message: Message,
     ) {
+        if let Some(message) = self.route(cx, from, message)
+            && mark.generation > cx.section.generation
+        {
+            let early = self.early.entry(from).or_default();
+            if early.len() == EARLY_PER_ELDER {
+                early.pop_front();
+            }
+            early.push_back(message);
+        }
+        self.advance(cx);
     }
+
+    /// Answers [`Request::Recall`] at once, and [`Request::Confirm`] as soon as it truthfully can.
     pub fn handle_request(
         &mut self,
         cx: &mut Context,
@@ -48,30 +141,163 @@ impl Voter {
         from: PublicKey,
         request: Request,
     ) {
+        match request {
+            Request::Recall => cx.out.reply(id, Response::Recalled(self.latest_votes_of(from))),
+            Request::Confirm { nonce } => self.confirmations.hold(cx, id, nonce),
+            _ => cx.out.reply(id, Response::Refused(Refusal::Nonsense)),
+        }
+        self.advance(cx);
     }
-    pub fn wake(&mut self, cx: &mut Context) {}
+
+    /// The owner has work for this slot. Cheap, and harmless to repeat.
+    pub fn wake(&mut self, cx: &mut Context) {
+        if self.height.wake(cx, &self.absent) {
+            self.advance(cx);
+        }
+    }
+
+    /// Whether now is the time to start the height or to propose. The owner checks after every
+    /// event, and answers at once with [`Self::offer`].
     pub fn wants_change(&self) -> bool {
-        false
+        self.may_sign() && self.height.wants_change()
     }
-    pub fn offer(&mut self, cx: &mut Context, change: Option<Change>) {}
-    pub fn set_absent(&mut self, absent: BTreeSet<PublicKey>) {}
+
+    /// The owner's work, which must be valid, or none after all.
+    pub fn offer(&mut self, cx: &mut Context, change: Option<Change>) {
+        if self.wants_change() {
+            let draft = change.map(|change| cx.section.draft(cx.network, change.into()));
+            debug_assert!(!matches!(draft, Some(Err(_))), "offered an invalid change: {draft:?}");
+            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok));
+            self.advance(cx);
+        }
+    }
+
+    /// Names the elders that the failure detector cannot reach, so as not to wait for them.
+    pub fn set_absent(&mut self, absent: BTreeSet<PublicKey>) {
+        self.absent = absent;
+    }
+
+    /// The seats that can be reached, but have cast no vote in several heights.
     pub fn silent(&self) -> Vec<Address> {
-        vec![]
+        self.attendance.silent(&self.absent)
     }
+
+    /// The next event.
     pub fn poll_event(&mut self) -> Option<VoterEvent> {
-        None
+        self.events.pop_front().or_else(|| self.log.take_decision().map(VoterEvent::Decided))
     }
-    pub fn retire(self, cx: &mut Context) {}
+
+    /// Ends the voter with its seat, and answers the requests that it still holds.
+    pub fn retire(self, cx: &mut Context) {
+        self.confirmations.refuse(cx);
+        if let Some(recall) = self.recall {
+            recall.cancel(cx);
+        }
+    }
+
+    /// Whether `id` is one of its calls.
     pub fn awaits(&self, id: CallId) -> bool {
-        false
+        self.recall.as_ref().is_some_and(|recall| recall.awaits(id))
     }
-    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {}
+
+    /// Takes the result of one of its calls.
+    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
+        let Some(recall) = &mut self.recall else { return };
+        let Some(elder) = recall.end_call(cx.now, id) else { return };
+        match result {
+            Ok(Reply { mark, .. }) if mark.generation > cx.section.generation => {
+                recall.is_ahead(elder);
+                self.events.push_back(VoterEvent::Behind(elder, mark));
+            }
+            Ok(Reply { response: Response::Recalled(messages), .. }) => {
+                recall.answered(&elder);
+                for message in messages.into_iter().take(1 + EARLY_PER_ELDER) {
+                    self.route(cx, elder, message);
+                }
+            }
+            // The elder is down, or is starting too. It will be asked again.
+            Ok(_) | Err(_) => {}
+        }
+        self.advance(cx);
+    }
+
+    /// Whether `id` is work of its own.
     pub fn awaits_disk(&self, id: DiskId) -> bool {
-        false
+        self.log.awaits(id)
     }
-    pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {}
-    pub fn handle_timeout(&mut self, cx: &mut Context) {}
+
+    /// Takes the result of an append.
+    pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
+        result.expect("an append never fails");
+        self.log.handle_durable(cx, id);
+    }
+
+    /// Does what is due.
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
+        let alone = cx.section.authority.seats.len() == 1;
+        if self.attendance.take_roll_call(cx.now, &self.absent) && !alone {
+            self.height.call_roll(cx, &mut self.log);
+        }
+        self.confirmations.expire(cx);
+        self.advance(cx);
+    }
+
+    /// When something is next due.
     pub fn poll_timeout(&self) -> Option<Time> {
+        earliest([
+            self.height.poll_timeout().filter(|_| self.may_sign()),
+            self.recall.as_ref().and_then(Recall::poll_timeout),
+            self.confirmations.poll_timeout(),
+            Some(self.attendance.poll_timeout()),
+        ])
+    }
+
+    fn may_sign(&self) -> bool {
+        self.recall.as_ref().is_none_or(Recall::is_satisfied)
+    }
+
+    /// Hands an elder's message to its slot, or back if that is neither this one nor the last.
+    fn route(&mut self, cx: &mut Context, from: PublicKey, message: Message) -> Option<Message> {
+        cx.section.authority.index_of(&from)?;
+        let slot = message.slot()?;
+        if slot == self.height.slot() {
+            self.height.admit(cx, &mut self.log, from, message);
+            return None;
+        }
+        let Some(previous) = self.previous.as_mut().filter(|p| p.ballots.slot == slot) else {
+            return Some(message);
+        };
+        if let Message::Votes(votes) = message
+            && previous.admit(cx, &mut self.log, from, &votes)
+        {
+            votes.iter().for_each(|vote| self.attendance.excuse(&vote.voter));
+        }
         None
+    }
+
+    /// A log that has an elder's last vote has all before it. If we are behind, that came early.
+    fn latest_votes_of(&mut self, elder: PublicKey) -> Vec<Message> {
+        let last = self.height.ballots().iter().rfind(|vote| vote.voter == elder);
+        let early = self.early.get(&elder).into_iter().flatten();
+        let early = early.filter(|message| matches!(message, Message::Votes(_))).cloned();
+        last.map(|vote| Message::Votes(vec![*vote])).into_iter().chain(early).collect()
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        if let Some(recall) = &mut self.recall {
+            recall.advance(cx, &self.absent);
+        }
+        if self.may_sign() {
+            // First, so that requests held through one height are not held through the next too.
+            if self.height.is_open() {
+                self.confirmations.sign(cx, self.height.slot());
+            }
+            self.height.advance(cx, &mut self.log, &self.absent);
+        }
+        let previous = self.previous.as_mut().map(|previous| &mut previous.ballots);
+        for ballots in previous.into_iter().chain([self.height.ballots()]) {
+            let evidence = ballots.take_evidence().into_iter().map(Box::new);
+            self.events.extend(evidence.map(VoterEvent::Equivocation));
+        }
     }
 }

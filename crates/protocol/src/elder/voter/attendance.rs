@@ -1,0 +1,101 @@
+//! Finds the elders that answer probes but do not vote.
+//!
+//! An elder is silent once it has missed several heights in a row *and* those span some time, so
+//! that a burst of heights during a short pause proves nothing. When heights do not come by
+//! themselves, a roll call asks for an empty one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::history::Section;
+use crate::{Address, PublicKey, Time};
+
+/// One lost message, or one restart, costs an honest elder a height or two.
+const SILENT_HEIGHTS: u32 = 3;
+/// Longer than a restart or a stall of a busy machine.
+const SILENT_SPAN: Duration = Duration::from_secs(15);
+/// The gap between roll calls while an elder is in doubt.
+const DOUBT_GAP: Duration = Duration::from_secs(6);
+/// The gap otherwise. It adds 144 entries a day to an idle section's history.
+const IDLE_GAP: Duration = Duration::from_secs(600);
+
+/// A run of heights that an elder has missed.
+struct Absence {
+    address: Address,
+    heights: u32,
+    first: Time,
+    last: Time,
+}
+
+impl Absence {
+    /// Whether it has gone on for `times` as long as makes an elder silent.
+    fn exceeds(&self, times: u32) -> bool {
+        self.heights >= SILENT_HEIGHTS * times && self.last - self.first >= SILENT_SPAN * times
+    }
+}
+
+/// Who has stopped voting.
+pub struct Attendance {
+    absences: BTreeMap<PublicKey, Absence>,
+    /// The end of the last height, or the last roll call.
+    idle_since: Time,
+    next_look: Time,
+}
+
+impl Attendance {
+    /// Nobody has missed anything.
+    pub fn new(now: Time) -> Self {
+        Self { absences: BTreeMap::new(), idle_since: now, next_look: now + IDLE_GAP }
+    }
+
+    /// A height has led to `section`, and the elders in `missing` have not voted in it so far.
+    pub fn close_height(&mut self, now: Time, section: &Section, missing: &BTreeSet<PublicKey>) {
+        let mut before = std::mem::take(&mut self.absences);
+        for seat in &section.authority.seats {
+            // Finding an elder unfit twice in a term changes nothing, and would never end.
+            let judged = section.unfit.get(&seat.address) > Some(&section.authority.since);
+            if missing.contains(&seat.key) && section.is_present(seat) && !judged {
+                let new = Absence { address: seat.address, heights: 0, first: now, last: now };
+                let run = before.remove(&seat.key).unwrap_or(new);
+                let heights = run.heights.saturating_add(1);
+                self.absences.insert(seat.key, Absence { heights, last: now, ..run });
+            }
+        }
+        self.idle_since = now;
+        self.next_look = now + if self.absences.is_empty() { IDLE_GAP } else { DOUBT_GAP };
+    }
+
+    /// An elder's vote has come late.
+    pub fn excuse(&mut self, voter: &PublicKey) {
+        self.absences.remove(voter);
+    }
+
+    /// The silent elders. Those that are `absent` are the failure detector's business.
+    pub fn silent(&self, absent: &BTreeSet<PublicKey>) -> Vec<Address> {
+        self.unexplained(absent).filter(|run| run.exceeds(1)).map(|run| run.address).collect()
+    }
+
+    /// Whether to call the roll now.
+    pub fn take_roll_call(&mut self, now: Time, absent: &BTreeSet<PublicKey>) -> bool {
+        if now < self.next_look {
+            return false;
+        }
+        // Go on after our own mind is made up: a quorum must see it, and some began to count later.
+        let doubt = self.unexplained(absent).any(|run| !run.exceeds(2));
+        let due = doubt || now - self.idle_since >= IDLE_GAP;
+        if due {
+            self.idle_since = now;
+        }
+        self.next_look = self.idle_since + IDLE_GAP;
+        due
+    }
+
+    /// When a roll call may be due.
+    pub fn poll_timeout(&self) -> Time {
+        self.next_look
+    }
+
+    fn unexplained(&self, absent: &BTreeSet<PublicKey>) -> impl Iterator<Item = &Absence> {
+        self.absences.iter().filter(|(key, _)| !absent.contains(key)).map(|(_, run)| run)
+    }
+}

@@ -1,0 +1,100 @@
+//! The genuine votes of one slot: each elder's first for each round and step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arc_malachitebft_core_consensus::MAX_FUTURE_ROUND_LOOKAHEAD;
+
+use crate::history::{Authority, Certified, Equivocation, SignedVote, Slot, VoteKind};
+use crate::{Network, PublicKey};
+
+/// Whether `round` is so far ahead of `current` that one elder's word for it takes no memory.
+pub fn is_far(round: u32, current: u32) -> bool {
+    round.saturating_sub(current) > MAX_FUTURE_ROUND_LOOKAHEAD
+}
+
+/// The elders who cast `votes`.
+pub fn voters<'a>(votes: impl IntoIterator<Item = &'a SignedVote>) -> BTreeSet<PublicKey> {
+    votes.into_iter().map(|signed| signed.voter).collect()
+}
+
+/// The votes of one slot, and the evidence against those who cast two.
+pub struct Ballots {
+    /// The slot.
+    pub slot: Slot,
+    authority: Arc<Authority>,
+    rounds: BTreeMap<u32, BTreeMap<(VoteKind, PublicKey), SignedVote>>,
+    caught: BTreeSet<PublicKey>,
+    evidence: Vec<Equivocation>,
+}
+
+impl Ballots {
+    /// No votes yet.
+    pub fn new(slot: Slot, authority: Arc<Authority>) -> Self {
+        let (rounds, caught, evidence) = Default::default();
+        Self { slot, authority, rounds, caught, evidence }
+    }
+
+    /// Whether `votes` are all genuine, by elders, for this slot and for one round.
+    pub fn verify(&self, network: &Network, votes: &[SignedVote]) -> bool {
+        votes.len() <= 2 * self.authority.seats.len()
+            && votes.iter().all(|signed| {
+                (signed.vote.slot, signed.vote.round) == (self.slot, votes[0].vote.round)
+                    && self.authority.index_of(&signed.voter).is_some()
+                    && (self.first(signed) == Some(signed) || signed.verify(network))
+            })
+    }
+
+    /// Records a genuine vote, and says whether it is its voter's first for that round and step.
+    pub fn add(&mut self, signed: SignedVote) -> bool {
+        let Some(&first) = self.first(&signed) else {
+            let round = self.rounds.entry(signed.vote.round).or_default();
+            round.insert((signed.vote.kind, signed.voter), signed);
+            return true;
+        };
+        if first.vote != signed.vote && self.caught.insert(signed.voter) {
+            self.evidence.push(Equivocation(first, signed));
+        }
+        false
+    }
+
+    /// Records the precommits in a verified certificate for this slot.
+    pub fn add_certificate(&mut self, certified: &Certified) {
+        let vote = certified.precommit();
+        for (index, &signature) in &certified.certificate.precommits {
+            if let Some(voter) = self.authority.seat(*index).map(|seat| seat.key) {
+                self.add(SignedVote { vote, voter, signature });
+            }
+        }
+    }
+
+    /// Whether this very vote is recorded.
+    pub fn contains(&self, signed: &SignedVote) -> bool {
+        self.first(signed).is_some_and(|first| first.vote == signed.vote)
+    }
+
+    /// The votes of `round`.
+    pub fn of_round(&self, round: u32) -> impl Iterator<Item = &SignedVote> {
+        self.rounds.get(&round).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// All votes, the latest last.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SignedVote> {
+        self.rounds.values().flat_map(BTreeMap::values)
+    }
+
+    /// The elders with no vote here.
+    pub fn abstainers(&self) -> BTreeSet<PublicKey> {
+        let seated: BTreeSet<_> = self.authority.seats.iter().map(|seat| seat.key).collect();
+        &seated - &voters(self.iter())
+    }
+
+    /// New evidence. It comes once for each liar.
+    pub fn take_evidence(&mut self) -> Vec<Equivocation> {
+        std::mem::take(&mut self.evidence)
+    }
+
+    fn first(&self, like: &SignedVote) -> Option<&SignedVote> {
+        self.rounds.get(&like.vote.round)?.get(&(like.vote.kind, like.voter))
+    }
+}

@@ -1,0 +1,338 @@
+//! One slot, from its first quiet moment to its decision.
+//!
+//! A height sleeps until there is a reason to run it, as Tendermint cannot stop once started. With
+//! work, the first proposer starts at once and its proposal wakes the rest. Any other elder gives it
+//! a grace, then starts and tells all of its work.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::ballots::{Ballots, voters};
+use super::engine::{Broken, Engine, Output};
+use super::inbox::{Forgotten, Inbox};
+use super::log::Log;
+use super::message::{Input, Logged, Message, Step};
+use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
+use crate::io::{Context, earliest};
+use crate::{PublicKey, Time};
+
+/// The quiet after a new head, in which confirmations get through and changes gather in a batch.
+const PAUSE: Duration = Duration::from_millis(200);
+/// Time for the first proposer to see the same work, sync its log and reach us.
+const GRACE: Duration = Duration::from_millis(400);
+/// How often a round's messages are sent again.
+const TICK: Duration = Duration::from_secs(1);
+/// After each run of this many ticks in one round, they come a [`TICK`] further apart...
+const TICKS_PER_PACE: u32 = 10;
+/// ...up to this. A section may be without its quorum for days.
+const SLOWEST_TICK: Duration = Duration::from_secs(5);
+
+enum Phase {
+    Asleep(Alarm),
+    Running(Box<Running>),
+    Decided,
+    /// We may have cast votes that we do not remember.
+    Abstaining,
+}
+
+/// When to ask the agenda for a change to start with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Alarm {
+    Off,
+    At(Time),
+    Ringing,
+}
+
+struct Running {
+    engine: Engine,
+    /// What we have published in this round, besides our votes.
+    published: Vec<Message>,
+    ticks: u32,
+    next_tick: Time,
+}
+
+/// The deciding of one slot.
+pub struct Height {
+    inbox: Inbox,
+    phase: Phase,
+    quiet_until: Time,
+    precommitted: bool,
+}
+
+impl Height {
+    /// The height after `cx.section`, as far as `logged` had taken it.
+    pub fn new(cx: &mut Context, log: &mut Log, logged: Vec<Logged>) -> Self {
+        let (inbox, phase) = (Inbox::new(cx.section), Phase::Asleep(Alarm::Off));
+        let mut height = Self { inbox, phase, quiet_until: cx.now + PAUSE, precommitted: false };
+        if !logged.is_empty() && height.replay(cx, log, logged).is_err() {
+            height.phase = Phase::Abstaining;
+        }
+        height
+    }
+
+    /// The slot.
+    pub fn slot(&self) -> Slot {
+        self.inbox.ballots.slot
+    }
+
+    /// The votes so far.
+    pub fn ballots(&mut self) -> &mut Ballots {
+        &mut self.inbox.ballots
+    }
+
+    /// Ends the height, and gives its votes.
+    pub fn into_ballots(self) -> Ballots {
+        self.inbox.ballots
+    }
+
+    /// Whether we have seen enough of this height to say who did not vote in it.
+    pub fn was_attended(&self) -> bool {
+        matches!(self.phase, Phase::Running(_) | Phase::Decided)
+    }
+
+    /// Whether we are sure to have precommitted no value, and know of no decision.
+    pub fn is_open(&self) -> bool {
+        !self.precommitted && matches!(self.phase, Phase::Asleep(_) | Phase::Running(_))
+    }
+
+    /// Takes an elder's message for this slot.
+    pub fn admit(&mut self, cx: &mut Context, log: &mut Log, from: PublicKey, message: Message) {
+        let round =
+            if let Phase::Running(running) = &self.phase { running.engine.round() } else { 0 };
+        if let Err(Forgotten) = self.inbox.admit(cx, from, message, round) {
+            self.abstain(cx, log);
+        }
+    }
+
+    /// Asks the others for a height, unless one has started.
+    pub fn call_roll(&mut self, cx: &mut Context, log: &mut Log) {
+        if let Phase::Asleep(_) = self.phase {
+            self.inbox.callers.insert(cx.key.public());
+            log.send(cx, Message::RollCall(self.slot()), |_| true);
+        }
+    }
+
+    /// The agenda has work. Says whether that is news.
+    pub fn wake(&mut self, cx: &Context, absent: &BTreeSet<PublicKey>) -> bool {
+        let Phase::Asleep(alarm @ Alarm::Off) = &mut self.phase else { return false };
+        let first = self.inbox.proposers.0.iter().find(|key| !absent.contains(key));
+        let grace = if first == Some(&cx.key.public()) { Duration::ZERO } else { GRACE };
+        *alarm = Alarm::At(cx.now.max(self.quiet_until) + grace);
+        true
+    }
+
+    /// Whether the height waits for [`Self::offer`].
+    pub fn wants_change(&self) -> bool {
+        match &self.phase {
+            Phase::Asleep(alarm) => *alarm == Alarm::Ringing,
+            Phase::Running(running) => running.engine.wants_value(),
+            Phase::Decided | Phase::Abstaining => false,
+        }
+    }
+
+    /// Starts the height with `draft`, or proposes it.
+    pub fn offer(&mut self, cx: &mut Context, log: &mut Log, draft: Option<Draft>) {
+        if let Phase::Asleep(alarm) = &mut self.phase {
+            *alarm = Alarm::Off;
+            draft.iter().for_each(|draft| self.inbox.adopt(draft));
+            let Some(work) = self.inbox.work.clone() else { return };
+            if *self.inbox.proposers.of_round(0) != cx.key.public() {
+                log.send(cx, Message::Work(work), |_| true);
+            }
+            self.start(cx, log);
+        }
+        if self.wants_change() {
+            let draft = draft.or_else(|| self.inbox.work.clone()).unwrap_or_else(|| {
+                let empty = cx.section.draft(cx.network, Change::empty().into());
+                empty.expect("a section that is not sealed can change nothing")
+            });
+            self.inbox.adopt(&draft);
+            self.apply(cx, log, Input::Value(draft));
+        }
+    }
+
+    /// Does all that is due. Only this and [`Self::offer`] ever sign.
+    pub fn advance(&mut self, cx: &mut Context, log: &mut Log, absent: &BTreeSet<PublicKey>) {
+        if let Phase::Asleep(alarm) = &mut self.phase {
+            if self.inbox.calls_for_height(cx.section) {
+                self.start(cx, log);
+            } else {
+                if matches!(*alarm, Alarm::At(at) if at <= cx.now) {
+                    *alarm = Alarm::Ringing;
+                }
+                return;
+            }
+        }
+        while let Some(input) = self.inbox.backlog.pop_front().or_else(|| self.overdue(cx, absent))
+        {
+            self.apply(cx, log, input);
+        }
+        self.tick(cx, log);
+    }
+
+    /// When [`Self::advance`] next has something to do.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        match &self.phase {
+            Phase::Asleep(Alarm::At(at)) => Some(*at),
+            Phase::Running(running) => {
+                let step = running.engine.deadlines().values().min().copied();
+                earliest([step, Some(running.next_tick)])
+            }
+            _ => None,
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context, log: &mut Log) {
+        match self.running(cx) {
+            Ok(running) => self.phase = Phase::Running(running),
+            Err(Broken) => self.abstain(cx, log),
+        }
+    }
+
+    fn running(&self, cx: &Context) -> Result<Box<Running>, Broken> {
+        let engine = Engine::start(cx, self.slot(), self.inbox.proposers.clone())?;
+        Ok(Box::new(Running { engine, published: Vec::new(), ticks: 0, next_tick: cx.now + TICK }))
+    }
+
+    fn abstain(&mut self, cx: &mut Context, log: &mut Log) {
+        if !matches!(self.phase, Phase::Abstaining) {
+            self.phase = Phase::Abstaining;
+            log.record(Logged::Abstained);
+            log.sync(cx);
+        }
+    }
+
+    /// Runs the logged inputs again, sending nothing. It fails unless they give the logged votes.
+    fn replay(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        logged: Vec<Logged>,
+    ) -> Result<(), Broken> {
+        self.phase = Phase::Running(self.running(cx)?);
+        let (mut outputs, mut cast) = (Vec::new(), Vec::new());
+        for record in logged {
+            match record {
+                Logged::Input(input) => {
+                    self.inbox.restore(&input);
+                    outputs.extend(self.step(cx, &input)?);
+                }
+                Logged::Cast(vote) => cast.push(vote),
+                Logged::Abstained => return Err(Broken),
+            }
+        }
+        if !own_votes(&outputs).eq(cast) {
+            return Err(Broken);
+        }
+        if let Some(Output::Decided(entry)) = outputs.into_iter().find(is_decision) {
+            log.decide(cx, entry);
+        }
+        Ok(())
+    }
+
+    /// Gives the engine an input, logs it, and sends what follows from it.
+    fn apply(&mut self, cx: &mut Context, log: &mut Log, input: Input) {
+        if !matches!(self.phase, Phase::Running(_)) {
+            return;
+        }
+        let Ok(outputs) = self.step(cx, &input) else { return self.abstain(cx, log) };
+        log.record(Logged::Input(input));
+        own_votes(&outputs).for_each(|vote| log.record(Logged::Cast(vote)));
+        if !outputs.iter().all(is_decision) {
+            log.sync(cx);
+        }
+        for output in outputs {
+            match output {
+                Output::Cast(vote) => log.send(cx, Message::Votes(vec![vote]), |_| true),
+                Output::Publish(message) => log.send(cx, message, |_| true),
+                Output::Decided(entry) => log.decide(cx, entry),
+            }
+        }
+    }
+
+    /// Gives the engine an input, and remembers what follows from it.
+    fn step(&mut self, cx: &Context, input: &Input) -> Result<Vec<Output>, Broken> {
+        let Phase::Running(running) = &mut self.phase else { return Ok(Vec::new()) };
+        let round = running.engine.round();
+        let outputs = running.engine.apply(cx, input)?;
+        if running.engine.round() != round {
+            running.published.clear();
+            (running.ticks, running.next_tick) = (0, running.next_tick.min(cx.now + TICK));
+        }
+        for output in &outputs {
+            if let Output::Publish(message) = output {
+                running.published.push(message.clone());
+            }
+        }
+        for signed in own_votes(&outputs) {
+            self.inbox.count(signed);
+            self.precommitted |=
+                signed.vote.kind == VoteKind::Precommit && signed.vote.value.is_some();
+        }
+        if outputs.iter().any(is_decision) {
+            self.phase = Phase::Decided;
+        }
+        Ok(outputs)
+    }
+
+    /// The timeout of a step that has run out, or in which waiting is pointless. A timeout is safe
+    /// at any moment.
+    fn overdue(&self, cx: &Context, absent: &BTreeSet<PublicKey>) -> Option<Input> {
+        let Phase::Running(running) = &self.phase else { return None };
+        let (round, authority) = (running.engine.round(), &cx.section.authority);
+        let pointless = |step| match step {
+            // Once for each elder at most, or elders that think each other absent would spin.
+            Step::Propose => {
+                (round as usize) < authority.seats.len()
+                    && absent.contains(self.inbox.proposers.of_round(round))
+            }
+            Step::Prevote => false,
+            Step::Precommit => {
+                let votes = self.inbox.ballots.of_round(round).map(|signed| signed.vote);
+                let nil = votes.filter(|v| v.kind == VoteKind::Precommit && v.value.is_none());
+                nil.count() >= authority.quorum()
+            }
+        };
+        let mut deadlines = running.engine.deadlines().iter();
+        let (step, _) = deadlines.find(|(step, at)| **at <= cx.now || pointless(**step))?;
+        Some(Input::Timeout(*step))
+    }
+
+    /// Sends again whatever a peer may lack. That includes other elders' votes, so that one who
+    /// tells different elders different things is caught.
+    fn tick(&mut self, cx: &mut Context, log: &mut Log) {
+        let Phase::Running(running) = &mut self.phase else { return };
+        if cx.now < running.next_tick {
+            return;
+        }
+        running.ticks = running.ticks.saturating_add(1);
+        running.next_tick =
+            cx.now + (TICK * (1 + running.ticks / TICKS_PER_PACE)).min(SLOWEST_TICK);
+        if log.is_syncing() {
+            return;
+        }
+        let Inbox { ballots, work, callers, .. } = &self.inbox;
+        if let Some(work) = work {
+            log.send(cx, Message::Work(work.clone()), |key| !callers.contains(key));
+        }
+        let votes: Vec<_> = ballots.of_round(running.engine.round()).copied().collect();
+        // Whoever has voted for a value has entered the round, and has the proposal.
+        let informed = voters(votes.iter().filter(|signed| signed.vote.value.is_some()));
+        for message in &running.published {
+            log.send(cx, message.clone(), |key| !informed.contains(key));
+        }
+        if !votes.is_empty() {
+            log.send(cx, Message::Votes(votes), |_| true);
+        }
+    }
+}
+
+fn own_votes(outputs: &[Output]) -> impl Iterator<Item = SignedVote> {
+    outputs
+        .iter()
+        .filter_map(|output| if let Output::Cast(vote) = output { Some(*vote) } else { None })
+}
+
+fn is_decision(output: &Output) -> bool {
+    matches!(output, Output::Decided(_))
+}

@@ -1,0 +1,190 @@
+//! The door of a height: it checks what other elders send, and lets each thing in once.
+//!
+//! What gets in waits here until the engine may run. That is bounded, as an elder has two votes
+//! and two proposals for a round, and a far round takes the word of more than f elders.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::ballots::{Ballots, is_far, voters};
+use super::malachite::Proposers;
+use super::message::{Input, Message, Proposal};
+use crate::history::{Change, Draft, Seat, Section, SignedVote, Vote, VoteKind};
+use crate::io::Context;
+use crate::{PublicKey, Signature};
+
+/// A second proposal may be the one that the others decide. Malachite keeps no third.
+const PROPOSALS_PER_ROUND: usize = 2;
+
+/// A peer holds a genuine vote of ours that we do not remember: our disk has been rolled back.
+#[derive(Debug)]
+pub struct Forgotten;
+
+/// All that has been heard in one slot.
+pub struct Inbox {
+    /// The votes, our own among them.
+    pub ballots: Ballots,
+    /// Who proposes when.
+    pub proposers: Proposers,
+    /// What the engine has yet to see.
+    pub backlog: VecDeque<Input>,
+    /// The first valid draft that changes something.
+    pub work: Option<Draft>,
+    /// The elders who have voted or have asked for a height.
+    pub callers: BTreeSet<PublicKey>,
+    proposals: BTreeMap<u32, Vec<Signature>>,
+    polkas: BTreeSet<u32>,
+}
+
+impl Inbox {
+    /// For the slot after `section`.
+    pub fn new(section: &Section) -> Self {
+        let (backlog, callers, proposals, polkas) = Default::default();
+        let ballots = Ballots::new(section.slot(), section.authority.clone());
+        let proposers = proposers(section);
+        Self { ballots, proposers, backlog, work: None, callers, proposals, polkas }
+    }
+
+    /// Whether there is a reason to run the height that f liars could not have made up.
+    pub fn calls_for_height(&self, section: &Section) -> bool {
+        self.work.is_some() || self.callers.len() > section.authority.tolerated()
+    }
+
+    /// Takes a message for this slot from an elder, while the engine is in round `current`.
+    pub fn admit(
+        &mut self,
+        cx: &Context,
+        from: PublicKey,
+        message: Message,
+        current: u32,
+    ) -> Result<(), Forgotten> {
+        match message {
+            Message::Work(draft) => {
+                self.callers.insert(from);
+                if self.work.is_none() {
+                    self.judge(cx, &draft);
+                }
+            }
+            Message::RollCall(_) => drop(self.callers.insert(from)),
+            Message::Proposal(proposal) => self.admit_proposal(cx, proposal, current),
+            Message::Votes(votes) => return self.admit_votes(cx, votes, current),
+        }
+        Ok(())
+    }
+
+    /// Takes note of an input from the log.
+    pub fn restore(&mut self, input: &Input) {
+        match input {
+            Input::Proposal { proposal, valid } => {
+                self.proposals.entry(proposal.round).or_default().push(proposal.signature);
+                if *valid {
+                    self.adopt(&proposal.draft);
+                }
+            }
+            Input::Value(draft) => self.adopt(draft),
+            Input::Vote(vote) => drop(self.count(*vote)),
+            Input::Polka(_) | Input::Skip(_) | Input::Timeout(_) => {}
+        }
+    }
+
+    /// Records a genuine vote, and says whether it is new.
+    pub fn count(&mut self, vote: SignedVote) -> bool {
+        self.callers.insert(vote.voter);
+        self.ballots.add(vote)
+    }
+
+    /// Keeps a valid draft as the work, unless it changes nothing or there is work already.
+    pub fn adopt(&mut self, draft: &Draft) {
+        let empty = matches!(&*draft.change, Change::Batch(batch) if batch.changes() == 0);
+        if !empty && self.work.is_none() {
+            self.work = Some(draft.clone());
+        }
+    }
+
+    fn judge(&mut self, cx: &Context, draft: &Draft) -> bool {
+        let known = self.work.as_ref() == Some(draft);
+        let valid = known || cx.section.check(cx.network, draft).is_ok();
+        if valid {
+            self.adopt(draft);
+        }
+        valid
+    }
+
+    fn admit_proposal(&mut self, cx: &Context, proposal: Proposal, current: u32) {
+        let Proposal { round, valid_round, ref draft, signature } = proposal;
+        let proposer = self.proposers.of_round(round);
+        if is_far(round, current) || valid_round >= Some(round) || *proposer == cx.key.public() {
+            return;
+        }
+        let seen = self.proposals.entry(round).or_default();
+        // The signature covers only the header. Whoever passes a proposal on could swap the change,
+        // and an elder that has once judged a value invalid can never decide it.
+        if seen.len() < PROPOSALS_PER_ROUND
+            && !seen.contains(&signature)
+            && draft.change.hash() == draft.header.change
+            && cx.network.verify(proposer, &proposal.statement(), &signature)
+        {
+            seen.push(signature);
+            let valid = self.judge(cx, draft);
+            self.backlog.push_back(Input::Proposal { proposal, valid });
+        }
+    }
+
+    fn admit_votes(
+        &mut self,
+        cx: &Context,
+        votes: Vec<SignedVote>,
+        current: u32,
+    ) -> Result<(), Forgotten> {
+        let Some(first) = votes.first().filter(|_| self.ballots.verify(cx.network, &votes)) else {
+            return Ok(());
+        };
+        let own = cx.key.public();
+        if votes.iter().any(|vote| vote.voter == own && !self.ballots.contains(vote)) {
+            return Err(Forgotten);
+        }
+        let (round, authority) = (first.vote.round, &cx.section.authority);
+        if is_far(round, current) {
+            if voters(&votes).len() <= authority.tolerated() {
+                return Ok(());
+            }
+            if self.ballots.of_round(round).next().is_none() {
+                self.backlog.push_back(Input::Skip(votes.clone()));
+            }
+        }
+        for vote in &votes {
+            if self.count(*vote) {
+                self.backlog.push_back(Input::Vote(*vote));
+            }
+        }
+        // The votes one by one make the polka too, unless a voter told us something else first.
+        if votes.iter().any(|vote| !self.ballots.contains(vote))
+            && let Some(polka) = polka(&votes, authority.quorum())
+            && self.polkas.insert(round)
+        {
+            self.backlog.push_back(Input::Polka(polka));
+        }
+        Ok(())
+    }
+}
+
+/// The first turn moves on with each generation. Seats whose member is gone come last.
+fn proposers(section: &Section) -> Proposers {
+    let seats = section.authority.seats.iter();
+    let (mut present, gone): (Vec<&Seat>, Vec<_>) =
+        seats.partition(|seat| section.is_present(seat));
+    let first = section.generation.checked_rem(present.len() as u64).unwrap_or(0);
+    present.rotate_left(first as usize);
+    Proposers(present.into_iter().chain(gone).map(|seat| seat.key).collect())
+}
+
+/// A quorum's prevotes for one value, if `votes` hold that.
+fn polka(votes: &[SignedVote], quorum: usize) -> Option<Vec<SignedVote>> {
+    let mut agreeing = BTreeMap::<Vote, BTreeMap<PublicKey, SignedVote>>::new();
+    for signed in votes {
+        if signed.vote.kind == VoteKind::Prevote && signed.vote.value.is_some() {
+            agreeing.entry(signed.vote).or_default().insert(signed.voter, *signed);
+        }
+    }
+    let polka = agreeing.into_values().find(|voters| voters.len() >= quorum)?;
+    Some(polka.into_values().collect())
+}

@@ -1,0 +1,102 @@
+//! What voters send each other, and what they write down.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Statement;
+use crate::history::{Draft, SignedVote, Slot};
+use crate::{Hash, Signature};
+
+/// What elders send each other to decide one entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender has started the height for this, and a proposer with nothing better adopts it.
+    Work(Draft),
+    /// The sender wants a height, even an empty one, to see who still votes.
+    RollCall(Slot),
+    /// A round's proposal. Any elder may pass it on.
+    Proposal(Proposal),
+    /// Votes of one slot and round: the sender's own, or those that it passes on.
+    Votes(Vec<SignedVote>),
+}
+
+impl Message {
+    /// The slot that it claims to be for.
+    pub fn slot(&self) -> Option<Slot> {
+        match self {
+            Self::Work(draft) | Self::Proposal(Proposal { draft, .. }) => Some(draft.header.slot()),
+            Self::RollCall(slot) => Some(*slot),
+            Self::Votes(votes) => Some(votes.first()?.vote.slot),
+        }
+    }
+}
+
+/// A draft, put to the vote by the proposer of a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The round, which determines the proposer.
+    pub round: u32,
+    /// An earlier round in which a quorum prevoted this draft.
+    pub valid_round: Option<u32>,
+    /// What is proposed.
+    pub draft: Draft,
+    /// The proposer's, on the two rounds and the hash of the draft's header.
+    pub signature: Signature,
+}
+
+impl Proposal {
+    /// What the proposer signed.
+    pub fn statement(&self) -> Proposing {
+        let Self { round, valid_round, .. } = *self;
+        Proposing { round, valid_round, value: self.draft.header.hash() }
+    }
+}
+
+/// The signed part of a proposal. The value covers the slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Proposing {
+    pub round: u32,
+    pub valid_round: Option<u32>,
+    pub value: Hash,
+}
+
+impl Statement for Proposing {
+    const PURPOSE: &'static str = "proposal";
+}
+
+/// The steps of a round, each of which can time out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Step {
+    Propose,
+    Prevote,
+    Precommit,
+}
+
+/// Something that moves a height on. All of its signatures have been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Input {
+    /// Another elder's proposal, with our verdict on its draft.
+    Proposal { proposal: Proposal, valid: bool },
+    /// Another elder's vote.
+    Vote(SignedVote),
+    /// A quorum's prevotes for one draft. They count even if some voter told us otherwise.
+    Polka(Vec<SignedVote>),
+    /// Votes of more than f elders in a round far ahead of ours.
+    Skip(Vec<SignedVote>),
+    /// What we propose in the current round.
+    Value(Draft),
+    /// A step of the current round has taken too long.
+    Timeout(Step),
+}
+
+/// One record of the write-ahead log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Logged {
+    /// Replaying these in order gives the same locks and votes again.
+    Input(Input),
+    /// An own vote, against which the replay is checked.
+    Cast(SignedVote),
+    /// The elder has lost track of its own votes, and signs nothing more in this slot.
+    Abstained,
+}

@@ -1,0 +1,118 @@
+//! A restarted elder asks the others for its own votes before it casts more.
+//!
+//! That catches an honest restore from a backup. It is no proof, as the only witness may be away.
+//! The elder waits for everyone for a while, then makes do with a quorum and keeps asking the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::io::{CallId, Context, earliest};
+use crate::wire::Request;
+use crate::{PublicKey, Time};
+
+/// Enough for a dial and a round trip on a poor link.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// The gap before those who failed are asked again. It doubles each time...
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+/// ...up to this.
+const SLOWEST_RETRY: Duration = Duration::from_secs(4);
+
+/// The asking, for one slot.
+pub struct Recall {
+    unanswered: BTreeSet<PublicKey>,
+    /// Those of the unanswered who say that the slot is filled.
+    ahead: BTreeSet<PublicKey>,
+    calls: BTreeMap<CallId, PublicKey>,
+    wait_for_all_until: Option<Time>,
+    retry_at: Option<Time>,
+    retry_gap: Duration,
+    satisfied: bool,
+    /// Whether an earlier slot's recall was satisfied already.
+    is_encore: bool,
+}
+
+impl Recall {
+    /// Asks all other elders about the slot after `cx.section`.
+    pub fn new(cx: &mut Context) -> Self {
+        let seated = cx.section.authority.seats.iter().map(|seat| seat.key);
+        let mut recall = Self {
+            unanswered: seated.filter(|key| *key != cx.key.public()).collect(),
+            ahead: BTreeSet::new(),
+            calls: BTreeMap::new(),
+            wait_for_all_until: Some(cx.now + PATIENCE),
+            retry_at: None,
+            retry_gap: FIRST_RETRY,
+            satisfied: false,
+            is_encore: false,
+        };
+        recall.ask(cx);
+        recall
+    }
+
+    /// The section has moved on. If we may have been there before, asks again for the new slot.
+    /// A liar who always claims to be ahead gains only one such delay.
+    pub fn follow(self, cx: &mut Context) -> Option<Self> {
+        let again = !self.satisfied || !(self.ahead.is_empty() || self.is_encore);
+        let is_encore = self.satisfied || self.is_encore;
+        self.cancel(cx);
+        again.then(|| Self { is_encore, ..Self::new(cx) })
+    }
+
+    /// Stops asking.
+    pub fn cancel(self, cx: &mut Context) {
+        self.calls.into_keys().for_each(|id| cx.out.cancel(id));
+    }
+
+    /// Whether the elder may vote and confirm.
+    pub fn is_satisfied(&self) -> bool {
+        self.satisfied
+    }
+
+    /// Whether `id` is one of its calls.
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.calls.contains_key(&id)
+    }
+
+    /// Ends a call and gives the callee, who is asked again unless it has [`Self::answered`].
+    pub fn end_call(&mut self, now: Time, id: CallId) -> Option<PublicKey> {
+        self.retry_at.get_or_insert(now + self.retry_gap);
+        self.calls.remove(&id)
+    }
+
+    /// An elder has said what it holds.
+    pub fn answered(&mut self, elder: &PublicKey) {
+        self.unanswered.remove(elder);
+    }
+
+    /// An elder is in a later generation, so it holds nothing for this slot any more.
+    pub fn is_ahead(&mut self, elder: PublicKey) {
+        self.ahead.insert(elder);
+    }
+
+    /// Does all that is due. It does not wait for the `absent`.
+    pub fn advance(&mut self, cx: &mut Context, absent: &BTreeSet<PublicKey>) {
+        if self.retry_at.take_if(|at| *at <= cx.now).is_some() {
+            self.retry_gap = (self.retry_gap * 2).min(SLOWEST_RETRY);
+            self.ask(cx);
+        }
+        let awaited = |key| !self.ahead.contains(key) && !absent.contains(key);
+        let waiting = self.unanswered.iter().any(awaited);
+        self.wait_for_all_until.take_if(|until| *until <= cx.now);
+        let authority = &cx.section.authority;
+        let quorum = authority.seats.len() - self.unanswered.len() >= authority.quorum();
+        self.satisfied |= quorum && (!waiting || self.wait_for_all_until.is_none());
+    }
+
+    /// When [`Self::advance`] next has something to do.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        earliest([self.retry_at, self.wait_for_all_until])
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        for elder in &self.unanswered {
+            if !self.calls.values().any(|callee| callee == elder) {
+                self.calls.insert(cx.call(*elder, Request::Recall, PATIENCE), *elder);
+            }
+        }
+    }
+}
