@@ -1,0 +1,53 @@
+//! What a transport is made from.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use sectionstore_protocol::{Network, Peer, SecretKey};
+
+/// What a party does on the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is dialled and asked by anyone, so it gives each peer little memory.
+    Node,
+    /// It only asks. It keeps its connections warm for longer, with wide windows.
+    Client,
+}
+
+/// The settings of a [`Transport`](crate::Transport).
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Only parties of this network are talked to.
+    pub network: Network,
+    /// Who we are.
+    pub key: SecretKey,
+    /// What we do.
+    pub role: Role,
+    /// The socket to bind. `[::]` means IPv4 as well. From loopback, only loopback is dialled.
+    pub listen: SocketAddr,
+    /// Bytes sent each second, or no limit.
+    pub upload: Option<u64>,
+    /// Bytes received each second, or no limit.
+    pub download: Option<u64>,
+}
+
+impl Config {
+    /// A node without limits.
+    pub fn node(network: Network, key: SecretKey, listen: SocketAddr) -> Self {
+        Self { network, key, role: Role::Node, listen, upload: None, download: None }
+    }
+
+    /// A client without limits. It stays on loopback if that is where all of `peers` are.
+    pub fn client(network: Network, key: SecretKey, peers: &[Peer]) -> Self {
+        let mut ips = peers.iter().flat_map(|peer| &peer.reach.sockets).map(SocketAddr::ip);
+        let ip: IpAddr = if ips.clone().all(|ip| ip.is_loopback()) {
+            if ips.any(|ip| ip.is_ipv6()) {
+                Ipv6Addr::LOCALHOST.into()
+            } else {
+                Ipv4Addr::LOCALHOST.into()
+            }
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        Self { role: Role::Client, ..Self::node(network, key, (ip, 0).into()) }
+    }
+}

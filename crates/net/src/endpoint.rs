@@ -1,0 +1,104 @@
+//! Sets iroh up so that it binds one address, dials what it is told to, and does nothing else.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use iroh::dns::DnsResolver;
+use iroh::endpoint::{BindOpts, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets};
+use iroh::{Endpoint, RelayMode};
+use noq_proto::congestion::Bbr3Config;
+use sectionstore_protocol::{Network, wire};
+
+use crate::{Config, Role};
+
+/// Calls that one peer may have open. Enough for a gateway to keep a node's disk busy.
+pub const CALL_STREAMS: u32 = 128;
+/// Notes that one peer may have open. A height of consensus takes a handful.
+pub const NOTE_STREAMS: u32 = 64;
+
+/// Unread bytes that a node holds for one stream: 35 Mbit/s at 60 ms, above a home uplink.
+pub const NODE_STREAM_WINDOW: u32 = 256 * 1024;
+/// Unread bytes that a node holds for one connection.
+pub const NODE_WINDOW: u32 = 8 * NODE_STREAM_WINDOW;
+/// A client only receives what it asked for, so no sender need ever wait for it.
+const CLIENT_STREAM_WINDOW: u32 = 8 * 1024 * 1024;
+const CLIENT_WINDOW: u32 = 8 * CLIENT_STREAM_WINDOW;
+/// A few packets, so that a stream moves under the lowest download limit.
+const MIN_STREAM_WINDOW: u64 = 4096;
+
+/// A first packet that gets no answer is sent again after three times this, and then ever later.
+const INITIAL_RTT: Duration = Duration::from_millis(100);
+
+/// The socket could not be bound.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {listen} ({reason}): choose another address or port")]
+pub struct BindError {
+    listen: SocketAddr,
+    reason: String,
+}
+
+impl BindError {
+    fn new(listen: SocketAddr, mut error: &dyn std::error::Error) -> Self {
+        while let Some(source) = error.source() {
+            error = source;
+        }
+        Self { listen, reason: error.to_string() }
+    }
+}
+
+/// Names the wire version and the network, so that the handshake fails unless both agree.
+pub fn alpn(network: &Network) -> Vec<u8> {
+    format!("sectionstore/{}/{}", wire::VERSION, network.id()).into_bytes()
+}
+
+/// Binds the socket.
+pub async fn bind(config: &Config) -> Result<Endpoint, BindError> {
+    let listen = config.listen;
+    let mut builder = Endpoint::builder(presets::Minimal)
+        .secret_key(iroh::SecretKey::from_bytes(&config.key.clone().into()))
+        .relay_mode(RelayMode::Disabled)
+        .net_report_config(NetReportConfig::minimal())
+        .portmapper_config(PortmapperConfig::Disabled)
+        .dns_resolver(DnsResolver::builder().disable_fallback().build())
+        .transport_config(quic(config))
+        .clear_ip_transports();
+    if config.role == Role::Node {
+        builder = builder.alpns(vec![alpn(&config.network)]);
+    }
+    // Many homes have no IPv6, so "everywhere" must not depend on it.
+    let sockets = if listen.ip() == Ipv6Addr::UNSPECIFIED {
+        vec![((Ipv4Addr::UNSPECIFIED, listen.port()).into(), true), (listen, false)]
+    } else {
+        vec![(listen, true)]
+    };
+    for (socket, required) in sockets {
+        builder = builder
+            .bind_addr_with_opts(socket, BindOpts::default().set_is_required(required))
+            .map_err(|error| BindError::new(listen, &error))?;
+    }
+    builder.bind().await.map_err(|error| BindError::new(listen, &error))
+}
+
+fn quic(config: &Config) -> QuicTransportConfig {
+    let (stream_window, window, calls, notes) = match config.role {
+        Role::Node => (NODE_STREAM_WINDOW, NODE_WINDOW, CALL_STREAMS, NOTE_STREAMS),
+        Role::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
+    };
+    // A download limit is kept by reading slowly, and each sender runs one window ahead of that.
+    let limited = config.download.map(|rate| (rate / 8).max(MIN_STREAM_WINDOW));
+    let limited = limited.and_then(|bytes| u32::try_from(bytes).ok());
+    QuicTransportConfig::builder()
+        .congestion_controller_factory(Arc::new(Bbr3Config::default()))
+        .initial_rtt(INITIAL_RTT)
+        .max_concurrent_bidi_streams(calls.into())
+        .max_concurrent_uni_streams(notes.into())
+        .stream_receive_window(stream_window.min(limited.unwrap_or(u32::MAX)).into())
+        .receive_window(window.into())
+        // What we send is bounded before QUIC sees it. A full window would hold up votes.
+        .send_window(u32::MAX.into())
+        // One chunk after the other, so that the first is done early.
+        .send_fairness(false)
+        .datagram_receive_buffer_size(None)
+        .build()
+}

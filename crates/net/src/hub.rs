@@ -1,0 +1,238 @@
+//! What all of a transport's tasks share, and how connections begin and end.
+//!
+//! The members of a node's section are kept apart from everyone else: they have their own room
+//! and their own queue to the machine, and their connections are never evicted. So strangers,
+//! however many, can only crowd out strangers.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use iroh::endpoint::Connection;
+use iroh::{Endpoint, EndpointAddr, EndpointId, TransportAddr};
+use sectionstore_protocol::{PublicKey, Reach, wire};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+use tracing::debug;
+
+use crate::frame::{Fault, Header};
+use crate::inbound::{self, Delivery};
+use crate::link::{Line, Link};
+use crate::pacer::Pacer;
+use crate::room::{Claim, Room};
+use crate::{Config, Role, Stats, endpoint};
+
+/// Covers four tries of the first packet, so a peer that comes back is found within 2 s.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Handshakes that others may have under way. Beyond half, they must prove their address first.
+const MAX_HANDSHAKES: usize = 128;
+/// Connections that strangers may have dialled. At 100 KiB each, this is 50 MiB.
+pub const MAX_STRANGERS: usize = 512;
+
+/// A node closes an unused connection that it dialled after this long, as each costs keep-alives.
+const NODE_LINGER: Duration = Duration::from_secs(30);
+/// A reader would notice the handshake, so a client waits longer.
+const CLIENT_LINGER: Duration = Duration::from_secs(300);
+/// Closing is left to the side that dialled. This is for one that never does.
+const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
+
+/// Room in messages of the largest size. Together they keep a node under 64 MiB.
+const MEMBERS_ROOM: usize = 16;
+const STRANGERS_ROOM: usize = 32;
+/// One gateway may be most of a node's load, but must leave some room for the others.
+const PEER_ROOM: usize = 24;
+/// Messages that wait for the machine, from members and from strangers each.
+const QUEUE_LEN: usize = 64;
+
+/// Locks a mutex. A panic while one is held is a broken invariant.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no task has panicked")
+}
+
+/// Members, or strangers.
+struct Crowd {
+    room: Arc<Room>,
+    queue: mpsc::Sender<Delivery>,
+}
+
+/// The other ends of the crowds' queues.
+pub struct Queues {
+    pub members: mpsc::Receiver<Delivery>,
+    pub strangers: mpsc::Receiver<Delivery>,
+}
+
+pub struct Hub {
+    pub endpoint: Endpoint,
+    pub key: PublicKey,
+    pub max_message_bytes: usize,
+    pub upload: Pacer,
+    pub download: Pacer,
+    pub stop: CancellationToken,
+    pub member_keys: Mutex<BTreeSet<PublicKey>>,
+    /// The bytes are only those of closed connections.
+    pub counted: Mutex<Stats>,
+    config: Config,
+    members: Crowd,
+    strangers: Crowd,
+    links: Mutex<HashMap<PublicKey, Weak<Link>>>,
+}
+
+impl Hub {
+    pub fn new(config: Config, endpoint: Endpoint) -> (Arc<Self>, Queues) {
+        let max_message_bytes = wire::max_message_bytes(config.network.params());
+        let crowd = |messages: usize| {
+            let (queue, receiver) = mpsc::channel(QUEUE_LEN);
+            (Crowd { room: Room::new(messages * max_message_bytes), queue }, receiver)
+        };
+        let (members, strangers) = (crowd(MEMBERS_ROOM), crowd(STRANGERS_ROOM));
+        let hub = Arc::new(Self {
+            endpoint,
+            key: config.key.public(),
+            max_message_bytes,
+            upload: Pacer::new(config.upload),
+            download: Pacer::new(config.download),
+            stop: CancellationToken::new(),
+            member_keys: Mutex::default(),
+            counted: Mutex::default(),
+            config,
+            members: members.0,
+            strangers: strangers.0,
+            links: Mutex::default(),
+        });
+        hub.spawn(hub.clone().accept());
+        (hub, Queues { members: members.1, strangers: strangers.1 })
+    }
+
+    /// Runs `task` until it or the transport ends.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn link(&self, key: PublicKey) -> Arc<Link> {
+        let mut links = lock(&self.links);
+        if let Some(link) = links.get(&key).and_then(Weak::upgrade) {
+            return link;
+        }
+        if links.len() == links.capacity() {
+            links.retain(|_, link| link.strong_count() > 0);
+        }
+        let link = Arc::new(Link::new(key, Room::new(PEER_ROOM * self.max_message_bytes)));
+        links.insert(key, Arc::downgrade(&link));
+        link
+    }
+
+    /// Takes room for a frame from or to `link`.
+    pub fn claim(&self, link: &Link, header: Header) -> Result<[Claim; 2], Fault> {
+        Ok([link.room.claim(header)?, self.crowd(&link.key).room.claim(header)?])
+    }
+
+    /// Queues a message for the machine.
+    pub async fn deliver(&self, from: &PublicKey, delivery: Delivery) -> Result<(), Fault> {
+        self.crowd(from).queue.send(delivery).await.map_err(|_| Fault::Abandoned)
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut stats = *lock(&self.counted);
+        for line in self.links().iter().flat_map(|link| link.lines()) {
+            stats.add_traffic(&line.connection);
+            stats.connections += 1;
+        }
+        stats
+    }
+
+    /// Tries to give the link of `key` a new line.
+    pub async fn dial(self: &Arc<Self>, key: PublicKey, reach: &Reach) {
+        let local = self.config.listen.ip().is_loopback();
+        let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
+        let Ok(id) = EndpointId::from_bytes(&key.0) else {
+            return debug!(peer = ?key, "not dialling a key that nobody can have");
+        };
+        let address = EndpointAddr::from_parts(id, sockets.copied().map(TransportAddr::Ip));
+        lock(&self.counted).dials += 1;
+        let alpn = endpoint::alpn(&self.config.network);
+        match timeout(HANDSHAKE_TIMEOUT, self.endpoint.connect(address, &alpn)).await {
+            Ok(Ok(connection)) => self.adopt(connection),
+            Ok(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
+            Err(_) => debug!(peer = ?key, "a dial got no answer"),
+        }
+    }
+
+    async fn accept(self: Arc<Self>) {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        while let Some(incoming) = self.endpoint.accept().await {
+            let crowded = handshakes.available_permits() < MAX_HANDSHAKES / 2;
+            if crowded && !incoming.remote_addr_validated() {
+                incoming.retry().unwrap_or_else(|error| error.into_incoming().ignore());
+            } else if let Ok(permit) = handshakes.clone().try_acquire_owned() {
+                let hub = self.clone();
+                self.spawn(async move {
+                    match timeout(HANDSHAKE_TIMEOUT, incoming).await {
+                        Ok(Ok(connection)) => hub.adopt(connection),
+                        Ok(Err(error)) => debug!("a peer's handshake failed: {error:#}"),
+                        Err(_) => debug!("a peer's handshake stalled"),
+                    }
+                    drop(permit);
+                });
+            } else {
+                // An honest peer sends its first packet again.
+                incoming.ignore();
+            }
+        }
+    }
+
+    /// Serves a new connection until it closes, and closes it once it is unused.
+    fn adopt(self: &Arc<Self>, connection: Connection) {
+        let link = self.link(PublicKey(*connection.remote_id().as_bytes()));
+        let dialled = connection.side().is_client();
+        let linger = match (dialled, self.config.role) {
+            (true, Role::Node) => NODE_LINGER,
+            (true, Role::Client) => CLIENT_LINGER,
+            (false, _) => ACCEPTED_LINGER,
+        };
+        let line = Arc::new(Line::new(connection, dialled == (self.key < link.key)));
+        if !dialled {
+            self.make_way();
+        }
+        link.add(line.clone());
+        let hub = self.clone();
+        self.spawn(async move {
+            let unused = async {
+                while line.used_at().elapsed() < linger {
+                    sleep_until(line.used_at() + linger).await;
+                }
+            };
+            tokio::select! {
+                () = inbound::serve(&hub, &link, &line) => {}
+                () = unused => line.close("unused"),
+            }
+            link.remove(&line);
+            lock(&hub.counted).add_traffic(&line.connection);
+        });
+    }
+
+    /// If strangers have all the connections that they may, closes the one longest unused.
+    fn make_way(&self) {
+        let mut links = self.links();
+        links.retain(|link| !self.is_member(&link.key));
+        let mut lines: Vec<_> = links.iter().flat_map(|link| link.lines()).collect();
+        lines.retain(|line| line.connection.side().is_server() && line.is_open());
+        if lines.len() >= MAX_STRANGERS
+            && let Some(oldest) = lines.iter().min_by_key(|line| line.used_at())
+        {
+            oldest.close("crowded");
+        }
+    }
+
+    fn links(&self) -> Vec<Arc<Link>> {
+        lock(&self.links).values().filter_map(Weak::upgrade).collect()
+    }
+
+    fn is_member(&self, key: &PublicKey) -> bool {
+        lock(&self.member_keys).contains(key)
+    }
+
+    fn crowd(&self, key: &PublicKey) -> &Crowd {
+        if self.is_member(key) { &self.members } else { &self.strangers }
+    }
+}

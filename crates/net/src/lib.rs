@@ -1,0 +1,32 @@
+//! The transport: it carries the [`NetOp`](sectionstore_protocol::io::NetOp)s of a node or a
+//! client over QUIC. No other crate knows of iroh.
+//!
+//! A driver gives a [`Transport`] every operation that its state machine wants done, and gives
+//! the machine everything [`Incoming`].
+//!
+//! - A party's key is its identity on the transport. Parties of different networks or wire
+//!   versions fail the handshake.
+//! - A call is one bidirectional stream and a note one unidirectional stream. Two parties share
+//!   one connection, whoever dialled it.
+//! - A message whose connection turns out to be dead is sent again on a new one, so it may
+//!   arrive twice.
+//! - All that a peer can make us hold has a bound. A request for which there is no room is
+//!   answered with `Refusal::Busy`, and never reaches the machine.
+//! - Only the sockets in a peer's `Reach` are ever dialled. No public service is contacted.
+
+mod config;
+mod endpoint;
+mod frame;
+mod hub;
+mod inbound;
+mod link;
+mod outbound;
+mod pacer;
+mod room;
+mod stats;
+mod transport;
+
+pub use config::{Config, Role};
+pub use endpoint::BindError;
+pub use stats::Stats;
+pub use transport::{Incoming, Transport};

@@ -1,0 +1,221 @@
+//! All that we have with one peer: its connections, dials under way, and its share of our memory.
+//!
+//! There is usually one connection. A second appears when both sides dial at once, and then both
+//! settle on the same one, or when the peer has restarted. iroh forgets its stateless reset key
+//! when it stops, so a restarted peer cannot tell us that our connection is dead. So whoever
+//! sends and hears nothing dials again, and closes the old connection if the new one works while
+//! the old stays silent. A peer that is only slow loses nothing by that.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use iroh::TransportAddr;
+use iroh::endpoint::{Connection, PathId};
+use sectionstore_protocol::{PublicKey, Reach};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
+use crate::frame::Fault;
+use crate::hub::{Hub, lock};
+use crate::room::Room;
+
+/// Two connections made within this time are taken to have crossed.
+const CROSSING: Duration = Duration::from_secs(2);
+/// Crossed dials make two, and a restart just then a third. More is abuse.
+const MAX_LINES: usize = 3;
+/// A live peer acknowledges a packet within a few round trips and this much.
+const SILENCE: Duration = Duration::from_millis(500);
+/// Notes that may wait for one peer. When it is dead, later ones are dropped.
+const MAX_NOTES: usize = 256;
+
+/// One connection.
+#[derive(Debug)]
+pub struct Line {
+    pub connection: Connection,
+    /// Where its packets come from, unless they are relayed.
+    pub remote: Option<SocketAddr>,
+    /// Of a peer's lines, the one with the latest rank is used.
+    rank: Instant,
+    /// The exchanges on it now, and when the last one ended.
+    usage: Mutex<(usize, Instant)>,
+}
+
+/// Keeps a [`Line`] from being closed as unused.
+pub struct InUse(pub Arc<Line>);
+
+impl Line {
+    /// `preferred` must be the same at both ends, and differ between crossed connections.
+    pub fn new(connection: Connection, preferred: bool) -> Self {
+        let remote = connection.paths().iter().find_map(|path| match path.remote_addr() {
+            TransportAddr::Ip(socket) => Some(*socket),
+            _ => None,
+        });
+        let now = Instant::now();
+        let rank = if preferred { now + CROSSING } else { now };
+        Self { connection, remote, rank, usage: Mutex::new((0, now)) }
+    }
+
+    pub fn enter(self: &Arc<Self>) -> InUse {
+        lock(&self.usage).0 += 1;
+        InUse(self.clone())
+    }
+
+    /// When it was last in use.
+    pub fn used_at(&self) -> Instant {
+        let (exchanges, ended) = *lock(&self.usage);
+        if exchanges > 0 { Instant::now() } else { ended }
+    }
+
+    pub fn close(&self, reason: &str) {
+        self.connection.close(0u32.into(), reason.as_bytes());
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.connection.close_reason().is_none()
+    }
+
+    /// How many packets have arrived.
+    pub fn heard(&self) -> u64 {
+        self.connection.stats().udp_rx.datagrams
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        let mut usage = lock(&self.0.usage);
+        *usage = (usage.0 - 1, Instant::now());
+    }
+}
+
+#[derive(Default)]
+struct State {
+    lines: Vec<Arc<Line>>,
+    dialling: Vec<Arc<Reach>>,
+}
+
+impl State {
+    fn best(&self, except: Option<&Arc<Line>>) -> Option<Arc<Line>> {
+        let others = self.lines.iter().filter(|line| except.is_none_or(|e| !Arc::ptr_eq(e, line)));
+        others.filter(|line| line.is_open()).max_by_key(|line| line.rank).cloned()
+    }
+}
+
+/// One peer. It lives while a connection, a dial or a message needs it.
+pub struct Link {
+    pub key: PublicKey,
+    /// What this peer alone can make us hold.
+    pub room: Arc<Room>,
+    /// Our calls to it, but for agreement's, which so always find a stream free.
+    pub streams: Semaphore,
+    /// The bytes of those calls, which likewise leave some of the peer's window free.
+    pub window: Semaphore,
+    /// Our notes to it.
+    pub notes: Arc<Semaphore>,
+    state: watch::Sender<State>,
+}
+
+impl Link {
+    pub fn new(key: PublicKey, room: Arc<Room>) -> Self {
+        Self {
+            key,
+            room,
+            streams: Semaphore::new(CALL_STREAMS as usize / 4 * 3),
+            window: Semaphore::new(NODE_WINDOW as usize / 4 * 3),
+            notes: Arc::new(Semaphore::new(MAX_NOTES)),
+            state: watch::Sender::default(),
+        }
+    }
+
+    pub fn lines(&self) -> Vec<Arc<Line>> {
+        self.state.borrow().lines.clone()
+    }
+
+    pub fn add(&self, line: Arc<Line>) {
+        self.state.send_modify(|state| {
+            state.lines.push(line);
+            if let Some(surplus) = state.lines.iter().rev().nth(MAX_LINES) {
+                surplus.close("replaced");
+            }
+        });
+    }
+
+    pub fn remove(&self, line: &Arc<Line>) {
+        self.state.send_modify(|state| state.lines.retain(|other| !Arc::ptr_eq(other, line)));
+    }
+
+    /// An open line, dialled at `reach` if need be.
+    pub async fn line(
+        self: &Arc<Self>,
+        hub: &Arc<Hub>,
+        reach: &Arc<Reach>,
+    ) -> Result<InUse, Fault> {
+        Ok(self.line_other_than(None, hub, reach).await?.enter())
+    }
+
+    /// Closes `line` if it proves dead. `heard` is its count from before something was sent.
+    pub async fn watch(
+        self: &Arc<Self>,
+        line: &Arc<Line>,
+        heard: u64,
+        hub: &Arc<Hub>,
+        reach: &Arc<Reach>,
+    ) {
+        let rtt = line.connection.rtt(PathId::ZERO).unwrap_or_default();
+        loop {
+            sleep(SILENCE + 3 * rtt).await;
+            if line.heard() != heard {
+                return;
+            }
+            // While a connection is open, iroh sends a new dial only along its path.
+            let moved = !reach.sockets.is_empty()
+                && line.remote.is_some_and(|remote| !reach.sockets.contains(&remote));
+            if moved || self.line_other_than(Some(line), hub, reach).await.is_ok() {
+                if line.heard() == heard {
+                    line.close("silent");
+                }
+                return;
+            }
+        }
+    }
+
+    async fn line_other_than(
+        self: &Arc<Self>,
+        except: Option<&Arc<Line>>,
+        hub: &Arc<Hub>,
+        reach: &Arc<Reach>,
+    ) -> Result<Arc<Line>, Fault> {
+        let best = || self.state.borrow().best(except).ok_or(Fault::Unreachable);
+        // Another's dial may have been about to fail, so it does not count as our try.
+        for _ in 0..2 {
+            if best().is_ok() || reach.sockets.is_empty() {
+                break;
+            }
+            let ours = self.dial(hub, reach);
+            let settled = |s: &State| s.best(except).is_some() || !s.dialling.contains(reach);
+            self.state.subscribe().wait_for(settled).await.map_err(|_| Fault::Unreachable)?;
+            if ours {
+                break;
+            }
+        }
+        best()
+    }
+
+    /// Starts a dial, which outlives its caller, and says so; unless one is under way.
+    fn dial(self: &Arc<Self>, hub: &Arc<Hub>, reach: &Arc<Reach>) -> bool {
+        let starts = self.state.send_if_modified(|state| {
+            let new = !state.dialling.contains(reach);
+            state.dialling.extend(new.then(|| reach.clone()));
+            new
+        });
+        if starts {
+            let (link, dialler, reach) = (self.clone(), hub.clone(), reach.clone());
+            hub.spawn(async move {
+                dialler.dial(link.key, &reach).await;
+                link.state.send_modify(|state| state.dialling.retain(|other| *other != reach));
+            });
+        }
+        starts
+    }
+}

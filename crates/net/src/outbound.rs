@@ -1,0 +1,121 @@
+//! Our own calls and notes. Dropping one of these futures stops its transfer at both ends.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iroh::endpoint::Connection;
+use sectionstore_protocol::Peer;
+use sectionstore_protocol::io::{CallError, CallResult, Origin};
+use sectionstore_protocol::wire::{Call, Note, Priority, Refusal, Reply, Response};
+use tokio::time::timeout;
+use tracing::debug;
+
+use crate::endpoint::NODE_STREAM_WINDOW;
+use crate::frame::{Fault, Frame, Receiver, SMALL_BYTES, Sender};
+use crate::hub::{Hub, lock};
+use crate::inbound::{self, Delivery};
+use crate::link::Link;
+
+/// By then a note is out of date, and its sender has repeated it if it mattered.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
+/// One connection may be dead and the next be closed as unused just as we pick it.
+const CONNECTIONS_TRIED: usize = 3;
+
+/// Makes a call.
+pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallResult {
+    let mark = call.known;
+    let replied = async {
+        if to.key == hub.key {
+            inbound::ask(&hub, Origin { key: hub.key, ip: None }, call, None).await
+        } else {
+            call_peer(&hub, &to, Frame::new(call.request.priority(), call)).await
+        }
+    };
+    match timeout(limit, replied).await.unwrap_or(Err(Fault::Slow)) {
+        Ok(reply) => Ok(reply),
+        // The callee's machine has not spoken, so the mark brings no news.
+        Err(Fault::Busy) => Ok(Reply { mark, response: Response::Refused(Refusal::Busy) }),
+        Err(Fault::Slow) => Err(CallError::TimedOut),
+        Err(Fault::Malformed) => Err(CallError::Malformed),
+        Err(Fault::Unreachable | Fault::Lost | Fault::Abandoned) => Err(CallError::Unreachable),
+    }
+}
+
+async fn call_peer(hub: &Arc<Hub>, to: &Peer, frame: Frame) -> Result<Reply, Fault> {
+    let (link, priority, len) = (hub.link(to.key), frame.header.priority, frame.header.len());
+    let mut turns = Vec::new();
+    if priority != Priority::Agreement {
+        if len > SMALL_BYTES {
+            turns.push(link.window.acquire_many(NODE_STREAM_WINDOW.min(len as u32)).await);
+        }
+        turns.push(link.streams.acquire().await);
+    }
+    let frame = &frame;
+    exchange(hub, &link, to, |connection| async move {
+        let (to, from) = connection.open_bi().await.map_err(|_| Fault::Lost)?;
+        let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
+        to.send(frame, &hub.upload).await?;
+        let header = from.header(hub.max_message_bytes).await?;
+        if header.priority != priority {
+            return Err(Fault::Malformed);
+        }
+        from.message(header, &hub.download).await
+    })
+    .await
+}
+
+/// Sends a note in the background, or drops it if too many wait for that peer.
+pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
+    let link = hub.link(to.key);
+    let Ok(turn) = link.notes.clone().try_acquire_owned() else {
+        lock(&hub.counted).refused += 1;
+        return;
+    };
+    let sender = hub.clone();
+    hub.spawn(async move {
+        let sent = timeout(NOTE_TIMEOUT, notify_peer(&sender, &link, &to, note)).await;
+        if let Err(fault) = sent.unwrap_or(Err(Fault::Slow)) {
+            debug!(peer = ?to.key, "a note is lost: {fault}");
+        }
+        drop(turn);
+    });
+}
+
+async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) -> Result<(), Fault> {
+    if to.key == hub.key {
+        return hub.deliver(&hub.key, Delivery::Note(hub.key, note, None)).await;
+    }
+    let frame = &Frame::new(Priority::Agreement, note);
+    exchange(hub, link, to, |connection| async move {
+        let mut to = Sender::new(connection.open_uni().await.map_err(|_| Fault::Lost)?);
+        to.send(frame, &hub.upload).await?;
+        to.ended().await
+    })
+    .await
+}
+
+/// Runs `attempt` on a connection to `to`, and again on another if that one is lost.
+async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
+    hub: &Arc<Hub>,
+    link: &Arc<Link>,
+    to: &Peer,
+    attempt: impl Fn(Connection) -> F,
+) -> Result<T, Fault> {
+    for _ in 0..CONNECTIONS_TRIED {
+        let line = link.line(hub, &to.reach).await?;
+        let heard = line.0.heard();
+        let watched = async {
+            link.watch(&line.0, heard, hub, &to.reach).await;
+            pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = attempt(line.0.connection.clone()) => outcome,
+            never = watched => never,
+        };
+        if !matches!(outcome, Err(Fault::Lost)) {
+            return outcome;
+        }
+    }
+    Err(Fault::Lost)
+}

@@ -1,0 +1,165 @@
+//! What a driver holds.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::io::{CallId, CallResult, NetOp, Origin, RequestId};
+use sectionstore_protocol::wire::{Call, Note};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::timeout;
+use tracing::debug;
+
+use crate::hub::{Hub, Queues, lock};
+use crate::inbound::{Asker, Delivery};
+use crate::{BindError, Config, Stats, endpoint, outbound};
+
+/// The goodbyes go out at once. The rest is waiting for peers that may be dead.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// What a transport has for its state machine.
+#[derive(Clone, Debug)]
+pub enum Incoming {
+    /// A call has ended.
+    Result(CallId, CallResult),
+    /// A request, to be answered with [`NetOp::Reply`]. A client gets none.
+    Request(RequestId, Origin, Call),
+    /// A note. A client gets none.
+    Note(PublicKey, Note),
+}
+
+/// One party's socket and connections. It must be used inside a tokio runtime.
+pub struct Transport {
+    hub: Arc<Hub>,
+    queues: Queues,
+    running: JoinSet<(CallId, CallResult)>,
+    calls: HashMap<CallId, AbortHandle>,
+    askers: HashMap<RequestId, Asker>,
+}
+
+impl Transport {
+    /// Binds the socket.
+    pub async fn bind(config: Config) -> Result<Self, BindError> {
+        let endpoint = endpoint::bind(&config).await?;
+        let (hub, queues) = Hub::new(config, endpoint);
+        Ok(Self {
+            hub,
+            queues,
+            running: JoinSet::new(),
+            calls: HashMap::new(),
+            askers: HashMap::new(),
+        })
+    }
+
+    /// The port that was bound.
+    pub fn port(&self) -> u16 {
+        self.hub.endpoint.bound_sockets().first().map_or(0, SocketAddr::port)
+    }
+
+    /// Where this machine's interfaces can be dialled at the moment.
+    pub fn sockets(&self) -> Vec<SocketAddr> {
+        let bound = self.hub.endpoint.bound_sockets();
+        if bound.iter().any(|socket| socket.ip().is_unspecified()) {
+            self.hub.endpoint.addr().ip_addrs().copied().collect()
+        } else {
+            bound
+        }
+    }
+
+    /// Names the members of the node's section, whom no stranger can then crowd out.
+    pub fn set_members(&mut self, keys: BTreeSet<PublicKey>) {
+        *lock(&self.hub.member_keys) = keys;
+    }
+
+    /// Starts `op`. It never waits.
+    pub fn execute(&mut self, op: NetOp) {
+        match op {
+            NetOp::Call { id, to, call, timeout } => {
+                lock(&self.hub.counted).calls += 1;
+                let called = outbound::call(self.hub.clone(), to, call, timeout);
+                self.calls.insert(id, self.running.spawn(async move { (id, called.await) }));
+            }
+            NetOp::Cancel(id) => {
+                if let Some(task) = self.calls.remove(&id) {
+                    task.abort();
+                }
+            }
+            NetOp::Reply { id, reply } => {
+                if self.askers.remove(&id).is_none_or(|asker| asker.reply.send(reply).is_err()) {
+                    debug!("a reply is dropped, as its caller has given up");
+                }
+            }
+            NetOp::Notify { to, note } => {
+                lock(&self.hub.counted).notes += 1;
+                outbound::notify(&self.hub, to, note);
+            }
+        }
+    }
+
+    /// Waits for the next thing. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Incoming {
+        std::future::poll_fn(|cx| self.poll_next(cx)).await
+    }
+
+    /// The next thing, if one is there already.
+    pub fn try_next(&mut self) -> Option<Incoming> {
+        match self.poll_next(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(incoming) => Some(incoming),
+            Poll::Pending => None,
+        }
+    }
+
+    /// The counters.
+    pub fn stats(&self) -> Stats {
+        self.hub.stats()
+    }
+
+    /// Tells every peer that we have gone.
+    pub async fn close(self) {
+        if timeout(CLOSE_TIMEOUT, self.hub.endpoint.close()).await.is_err() {
+            debug!("not every peer has answered our goodbye");
+        }
+    }
+
+    /// Members go first and strangers last.
+    fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Incoming> {
+        if let Poll::Ready(Some(delivery)) = self.queues.members.poll_recv(cx) {
+            return Poll::Ready(self.open(delivery));
+        }
+        while let Poll::Ready(Some(ended)) = self.running.poll_join_next(cx) {
+            match ended {
+                Ok((id, result)) => {
+                    self.calls.remove(&id);
+                    return Poll::Ready(Incoming::Result(id, result));
+                }
+                Err(error) => assert!(error.is_cancelled(), "a call has panicked: {error}"),
+            }
+        }
+        match self.queues.strangers.poll_recv(cx) {
+            Poll::Ready(Some(delivery)) => Poll::Ready(self.open(delivery)),
+            _ => Poll::Pending,
+        }
+    }
+
+    fn open(&mut self, delivery: Delivery) -> Incoming {
+        match delivery {
+            Delivery::Note(from, note, _room) => Incoming::Note(from, note),
+            Delivery::Request(origin, call, asker) => {
+                let mut counted = lock(&self.hub.counted);
+                counted.requests += 1;
+                let id = RequestId(counted.requests);
+                self.askers.insert(id, asker);
+                Incoming::Request(id, origin, call)
+            }
+        }
+    }
+}
+
+impl Drop for Transport {
+    fn drop(&mut self) {
+        self.hub.stop.cancel();
+    }
+}

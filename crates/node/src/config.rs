@@ -1,0 +1,23 @@
+//! What a node's owner decides.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use sectionstore_protocol::{Invite, custody};
+
+/// How to run a node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its folder.
+    pub dir: PathBuf,
+    /// Needed only the first time.
+    pub invite: Option<Invite>,
+    /// Where it listens; `[::]` means IPv4 as well. Port 0 means the port that it had last time,
+    /// or any other if that is taken.
+    pub listen: SocketAddr,
+    /// Where others are told to dial it, with port 0 for the one that it listens on. If there are
+    /// none, they are told the addresses of its interfaces.
+    pub advertise: Vec<SocketAddr>,
+    /// What it may use.
+    pub limits: custody::Limits,
+}

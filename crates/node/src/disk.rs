@@ -1,0 +1,190 @@
+//! Does the machine's disk work away from its task.
+//!
+//! The journal has its own thread, so that no vote waits behind a chunk. All appends that are
+//! waiting share one commit. Reads and writes of chunks take turns separately, so that readers do
+//! not wait behind `fsync`. The queues are bounded by the machine, which bounds its own work.
+
+use std::sync::{Arc, mpsc as blocking};
+use std::thread;
+use std::time::Duration;
+
+use sectionstore_protocol::Hash;
+use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Record};
+use sectionstore_protocol::io::DiskId;
+use sectionstore_store::{Chunks, JournalFile, StoreError};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_blocking;
+use tracing::warn;
+
+/// Reads at once. They mostly hash, so more would only compete for cores.
+const READERS: usize = 4;
+/// Writes at once. They mostly wait, and the file system syncs them together.
+const WRITERS: usize = 16;
+/// How often a journal that finds the disk full tries again.
+const FULL_RETRY: Duration = Duration::from_secs(1);
+
+/// Work that has ended, or the reason why the journal has.
+type Finished = Result<(DiskId, DiskResult), StoreError>;
+
+enum JournalOp {
+    Append(Vec<Record>),
+    Read { last: Hash, max_bytes: usize },
+}
+
+/// The node's folder, at work.
+pub struct Disk {
+    journal: blocking::Sender<(DiskId, JournalOp)>,
+    journal_thread: thread::JoinHandle<()>,
+    chunks: Arc<Chunks>,
+    readers: Arc<Semaphore>,
+    writers: Arc<Semaphore>,
+    finish: mpsc::UnboundedSender<Finished>,
+    finished: mpsc::UnboundedReceiver<Finished>,
+}
+
+impl Disk {
+    pub fn new(file: JournalFile, chunks: Chunks) -> Self {
+        let (finish, finished) = mpsc::unbounded_channel();
+        let (journal, ops) = blocking::channel();
+        let scribe = Scribe { file, ops, finish: finish.clone() };
+        Self {
+            journal,
+            journal_thread: thread::spawn(|| scribe.run()),
+            chunks: Arc::new(chunks),
+            readers: Arc::new(Semaphore::new(READERS)),
+            writers: Arc::new(Semaphore::new(WRITERS)),
+            finish,
+            finished,
+        }
+    }
+
+    /// Starts `op`. It never waits.
+    pub fn execute(&self, id: DiskId, op: DiskOp) {
+        match op {
+            DiskOp::Append(records) => self.on_journal(id, JournalOp::Append(records)),
+            DiskOp::ReadEntries { last, max_bytes } => {
+                self.on_journal(id, JournalOp::Read { last, max_bytes });
+            }
+            DiskOp::Get(address) => {
+                self.on_chunks(id, &self.readers, move |c| c.get(address).map(Done::Chunk));
+            }
+            DiskOp::GetSlice { address, range } => {
+                self.on_chunks(id, &self.readers, move |c| {
+                    c.slice(address, &range).map(Done::Slice)
+                });
+            }
+            DiskOp::Put { address, chunk } => {
+                self.on_chunks(id, &self.writers, move |c| {
+                    c.put(address, &chunk).map(|()| Done::Durable)
+                });
+            }
+            DiskOp::Delete(address) => {
+                self.on_chunks(id, &self.writers, move |c| {
+                    c.delete(address).map(|()| Done::Durable)
+                });
+            }
+        }
+    }
+
+    /// Waits for work to end. After an error the node must stop.
+    pub async fn next(&mut self) -> Finished {
+        self.finished.recv().await.expect("we hold a sender")
+    }
+
+    /// Finishes the appends that were asked for, and lets go of the folder.
+    pub async fn close(self) {
+        let Self { journal, journal_thread, mut finished, finish, chunks, .. } = self;
+        drop((journal, finish, chunks));
+        // Every worker holds a sender.
+        while finished.recv().await.is_some() {}
+        let joined = spawn_blocking(|| journal_thread.join()).await;
+        assert!(matches!(joined, Ok(Ok(()))), "the journal's thread has panicked");
+    }
+
+    fn on_journal(&self, id: DiskId, op: JournalOp) {
+        // If the thread has ended, its reason is on its way to `next`.
+        self.journal.send((id, op)).ok();
+    }
+
+    fn on_chunks(
+        &self,
+        id: DiskId,
+        turns: &Arc<Semaphore>,
+        work: impl FnOnce(&Chunks) -> DiskResult + Send + 'static,
+    ) {
+        let (turns, chunks, finish) = (turns.clone(), self.chunks.clone(), self.finish.clone());
+        tokio::spawn(async move {
+            let turn = turns.acquire_owned().await;
+            spawn_blocking(move || {
+                let result = work(&chunks);
+                drop((turn, chunks));
+                report(&finish, Ok((id, result)));
+            });
+        });
+    }
+}
+
+fn report(finish: &mpsc::UnboundedSender<Finished>, finished: Finished) {
+    // Nobody listens once the node has been dropped.
+    finish.send(finished).ok();
+}
+
+/// The journal's thread.
+struct Scribe {
+    file: JournalFile,
+    ops: blocking::Receiver<(DiskId, JournalOp)>,
+    finish: mpsc::UnboundedSender<Finished>,
+}
+
+impl Scribe {
+    fn run(mut self) {
+        if let Err(error) = self.serve() {
+            report(&self.finish, Err(error));
+        }
+    }
+
+    fn serve(&mut self) -> Result<(), StoreError> {
+        let (mut records, mut appends, mut reads) = (Vec::new(), Vec::new(), Vec::new());
+        let mut full = false;
+        loop {
+            let first = if full {
+                match self.ops.recv_timeout(FULL_RETRY) {
+                    Err(blocking::RecvTimeoutError::Disconnected) => return Ok(()),
+                    first => first.ok(),
+                }
+            } else {
+                let Ok(first) = self.ops.recv() else { return Ok(()) };
+                Some(first)
+            };
+            for (id, op) in first.into_iter().chain(self.ops.try_iter()) {
+                match op {
+                    JournalOp::Append(more) => {
+                        records.extend(more);
+                        appends.push(id);
+                    }
+                    JournalOp::Read { last, max_bytes } => reads.push((id, last, max_bytes)),
+                }
+            }
+            match if records.is_empty() { Ok(()) } else { self.file.append(&records) } {
+                Err(error @ StoreError::Full(_)) => {
+                    if !std::mem::replace(&mut full, true) {
+                        warn!("the node cannot vote or follow its section, because {error}");
+                    }
+                    continue;
+                }
+                written => written?,
+            }
+            (full, records) = (false, Vec::new());
+            for id in appends.drain(..) {
+                report(&self.finish, Ok((id, Ok(Done::Durable))));
+            }
+            for (id, last, max_bytes) in reads.drain(..) {
+                let entries = self.file.entries(last, max_bytes).map_err(|error| {
+                    warn!("cannot read old entries: {error}");
+                    DiskError::Failed
+                });
+                report(&self.finish, Ok((id, entries.map(Done::Entries))));
+            }
+        }
+    }
+}

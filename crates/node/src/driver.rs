@@ -1,0 +1,264 @@
+//! The loop between the state machine and the world.
+
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use sectionstore_net::{BindError, Incoming, Transport};
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::node::{Boot, Event, Node, Standing};
+use sectionstore_protocol::{Reach, Time};
+use sectionstore_store::{Store, StoreError};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use tracing::{error, info, warn};
+
+use crate::Config;
+use crate::disk::Disk;
+use crate::status::{self, Status};
+
+/// How often the counters are written out, and the interfaces looked at.
+const REFRESH: Duration = Duration::from_secs(5);
+/// More would not fit a contact.
+const MAX_SOCKETS: usize = 6;
+
+/// Why a node cannot run.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("this node's address is banned for voting both ways: ask the steward for a new invite")]
+    Banned,
+}
+
+/// Runs a node until `stop` ends, or until it has left its section after `leave` has ended.
+///
+/// A node that is only stopped stays a member for a while, and can come back as it was.
+pub async fn run(
+    config: Config,
+    leave: impl Future<Output = ()>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let mut driver = Driver::start(&config).await?;
+    let publisher = tokio::spawn(status::publish(config.dir, driver.status.subscribe()));
+    let outcome = driver.drive(leave, stop).await;
+    driver.refresh();
+    let Driver { transport, disk, status, .. } = driver;
+    drop(status);
+    let (published, ()) = tokio::join!(publisher, transport.close());
+    published.expect("the status is written without a panic");
+    disk.close().await;
+    info!("stopped");
+    outcome
+}
+
+struct Driver {
+    node: Node,
+    transport: Transport,
+    disk: Disk,
+    status: watch::Sender<Status>,
+    advertise: Vec<SocketAddr>,
+    /// The zero of the machine's clock.
+    epoch: Instant,
+}
+
+impl Driver {
+    async fn start(config: &Config) -> Result<Self, Error> {
+        let (dir, invite) = (config.dir.clone(), config.invite.clone());
+        let (store, port, journal, chunks) = blocking(move || {
+            let mut store = Store::open(&dir, invite.as_ref())?;
+            let (port, journal, chunks) =
+                (store.port()?, store.journal.load()?, store.chunks.list()?);
+            Ok((store, port, journal, chunks))
+        })
+        .await?;
+        let transport = bind(config, &store, port).await?;
+        let (mut store, port) = (store, transport.port());
+        let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
+
+        let Store { network, identity, .. } = store;
+        let address = identity.invite.invitation().address(&network);
+        let sockets = sockets(&transport, &config.advertise);
+        info!(%address, ?sockets, chunks = chunks.len(), "starting");
+        let status = Status {
+            pid: std::process::id(),
+            address: address.to_string(),
+            key: identity.key.public().to_string(),
+            sockets: sockets.clone(),
+            standing: Standing::Starting,
+            prefix: String::new(),
+            generation: 0,
+            refusal: None,
+            rivals: None,
+            net: transport.stats(),
+        };
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed).expect("the system has entropy");
+        let (limits, reach) = (config.limits, Reach { sockets, relay: None });
+        let boot = Boot { network, identity, journal, chunks, limits, reach, seed };
+        let mut driver = Self {
+            node: Node::new(Time::default(), boot),
+            transport,
+            disk: Disk::new(store.journal, store.chunks),
+            status: watch::Sender::new(status),
+            advertise: config.advertise.clone(),
+            epoch: Instant::now(),
+        };
+        if let Some(section) = driver.node.section().cloned() {
+            driver.follow(&section);
+        }
+        Ok(driver)
+    }
+
+    async fn drive(
+        &mut self,
+        leave: impl Future<Output = ()>,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), Error> {
+        let (mut leave, mut stop, mut leaving) = (pin!(leave), pin!(stop), false);
+        let mut timer = pin!(sleep_until(self.epoch));
+        let mut refresh = interval(REFRESH);
+        refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.drain();
+            match self.node.standing() {
+                Standing::Left => return Ok(()),
+                Standing::Banned => return Err(Error::Banned),
+                _ => {}
+            }
+            let deadline = self.node.poll_timeout().and_then(|at| self.epoch.checked_add(at.0));
+            if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                incoming = self.transport.next() => self.receive(incoming),
+                finished = self.disk.next() => {
+                    let (id, result) = finished?;
+                    self.node.handle_disk(self.now(), id, result);
+                }
+                () = &mut timer, if deadline.is_some() => self.node.handle_timeout(self.now()),
+                _ = refresh.tick() => self.refresh(),
+                () = &mut leave, if !leaving => {
+                    info!("asking to leave");
+                    leaving = true;
+                    self.node.leave(self.now());
+                }
+                () = &mut stop => return Ok(()),
+            }
+        }
+    }
+
+    fn now(&self) -> Time {
+        Time(self.epoch.elapsed())
+    }
+
+    fn receive(&mut self, incoming: Incoming) {
+        let now = self.now();
+        match incoming {
+            Incoming::Result(id, result) => self.node.handle_reply(now, id, result),
+            Incoming::Request(id, from, call) => self.node.handle_request(now, id, from, call),
+            Incoming::Note(from, note) => self.node.handle_note(now, from, note),
+        }
+    }
+
+    fn drain(&mut self) {
+        while let Some((id, op)) = self.node.poll_disk() {
+            self.disk.execute(id, op);
+        }
+        while let Some(op) = self.node.poll_net() {
+            self.transport.execute(op);
+        }
+        while let Some(event) = self.node.poll_event() {
+            self.observe(event);
+        }
+    }
+
+    fn observe(&mut self, event: Event) {
+        match event {
+            Event::Accepted(section) => self.follow(&section),
+            Event::Standing(standing) => {
+                info!(?standing, "the node's standing has changed");
+                self.status
+                    .send_modify(|status| (status.standing, status.refusal) = (standing, None));
+            }
+            Event::JoinRefused(refusal) => {
+                let reason = Some(refusal.to_string());
+                if self.status.borrow().refusal != reason {
+                    warn!("not admitted yet, and still trying: {refusal}");
+                    self.status.send_modify(|status| status.refusal = reason);
+                }
+            }
+            Event::Rivals(rivals) => {
+                let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
+                let alarm = format!("the certified entries {accepted} and {rival} are rivals");
+                error!("ALARM: {alarm}; tell the steward");
+                self.status.send_modify(|status| status.rivals = Some(alarm));
+            }
+        }
+    }
+
+    fn follow(&mut self, section: &Section) {
+        let (prefix, generation) = (section.prefix().to_string(), section.generation);
+        let (members, elders) = (section.members.len(), section.authority.seats.len());
+        info!(prefix, generation, hash = %section.hash(), members, elders, "accepted");
+        self.transport.set_members(section.keys());
+        self.status.send_modify(|status| (status.prefix, status.generation) = (prefix, generation));
+    }
+
+    fn refresh(&mut self) {
+        let sockets = sockets(&self.transport, &self.advertise);
+        if !sockets.is_empty() && sockets != self.status.borrow().sockets {
+            info!(?sockets, "the node has moved");
+            self.node.handle_reach(self.now(), Reach { sockets: sockets.clone(), relay: None });
+            self.status.send_modify(|status| status.sockets = sockets);
+        }
+        self.status.send_modify(|status| status.net = self.transport.stats());
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, StoreError> {
+    spawn_blocking(work).await.expect("the store does not panic")
+}
+
+/// Binds the port that was asked for; or else the `remembered` one, or any.
+async fn bind(
+    config: &Config,
+    store: &Store,
+    remembered: Option<u16>,
+) -> Result<Transport, BindError> {
+    let at = |port| {
+        let listen = SocketAddr::new(config.listen.ip(), port);
+        Transport::bind(sectionstore_net::Config {
+            upload: config.limits.upload,
+            download: config.limits.download,
+            ..sectionstore_net::Config::node(
+                store.network.clone(),
+                store.identity.key.clone(),
+                listen,
+            )
+        })
+    };
+    if let Some(port) = remembered.filter(|_| config.listen.port() == 0) {
+        match at(port).await {
+            Ok(transport) => return Ok(transport),
+            Err(error) => warn!("moving to a new port: {error}"),
+        }
+    }
+    at(config.listen.port()).await
+}
+
+/// Where others should dial the node.
+fn sockets(transport: &Transport, advertise: &[SocketAddr]) -> Vec<SocketAddr> {
+    let mut sockets = if advertise.is_empty() { transport.sockets() } else { advertise.to_vec() };
+    sockets.truncate(MAX_SOCKETS);
+    for socket in sockets.iter_mut().filter(|socket| socket.port() == 0) {
+        socket.set_port(transport.port());
+    }
+    sockets
+}

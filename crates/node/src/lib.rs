@@ -1,0 +1,15 @@
+//! Drives [`sectionstore_protocol::node::Node`] with real sockets, a real disk and real time.
+//!
+//! [`run`] is one task, which owns the state machine and never blocks. The journal has a thread
+//! of its own, and chunks borrow threads only while there is work. A runtime with a single
+//! thread is enough.
+
+mod config;
+mod disk;
+mod driver;
+mod status;
+
+pub use config::Config;
+pub use driver::{Error, run};
+pub use sectionstore_store::{Store, StoreError};
+pub use status::Status;

@@ -1,0 +1,71 @@
+//! `status.json`: what a running node says about itself, for its owner and for tools.
+
+use std::fs;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use sectionstore_net::Stats;
+use sectionstore_protocol::node::Standing;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tracing::warn;
+
+const FILE: &str = "status.json";
+
+/// A node's state. The file stays when the node stops, so check `pid`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The process that wrote this.
+    pub pid: u32,
+    /// Its address, as 64 hex digits.
+    pub address: String,
+    /// Its node key, as 64 hex digits.
+    pub key: String,
+    /// Where others are told to dial it.
+    pub sockets: Vec<SocketAddr>,
+    /// Its place in its section.
+    pub standing: Standing,
+    /// The prefix of its section; empty for the root.
+    pub prefix: String,
+    /// The generation that it has reached.
+    pub generation: u64,
+    /// Why an elder last refused to admit it, while it is no member.
+    pub refusal: Option<String>,
+    /// The alarm, once it has seen two certified histories.
+    pub rivals: Option<String>,
+    /// Its traffic, a few seconds ago.
+    pub net: Stats,
+}
+
+impl Status {
+    /// Reads the status of the node in `dir`.
+    pub fn read(dir: &Path) -> io::Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(dir.join(FILE))?)?)
+    }
+
+    /// Replaces the file atomically. It is not synced, as a restart writes it anew.
+    fn write(&self, dir: &Path) -> io::Result<()> {
+        let temporary = dir.join("tmp").join(FILE);
+        fs::write(&temporary, serde_json::to_vec_pretty(self)?)?;
+        fs::rename(temporary, dir.join(FILE))
+    }
+}
+
+/// Keeps the file up to date until the sender is dropped. A slow disk skips versions.
+pub(crate) async fn publish(dir: PathBuf, mut status: watch::Receiver<Status>) {
+    let mut failing = false;
+    loop {
+        let (dir, latest) = (dir.clone(), status.borrow_and_update().clone());
+        let written = spawn_blocking(move || latest.write(&dir)).await;
+        let error = written.unwrap_or_else(|error| Err(error.into())).err();
+        if let Some(error) = error.as_ref().filter(|_| !failing) {
+            warn!("cannot write {FILE}: {error}");
+        }
+        failing = error.is_some();
+        if status.changed().await.is_err() {
+            return;
+        }
+    }
+}

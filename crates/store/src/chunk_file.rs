@@ -1,0 +1,51 @@
+//! The inside of a chunk's file.
+//!
+//! The chunk's bytes come first, so that `head -c` recovers them. The *tail* follows: the Bao
+//! tree, the stamp, a checksum, and a mark with the version. The file's length gives the chunk's,
+//! so listing a folder opens no file. The address proves the bytes, and the checksum the tail.
+
+use sectionstore_protocol::chunk::{self, Chunk};
+use sectionstore_protocol::disk::DiskError;
+use sectionstore_protocol::{Address, Stamp, codec};
+
+const MARK: &[u8; 4] = b"SSC1";
+/// A key and two signatures.
+const STAMP_BYTES: usize = 160;
+/// Against accidents only.
+const CHECKSUM_BYTES: usize = 8;
+const TRAILER_BYTES: usize = STAMP_BYTES + CHECKSUM_BYTES + MARK.len();
+
+/// The tree has two hashes for every leaf but the first.
+const LEAF_BYTES: u64 = 16 * 1024;
+const PAIR_BYTES: u64 = 64;
+
+/// What follows the bytes of `chunk`.
+pub fn tail(address: Address, chunk: &Chunk) -> Vec<u8> {
+    let mut tail = chunk::tree(&chunk.bytes);
+    tail.extend(codec::encode(&chunk.stamp));
+    tail.extend(checksum(address, &tail));
+    tail.extend(MARK);
+    tail
+}
+
+/// The tree and the stamp in a tail.
+pub fn parse_tail(address: Address, tail: &[u8]) -> Result<(&[u8], Stamp), DiskError> {
+    let parse = || {
+        let (checked, sum) = tail.strip_suffix(MARK)?.split_last_chunk()?;
+        let (tree, stamp) = checked.split_last_chunk::<STAMP_BYTES>()?;
+        (*sum == checksum(address, checked)).then_some((tree, codec::decode(stamp).ok()?))
+    };
+    parse().ok_or(DiskError::Corrupt)
+}
+
+/// The length of the chunk in a file this long, if there can be one.
+pub fn chunk_len(file_len: u64) -> Option<u32> {
+    let with_tree = file_len.checked_sub(TRAILER_BYTES as u64)?;
+    let pairs = with_tree / (LEAF_BYTES + PAIR_BYTES);
+    let len = with_tree - pairs * PAIR_BYTES;
+    (len.div_ceil(LEAF_BYTES).max(1) == pairs + 1).then_some(len.try_into().ok()?)
+}
+
+fn checksum(address: Address, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    blake3::keyed_hash(&address.0, bytes).as_bytes().as_chunks().0[0]
+}

@@ -1,0 +1,50 @@
+//! Why a folder cannot be used.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use sectionstore_protocol::network::BadParams;
+
+/// Why a folder cannot be opened or its journal written. Each says what to do about it.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum StoreError {
+    #[error("another node is using {0}: stop it, or choose another folder")]
+    InUse(PathBuf),
+    #[error("{0} belongs to another network: choose another folder")]
+    OtherNetwork(PathBuf),
+    #[error("{0} has a newer format: upgrade sectionstore")]
+    NewerFormat(PathBuf),
+    #[error("{0} holds no node yet: give it an invite, with --invite")]
+    NoInvite(PathBuf),
+    #[error("{0} was set up with a different invite: leave out --invite, or choose another folder")]
+    OtherInvite(PathBuf),
+    #[error("{0} holds a node already: choose another folder")]
+    Exists(PathBuf),
+    #[error("the invite is not signed by its network's steward: ask for a new one")]
+    ForgedInvite,
+    #[error("the invite names a network that cannot work: {0}")]
+    BadNetwork(BadParams),
+    #[error("{0} holds a secret key that other users can reach: run chmod 600 on it")]
+    Exposed(PathBuf),
+    #[error("{0} is damaged ({1}): delete it, and start the node with its invite again")]
+    Damaged(PathBuf, String),
+    #[error("the disk of {0} is full: free some space")]
+    Full(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Io(PathBuf, io::Error),
+}
+
+impl StoreError {
+    /// Names the file that an error is about.
+    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |error| {
+            if is_full(&error) { Self::Full(path.into()) } else { Self::Io(path.into(), error) }
+        }
+    }
+}
+
+/// Whether the disk, or the user's share of it, is used up.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}

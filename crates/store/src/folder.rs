@@ -1,0 +1,163 @@
+//! Opening a folder, and setting it up the first time.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sectionstore_protocol::disk::Identity;
+use sectionstore_protocol::{Hash, Invite, Network};
+
+use crate::{Chunks, JournalFile, StoreError, files};
+
+/// Covers the layout, the journal's tables and the encoding of all that is in them.
+const VERSION: u32 = 1;
+
+/// An open folder. No other node can open it while either of its parts is alive.
+#[derive(Debug)]
+pub struct Store {
+    /// The network of the identity's invite.
+    pub network: Network,
+    /// Who the node is.
+    pub identity: Identity,
+    /// Its votes and history.
+    pub journal: JournalFile,
+    /// Its chunks.
+    pub chunks: Chunks,
+}
+
+impl Store {
+    /// Sets up `dir` for a node whose key is chosen already, as the founder's is.
+    pub fn create(dir: &Path, identity: &Identity) -> Result<Self, StoreError> {
+        let network = network_of(&identity.invite)?;
+        let folder = Folder::lock(dir)?;
+        if folder.has_node()? {
+            return Err(StoreError::Exists(dir.into()));
+        }
+        folder.set_up(&network, identity)?;
+        folder.open(None)
+    }
+
+    /// Opens `dir`. If it holds no node, it is set up with `invite` and a fresh key, and keeps
+    /// any chunks that it has. Otherwise `invite` may only bring a newer ticket.
+    pub fn open(dir: &Path, invite: Option<&Invite>) -> Result<Self, StoreError> {
+        let network = invite.map(network_of).transpose()?;
+        if invite.is_none() && !dir.exists() {
+            return Err(StoreError::NoInvite(dir.into()));
+        }
+        let folder = Folder::lock(dir)?;
+        if !folder.has_node()? {
+            let (invite, network) = invite.zip(network).ok_or(StoreError::NoInvite(dir.into()))?;
+            let mut seed = [0; 32];
+            getrandom::fill(&mut seed).expect("the system has entropy");
+            folder.set_up(&network, &Identity { key: seed.into(), invite: invite.clone() })?;
+        }
+        folder.open(invite)
+    }
+
+    /// The port that the node listened on last.
+    pub fn port(&mut self) -> Result<Option<u16>, StoreError> {
+        self.journal.port()
+    }
+
+    /// Remembers the port, so that the node can be found there after a restart.
+    pub fn remember_port(&mut self, port: u16) -> Result<(), StoreError> {
+        if self.port()? == Some(port) { Ok(()) } else { self.journal.set_port(port) }
+    }
+}
+
+fn network_of(invite: &Invite) -> Result<Network, StoreError> {
+    let network = Network::new(invite.ticket.genesis.clone()).map_err(StoreError::BadNetwork)?;
+    invite.invitation().verify(&network).then_some(network).ok_or(StoreError::ForgedInvite)
+}
+
+/// A locked folder in a format that we know.
+struct Folder {
+    dir: PathBuf,
+    lock: Arc<File>,
+    /// None if it was never set up.
+    network: Option<Hash>,
+}
+
+impl Folder {
+    fn lock(dir: &Path) -> Result<Self, StoreError> {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(StoreError::at(dir))?;
+        let path = dir.join("lock");
+        let lock = File::create(&path).map_err(StoreError::at(&path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::InUse(dir.into()),
+            TryLockError::Error(error) => StoreError::at(&path)(error),
+        })?;
+        Ok(Self { dir: dir.into(), lock: Arc::new(lock), network: read_format(dir)? })
+    }
+
+    fn journal(&self) -> PathBuf {
+        self.dir.join("journal.redb")
+    }
+
+    fn has_node(&self) -> Result<bool, StoreError> {
+        self.journal().try_exists().map_err(StoreError::at(&self.dir))
+    }
+
+    /// Checks that the folder is `network`'s, or makes it so, and gives the empty `tmp`.
+    fn prepare(&self, network: &Network) -> Result<PathBuf, StoreError> {
+        if self.network.is_some_and(|id| id != network.id()) {
+            return Err(StoreError::OtherNetwork(self.dir.clone()));
+        }
+        let (tmp, format) = (self.dir.join("tmp"), self.dir.join("format"));
+        let prepare = || {
+            fs::create_dir_all(self.dir.join("chunks"))?;
+            fs::create_dir_all(&tmp)?;
+            fs::read_dir(&tmp)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+            if !format.try_exists()? {
+                let text = format!("sectionstore {VERSION}\nnetwork {}\n", network.id());
+                files::replace(&tmp.join("format"), &format, &[text.as_bytes()])?;
+                files::sync_parent(&self.dir)?;
+            }
+            // A node that was killed may have named a chunk and not yet synced the name.
+            File::open(self.dir.join("chunks"))?.sync_all()?;
+            files::sync_parent(&format)
+        };
+        prepare().map_err(StoreError::at(&self.dir))?;
+        Ok(tmp)
+    }
+
+    fn set_up(&self, network: &Network, identity: &Identity) -> Result<(), StoreError> {
+        JournalFile::create(&self.prepare(network)?.join("journal"), &self.journal(), identity)
+    }
+
+    fn open(self, invite: Option<&Invite>) -> Result<Store, StoreError> {
+        let mut journal = JournalFile::open(self.journal(), self.lock.clone())?;
+        let mut identity = journal.identity()?;
+        if let Some(invite) = invite.filter(|invite| **invite != identity.invite) {
+            if invite.ticket.genesis != identity.invite.ticket.genesis {
+                return Err(StoreError::OtherNetwork(self.dir));
+            } else if invite.key != identity.invite.key {
+                return Err(StoreError::OtherInvite(self.dir));
+            }
+            identity.invite = invite.clone();
+            journal.set_identity(&identity)?;
+        }
+        let network = network_of(&identity.invite)?;
+        let (tmp, max_len) = (self.prepare(&network)?, network.params().chunk_bytes());
+        let chunks = Chunks::new(self.dir.join("chunks"), tmp, max_len, self.lock);
+        Ok(Store { network, identity, journal, chunks })
+    }
+}
+
+/// The network that the `format` file names, if there is such a file.
+fn read_format(dir: &Path) -> Result<Option<Hash>, StoreError> {
+    let path = dir.join("format");
+    let text = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        text => text.map_err(StoreError::at(&path))?,
+    };
+    let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+    let version = field("sectionstore ").and_then(|version| version.parse::<u32>().ok());
+    match (version, field("network ").and_then(|id| id.parse().ok())) {
+        (Some(version), _) if version > VERSION => Err(StoreError::NewerFormat(dir.into())),
+        (Some(VERSION), Some(id)) => Ok(Some(id)),
+        _ => Err(StoreError::Damaged(path, "it names no version and network".into())),
+    }
+}

@@ -1,0 +1,245 @@
+//! A node's identity and journal, in one redb file.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
+use sectionstore_protocol::disk::{Identity, Journal, Record};
+use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::{Hash, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tracing::warn;
+
+use crate::{StoreError, files};
+
+/// Values of which only the latest counts, by name.
+const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
+const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries");
+/// Logs, in the order of their keys.
+const STEPS: Log = TableDefinition::new("steps");
+const VOTES: Log = TableDefinition::new("votes");
+type Log = TableDefinition<'static, u64, &'static [u8]>;
+
+/// The journal is read once and then only written, and the system caches the file anyway.
+const CACHE_BYTES: usize = 128 * 1024;
+/// Enough for a hundred entries after someone else has filled the disk.
+const RESERVE_BYTES: usize = 1 << 20;
+
+/// The node's key, its votes and its section's history. They share one file, so that a node
+/// which has lost its votes has also lost the key with which it could contradict them.
+#[derive(Debug)]
+pub struct JournalFile {
+    path: PathBuf,
+    /// None after a failed write, when redb must be opened again.
+    database: Option<Database>,
+    /// The key of the next step or vote. It moves only after a commit, so that a write which is
+    /// tried again replaces whatever the failed try left.
+    next: u64,
+    _lock: Arc<File>,
+}
+
+impl JournalFile {
+    /// Makes the file by way of `temporary`, so that it never exists without its identity.
+    pub(crate) fn create(
+        temporary: &Path,
+        path: &Path,
+        identity: &Identity,
+    ) -> Result<(), StoreError> {
+        let mut options = File::options();
+        options.write(true).create_new(true).mode(0o600);
+        options.open(temporary).map_err(StoreError::at(temporary))?;
+        let fill = || {
+            let database = builder().create(temporary)?;
+            set(&database, "identity", identity)?;
+            write(&database, &[], 0)?;
+            Ok(database.close()?)
+        };
+        fill().map_err(explain(temporary))?;
+        files::rename(temporary, path).map_err(StoreError::at(path))
+    }
+
+    pub(crate) fn open(path: PathBuf, lock: Arc<File>) -> Result<Self, StoreError> {
+        if fs::metadata(&path).map_err(StoreError::at(&path))?.permissions().mode() & 0o077 != 0 {
+            return Err(StoreError::Exposed(path));
+        }
+        let mut journal = Self { path, database: None, next: 0, _lock: lock };
+        journal.keep_reserve();
+        journal.next = journal.read(|read| {
+            let last = |log| -> Result<_, redb::Error> {
+                Ok(read.open_table(log)?.last()?.map_or(0, |(key, _)| key.value()))
+            };
+            Ok(last(STEPS)?.max(last(VOTES)?) + 1)
+        })?;
+        Ok(journal)
+    }
+
+    pub(crate) fn identity(&mut self) -> Result<Identity, StoreError> {
+        self.read(|read| {
+            latest(read, "identity")?.ok_or(redb::Error::Corrupted("it has no key".into()))
+        })
+    }
+
+    pub(crate) fn set_identity(&mut self, identity: &Identity) -> Result<(), StoreError> {
+        self.with(|database| set(database, "identity", identity))
+    }
+
+    pub(crate) fn port(&mut self) -> Result<Option<u16>, StoreError> {
+        self.read(|read| latest(read, "port"))
+    }
+
+    pub(crate) fn set_port(&mut self, port: u16) -> Result<(), StoreError> {
+        self.with(|database| set(database, "port", &port))
+    }
+
+    /// What a node starts from.
+    pub fn load(&mut self) -> Result<Journal, StoreError> {
+        self.read(|read| {
+            Ok(Journal {
+                steps: log(read, STEPS)?,
+                head: latest(read, "head")?,
+                votes: log(read, VOTES)?,
+                gaps: latest(read, "gaps")?.unwrap_or_default(),
+                contacts: latest(read, "contacts")?.unwrap_or_default(),
+                leads: latest(read, "leads")?.unwrap_or_default(),
+            })
+        })
+    }
+
+    /// Writes all of `records` or none. After [`StoreError::Full`] it may be tried again.
+    pub fn append(&mut self, records: &[Record]) -> Result<(), StoreError> {
+        let next = self.next;
+        self.with(|database| write(database, records, next))?;
+        self.next += records.len() as u64;
+        Ok(())
+    }
+
+    /// The entry `last`, its parent and so on, until one is missing or they pass `max_bytes`.
+    pub fn entries(&mut self, last: Hash, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        self.read(|read| {
+            let table = read.open_table(ENTRIES)?;
+            let (mut entries, mut bytes, mut wanted) = (Vec::new(), 0, last);
+            while bytes <= max_bytes
+                && let Some(stored) = table.get(&wanted.0)?
+            {
+                let entry: Entry = decode(stored.value())?;
+                (bytes, wanted) = (bytes + stored.value().len(), entry.header().parent);
+                entries.push(entry);
+            }
+            Ok(entries)
+        })
+    }
+
+    fn read<T>(
+        &mut self,
+        read: impl Fn(&ReadTransaction) -> Result<T, redb::Error>,
+    ) -> Result<T, StoreError> {
+        self.with(|database| read(&database.begin_read()?))
+    }
+
+    /// Does `work`, and once more with the reserve's space if the disk is full.
+    fn with<T>(
+        &mut self,
+        work: impl Fn(&Database) -> Result<T, redb::Error>,
+    ) -> Result<T, StoreError> {
+        loop {
+            let opened = self.database.take().map_or_else(|| builder().open(&self.path), Ok);
+            let done = opened.map_err(redb::Error::from).and_then(|database| {
+                let value = work(&database)?;
+                self.database = Some(database);
+                Ok(value)
+            });
+            let reserve = self.reserve();
+            match done.map_err(explain(&self.path)) {
+                Err(StoreError::Full(_))
+                    if files::remove(&reserve).map_err(StoreError::at(&reserve))? =>
+                {
+                    warn!("the disk is full, and the journal is now using its reserve");
+                }
+                done => return done,
+            }
+        }
+    }
+
+    fn reserve(&self) -> PathBuf {
+        self.path.with_file_name("reserve")
+    }
+
+    fn keep_reserve(&self) {
+        let reserve = self.reserve();
+        if fs::metadata(&reserve).is_ok_and(|file| file.len() == RESERVE_BYTES as u64) {
+            return;
+        }
+        let allocate = || {
+            let flags = rustix::fs::FallocateFlags::empty();
+            Ok(rustix::fs::fallocate(File::create(&reserve)?, flags, 0, RESERVE_BYTES as u64)?)
+        };
+        allocate().unwrap_or_else(|error: std::io::Error| {
+            warn!("the journal has no reserve against a full disk: {error}");
+        });
+    }
+}
+
+fn builder() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES);
+    builder
+}
+
+fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb::Error> {
+    let write = database.begin_write()?;
+    {
+        let (mut latest, mut entries) = (write.open_table(LATEST)?, write.open_table(ENTRIES)?);
+        let (mut steps, mut votes) = (write.open_table(STEPS)?, write.open_table(VOTES)?);
+        for (key, record) in (next..).zip(records) {
+            match record {
+                Record::Step(step) => steps.insert(key, &*codec::encode(step)),
+                Record::Vote(vote) => votes.insert(key, &*codec::encode(vote)),
+                Record::Entry(entry) => {
+                    entries.insert(&entry.header().hash().0, &*codec::encode(entry))
+                }
+                Record::Head(section) => {
+                    votes.retain(|_, _| false)?;
+                    latest.insert("head", &*codec::encode(section))
+                }
+                Record::Gaps(gaps) => latest.insert("gaps", &*codec::encode(gaps)),
+                Record::Contacts(contacts) => latest.insert("contacts", &*codec::encode(contacts)),
+                Record::Leads(leads) => latest.insert("leads", &*codec::encode(leads)),
+            }?;
+        }
+    }
+    Ok(write.commit()?)
+}
+
+fn set(database: &Database, name: &str, value: &impl Serialize) -> Result<(), redb::Error> {
+    let write = database.begin_write()?;
+    write.open_table(LATEST)?.insert(name, &*codec::encode(value))?;
+    Ok(write.commit()?)
+}
+
+fn latest<T: DeserializeOwned>(
+    read: &ReadTransaction,
+    name: &str,
+) -> Result<Option<T>, redb::Error> {
+    read.open_table(LATEST)?.get(name)?.map(|stored| decode(stored.value())).transpose()
+}
+
+fn log<T: DeserializeOwned>(read: &ReadTransaction, log: Log) -> Result<Vec<T>, redb::Error> {
+    read.open_table(log)?.iter()?.map(|row| decode(row?.1.value())).collect()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
+    codec::decode(bytes).map_err(|error| redb::Error::Corrupted(error.to_string()))
+}
+
+fn explain(path: &Path) -> impl Fn(redb::Error) -> StoreError {
+    move |error| match error {
+        // That is how redb reports a file which is not a database at all.
+        redb::Error::Io(error) if error.kind() != std::io::ErrorKind::InvalidData => {
+            StoreError::at(path)(error)
+        }
+        error => StoreError::Damaged(path.into(), error.to_string()),
+    }
+}

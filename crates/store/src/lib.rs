@@ -1,0 +1,24 @@
+//! A node's folder.
+//!
+//! | name | holds |
+//! |---|---|
+//! | `format` | the folder's version and its network's id, as text |
+//! | `lock` | nothing; a running node holds a lock on it |
+//! | `journal.redb` | the node's key together with its votes and history: see [`JournalFile`] |
+//! | `reserve` | space that is given up when the journal finds the disk full |
+//! | `chunks/` | one file for each chunk: see [`Chunks`] |
+//! | `tmp/` | files that are not complete yet; emptied at every start |
+//!
+//! Everything here blocks. What a function has reported as written survives a loss of power.
+
+mod chunk_file;
+mod chunks;
+mod error;
+mod files;
+mod folder;
+mod journal;
+
+pub use chunks::Chunks;
+pub use error::StoreError;
+pub use folder::Store;
+pub use journal::JournalFile;
