@@ -1,6 +1,6 @@
 //! What a transport is made from.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use sectionstore_protocol::{Network, Peer, SecretKey};
 
@@ -36,18 +36,20 @@ impl Config {
         Self { network, key, role: Role::Node, listen, upload: None, download: None }
     }
 
-    /// A client without limits. It stays on loopback if that is where all of `peers` are.
+    /// A client without limits, which listens where it can reach `peers`.
     pub fn client(network: Network, key: SecretKey, peers: &[Peer]) -> Self {
-        let mut ips = peers.iter().flat_map(|peer| &peer.reach.sockets).map(SocketAddr::ip);
-        let ip: IpAddr = if ips.clone().all(|ip| ip.is_loopback()) {
-            if ips.any(|ip| ip.is_ipv6()) {
-                Ipv6Addr::LOCALHOST.into()
-            } else {
-                Ipv4Addr::LOCALHOST.into()
-            }
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        };
-        Self { role: Role::Client, ..Self::node(network, key, (ip, 0).into()) }
+        Self { role: Role::Client, ..Self::node(network, key, listen_near(peers)) }
+    }
+}
+
+/// Any port on loopback if that is where all of `peers` are, or else on every interface.
+pub fn listen_near(peers: &[Peer]) -> SocketAddr {
+    let mut sockets = peers.iter().flat_map(|peer| &peer.reach.sockets);
+    if !sockets.clone().all(|socket| socket.ip().is_loopback()) {
+        (Ipv6Addr::UNSPECIFIED, 0).into()
+    } else if sockets.any(SocketAddr::is_ipv6) {
+        (Ipv6Addr::LOCALHOST, 0).into()
+    } else {
+        (Ipv4Addr::LOCALHOST, 0).into()
     }
 }

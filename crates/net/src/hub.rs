@@ -133,7 +133,8 @@ impl Hub {
     }
 
     pub fn stats(&self) -> Stats {
-        let mut stats = *lock(&self.counted);
+        let (messages_sent, messages_received) = (self.upload.tally(), self.download.tally());
+        let mut stats = Stats { messages_sent, messages_received, ..*lock(&self.counted) };
         for line in self.links().iter().flat_map(|link| link.lines()) {
             stats.add_traffic(&line.connection);
             stats.connections += 1;

@@ -26,7 +26,7 @@ mod room;
 mod stats;
 mod transport;
 
-pub use config::{Config, Role};
+pub use config::{Config, Role, listen_near};
 pub use endpoint::BindError;
-pub use stats::Stats;
+pub use stats::{Stats, Tally};
 pub use transport::{Incoming, Transport};

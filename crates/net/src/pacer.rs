@@ -6,11 +6,15 @@
 //! one and do not all run into their timeouts together.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use sectionstore_protocol::wire::Priority;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
+
+use crate::Tally;
+use crate::hub::lock;
 
 /// Questions and receipts are shorter than this. Holding them up would idle the other direction.
 const TINY_BYTES: usize = 256;
@@ -39,7 +43,10 @@ fn cost(priority: Priority) -> u64 {
 }
 
 /// One direction's limit, or none.
-pub struct Pacer(Option<Limit>);
+pub struct Pacer {
+    limit: Option<Limit>,
+    tally: Mutex<Tally>,
+}
 
 struct Limit {
     piece_bytes: usize,
@@ -58,24 +65,30 @@ struct Ask {
 impl Pacer {
     /// Keeps to `rate` bytes a second.
     pub fn new(rate: Option<u64>) -> Self {
-        Self(rate.map(|rate| {
+        let limit = rate.map(|rate| {
             let (asks, asked) = mpsc::unbounded_channel();
             tokio::spawn(Schedule::new(rate).run(asked));
             let piece_bytes = (rate / PIECES_PER_SECOND).max(MIN_PIECE_BYTES);
             Limit { piece_bytes: piece_bytes.try_into().unwrap_or(usize::MAX), asks }
-        }))
+        });
+        Self { limit, tally: Mutex::default() }
+    }
+
+    /// What has been let through.
+    pub fn tally(&self) -> Tally {
+        *lock(&self.tally)
     }
 
     /// Starts a transfer of `len` bytes.
     pub fn transfer(&self, priority: Priority, len: usize) -> Transfer<'_> {
         let waits = priority != Priority::Agreement && len > TINY_BYTES;
-        Transfer { limit: self.0.as_ref(), priority, left: len, waits }
+        Transfer { pacer: self, priority, left: len, waits }
     }
 }
 
 /// One message on its way through a [`Pacer`].
 pub struct Transfer<'a> {
-    limit: Option<&'a Limit>,
+    pacer: &'a Pacer,
     priority: Priority,
     left: usize,
     waits: bool,
@@ -84,7 +97,15 @@ pub struct Transfer<'a> {
 impl Transfer<'_> {
     /// Waits for its turn, and says how many of `wanted` bytes may move now.
     pub async fn piece(&mut self, wanted: usize) -> usize {
-        let Some(limit) = self.limit else { return wanted };
+        let bytes = match &self.pacer.limit {
+            Some(limit) => self.turn(limit, wanted).await,
+            None => wanted,
+        };
+        lock(&self.pacer.tally).add(self.priority, bytes);
+        bytes
+    }
+
+    async fn turn(&mut self, limit: &Limit, wanted: usize) -> usize {
         let bytes = if self.waits { wanted.min(limit.piece_bytes) } else { wanted };
         let (grant, granted) = self.waits.then(oneshot::channel).unzip();
         let ask = Ask { priority: self.priority, bytes, left: self.left, grant };

@@ -1,6 +1,7 @@
 //! Counters.
 
 use iroh::endpoint::Connection;
+use sectionstore_protocol::wire::Priority;
 use serde::{Deserialize, Serialize};
 
 /// What a transport has done since it was bound.
@@ -10,6 +11,10 @@ pub struct Stats {
     pub bytes_sent: u64,
     /// Counted in the same way.
     pub bytes_received: u64,
+    /// The messages among the bytes sent.
+    pub messages_sent: Tally,
+    /// The messages among the bytes received.
+    pub messages_received: Tally,
     /// Connections that are open now.
     pub connections: u64,
     /// Dials begun.
@@ -24,6 +29,29 @@ pub struct Stats {
     pub refused: u64,
     /// Requests and notes that were malformed or too large.
     pub malformed: u64,
+}
+
+/// Bytes of each [`Priority`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Tally {
+    pub agreement: u64,
+    pub reader: u64,
+    pub urgent: u64,
+    pub spare: u64,
+    pub scrub: u64,
+}
+
+impl Tally {
+    pub(crate) fn add(&mut self, priority: Priority, bytes: usize) {
+        *match priority {
+            Priority::Agreement => &mut self.agreement,
+            Priority::Reader => &mut self.reader,
+            Priority::Urgent => &mut self.urgent,
+            Priority::Spare => &mut self.spare,
+            Priority::Scrub => &mut self.scrub,
+        } += bytes as u64;
+    }
 }
 
 impl Stats {

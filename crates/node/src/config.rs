@@ -13,8 +13,9 @@ pub struct Config {
     /// Needed only the first time.
     pub invite: Option<Invite>,
     /// Where it listens; `[::]` means IPv4 as well. Port 0 means the port that it had last time,
-    /// or any other if that is taken.
-    pub listen: SocketAddr,
+    /// or any other if that is taken. None means port 0 on every interface, or on loopback if that
+    /// is where all of its ticket's peers are.
+    pub listen: Option<SocketAddr>,
     /// Where others are told to dial it, with port 0 for the one that it listens on. If there are
     /// none, they are told the addresses of its interfaces.
     pub advertise: Vec<SocketAddr>,

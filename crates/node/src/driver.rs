@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
-use sectionstore_net::{BindError, Incoming, Transport};
+use sectionstore_net::{BindError, Incoming, Transport, listen_near};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::node::{Boot, Event, Node, Standing};
-use sectionstore_protocol::{Reach, Time};
+use sectionstore_protocol::{Reach, Time, custody};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -18,8 +18,10 @@ use crate::Config;
 use crate::disk::Disk;
 use crate::status::{self, Status};
 
-/// How often the counters are written out, and the interfaces looked at.
-const REFRESH: Duration = Duration::from_secs(5);
+/// How often the counters and the interfaces are looked at.
+const REFRESH: Duration = Duration::from_secs(2);
+/// Traffic never stops, so it alone is a reason to write the status only this often.
+const TRAFFIC_REFRESH: Duration = Duration::from_secs(10);
 /// More would not fit a contact.
 const MAX_SOCKETS: usize = 6;
 
@@ -46,7 +48,7 @@ pub async fn run(
     let mut driver = Driver::start(&config).await?;
     let publisher = tokio::spawn(status::publish(config.dir, driver.status.subscribe()));
     let outcome = driver.drive(leave, stop).await;
-    driver.refresh();
+    driver.report(|_| {});
     let Driver { transport, disk, status, .. } = driver;
     drop(status);
     let (published, ()) = tokio::join!(publisher, transport.close());
@@ -64,6 +66,8 @@ struct Driver {
     advertise: Vec<SocketAddr>,
     /// The zero of the machine's clock.
     epoch: Instant,
+    /// When the status last got fresh counters.
+    counted: Instant,
 }
 
 impl Driver {
@@ -94,6 +98,7 @@ impl Driver {
             generation: 0,
             refusal: None,
             rivals: None,
+            custody: custody::Stats::default(),
             net: transport.stats(),
         };
         let mut seed = [0; 32];
@@ -107,6 +112,7 @@ impl Driver {
             status: watch::Sender::new(status),
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
+            counted: Instant::now(),
         };
         if let Some(section) = driver.node.section().cloned() {
             driver.follow(&section);
@@ -182,21 +188,20 @@ impl Driver {
             Event::Accepted(section) => self.follow(&section),
             Event::Standing(standing) => {
                 info!(?standing, "the node's standing has changed");
-                self.status
-                    .send_modify(|status| (status.standing, status.refusal) = (standing, None));
+                self.report(|status| (status.standing, status.refusal) = (standing, None));
             }
             Event::JoinRefused(refusal) => {
                 let reason = Some(refusal.to_string());
                 if self.status.borrow().refusal != reason {
                     warn!("not admitted yet, and still trying: {refusal}");
-                    self.status.send_modify(|status| status.refusal = reason);
+                    self.report(|status| status.refusal = reason);
                 }
             }
             Event::Rivals(rivals) => {
                 let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
                 let alarm = format!("the certified entries {accepted} and {rival} are rivals");
                 error!("ALARM: {alarm}; tell the steward");
-                self.status.send_modify(|status| status.rivals = Some(alarm));
+                self.report(|status| status.rivals = Some(alarm));
             }
         }
     }
@@ -204,9 +209,9 @@ impl Driver {
     fn follow(&mut self, section: &Section) {
         let (prefix, generation) = (section.prefix().to_string(), section.generation);
         let (members, elders) = (section.members.len(), section.authority.seats.len());
-        info!(prefix, generation, hash = %section.hash(), members, elders, "accepted");
+        info!(prefix, generation, hash = %section.head(), members, elders, "accepted");
         self.transport.set_members(section.keys());
-        self.status.send_modify(|status| (status.prefix, status.generation) = (prefix, generation));
+        self.report(|status| (status.prefix, status.generation) = (prefix, generation));
     }
 
     fn refresh(&mut self) {
@@ -214,9 +219,22 @@ impl Driver {
         if !sockets.is_empty() && sockets != self.status.borrow().sockets {
             info!(?sockets, "the node has moved");
             self.node.handle_reach(self.now(), Reach { sockets: sockets.clone(), relay: None });
-            self.status.send_modify(|status| status.sockets = sockets);
+            self.report(|status| status.sockets = sockets);
         }
-        self.status.send_modify(|status| status.net = self.transport.stats());
+        if self.counted.elapsed() >= TRAFFIC_REFRESH
+            || self.node.custody() != self.status.borrow().custody
+        {
+            self.report(|_| {});
+        }
+    }
+
+    /// Has the status written out, with `change` and fresh counters.
+    fn report(&mut self, change: impl FnOnce(&mut Status)) {
+        self.counted = Instant::now();
+        self.status.send_modify(|status| {
+            (status.custody, status.net) = (self.node.custody(), self.transport.stats());
+            change(status);
+        });
     }
 }
 
@@ -232,8 +250,10 @@ async fn bind(
     store: &Store,
     remembered: Option<u16>,
 ) -> Result<Transport, BindError> {
+    let listen = config.listen.unwrap_or_else(|| listen_near(&store.identity.invite.ticket.peers));
     let at = |port| {
-        let listen = SocketAddr::new(config.listen.ip(), port);
+        let mut listen = listen;
+        listen.set_port(port);
         Transport::bind(sectionstore_net::Config {
             upload: config.limits.upload,
             download: config.limits.download,
@@ -244,13 +264,13 @@ async fn bind(
             )
         })
     };
-    if let Some(port) = remembered.filter(|_| config.listen.port() == 0) {
+    if let Some(port) = remembered.filter(|_| listen.port() == 0) {
         match at(port).await {
             Ok(transport) => return Ok(transport),
             Err(error) => warn!("moving to a new port: {error}"),
         }
     }
-    at(config.listen.port()).await
+    at(listen.port()).await
 }
 
 /// Where others should dial the node.

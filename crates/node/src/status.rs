@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use sectionstore_net::Stats;
+use sectionstore_protocol::custody;
 use sectionstore_protocol::node::Standing;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -35,7 +36,9 @@ pub struct Status {
     pub refusal: Option<String>,
     /// The alarm, once it has seen two certified histories.
     pub rivals: Option<String>,
-    /// Its traffic, a few seconds ago.
+    /// Its chunks, at most two seconds ago.
+    pub custody: custody::Stats,
+    /// Its traffic, as of the last change in anything else, and at most ten seconds ago.
     pub net: Stats,
 }
 
