@@ -1,0 +1,291 @@
+//! The handle on a network: chunks, sections and tickets.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::{StreamExt, stream};
+use sectionstore_net::{Config, Transport};
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::client::{Client as Machine, OpId, Outcome, Proof, ReadError};
+use sectionstore_protocol::contact::Book;
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::map::{LookupError, Map, Rivals};
+use sectionstore_protocol::wire::{Call, Reply};
+use sectionstore_protocol::{Address, Grant, Network, Peer, Prefix, PublicKey, Ticket, Time};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::driver::{Command, Driver, Work, answer};
+use crate::error::blocking;
+use crate::map_file::MapFile;
+use crate::{Error, Publisher, Reader, Sink, Source, Stats};
+
+/// Each lookup may open a connection. This many cover 400 sections in a few round trips.
+const LOOKUPS_AT_ONCE: usize = 64;
+/// One live peer is enough. With half of the nodes gone, one ticket in 256 has none.
+const TICKET_PEERS: usize = 8;
+
+/// A connection to a network. Clones share one socket and one verified map.
+#[derive(Clone)]
+pub struct Client {
+    network: Network,
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl Client {
+    /// Starts a client of the ticket's network. It dials nobody until it is asked for something,
+    /// and binds loopback only if all of the ticket's peers are there.
+    ///
+    /// With `map_dir`, the verified map is kept in that folder, in one file for each network. Then
+    /// later runs start from what this one has learnt, and never go back behind it.
+    pub async fn connect(ticket: &Ticket, map_dir: Option<&Path>) -> Result<Self, Error> {
+        let network = Network::new(ticket.genesis.clone()).map_err(Error::Ticket)?;
+        let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
+        let loaded = map_file.clone();
+        let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
+        let config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
+        let transport = Transport::bind(config).await.map_err(cannot_start)?;
+        let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
+        let (commands, queue) = mpsc::unbounded_channel();
+        tokio::spawn(Driver::new(machine, transport, map_file).run(queue));
+        Ok(Self { network, commands })
+    }
+
+    /// Saves the map and ends the connections. Whatever clones still do ends in [`Error::Closed`].
+    pub async fn close(self) {
+        if self.send(Driver::close).is_ok() {
+            self.commands.closed().await;
+        }
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Reads files and folders.
+    pub fn reader(&self) -> Reader {
+        Reader::new(Arc::new(self.clone()))
+    }
+
+    /// Saves files and folders, if `grant` is from this network's steward.
+    pub fn publisher(&self, grant: Grant) -> Result<Publisher, Error> {
+        if !grant.verify(&self.network) {
+            return Err(Error::ForeignGrant);
+        }
+        Ok(Publisher::new(Arc::new(Granted { client: self.clone(), grant })))
+    }
+
+    /// Saves one chunk, and gives the proof of it. See [`Sink::write`] for `ask_first`.
+    pub async fn write(
+        &self,
+        address: Address,
+        chunk: Chunk,
+        ask_first: bool,
+    ) -> Result<Proof, Error> {
+        match self.op(move |machine, now| machine.write(now, address, chunk, ask_first)).await? {
+            Outcome::Written(result) => result.map_err(Error::NotSaved),
+            other => unreachable!("a write ended in {other:?}"),
+        }
+    }
+
+    /// The section of `address`, fetched afresh.
+    pub async fn locate(&self, address: Address) -> Result<Section, Error> {
+        match self.op(move |machine, now| machine.locate(now, address)).await? {
+            Outcome::Located(result) => result.map_err(Error::Lookup),
+            other => unreachable!("a lookup ended in {other:?}"),
+        }
+    }
+
+    /// Every section, each fetched afresh, in the order of their prefixes. They tile the address
+    /// space. If one cannot be reached, [`Self::map`] still has what was learnt of the others.
+    pub async fn sections(&self) -> Result<Vec<Section>, Error> {
+        let mut fresh = BTreeSet::new();
+        let mut failed = BTreeSet::new();
+        let mut error = None;
+        // Each round learns of the siblings of the sections that it finds, a level further down.
+        for _ in 0..=Prefix::MAX_DEPTH {
+            let map = self.map().await?;
+            let stale = (map.anchors().iter())
+                .filter(|(prefix, anchor)| anchor.section().is_none() || !fresh.contains(*prefix))
+                .map(|(prefix, _)| *prefix);
+            let wanted: Vec<_> = stale.filter(|prefix| !failed.contains(prefix)).collect();
+            if wanted.is_empty() {
+                let sections = map.anchors().values().filter_map(|a| a.section().cloned());
+                return error.map_or_else(|| Ok(sections.collect()), Err);
+            }
+            let mut found = stream::iter(wanted)
+                .map(|prefix| async move { (prefix, self.locate(prefix.first()).await) })
+                .buffer_unordered(LOOKUPS_AT_ONCE);
+            while let Some((prefix, result)) = found.next().await {
+                match result {
+                    Ok(section) => fresh.insert(section.prefix()),
+                    Err(cause) => {
+                        error = Some(cause);
+                        failed.insert(prefix)
+                    }
+                };
+            }
+        }
+        Err(Error::Lookup(LookupError::Behind))
+    }
+
+    /// What has been verified so far. This asks nobody.
+    pub async fn map(&self) -> Result<Map, Error> {
+        self.look(|machine| machine.map().clone()).await
+    }
+
+    /// How to reach the nodes of that map.
+    pub async fn book(&self) -> Result<Book, Error> {
+        self.look(|machine| machine.book().clone()).await
+    }
+
+    /// The certified contradictions seen so far. Each is an alarm for the network's steward.
+    pub async fn rivals(&self) -> Result<Vec<Rivals>, Error> {
+        self.look(|machine| machine.map().rivals().cloned().collect()).await
+    }
+
+    /// What this client has sent and received.
+    pub async fn stats(&self) -> Result<Stats, Error> {
+        self.look(Machine::stats).await
+    }
+
+    /// A ticket that names elders of today, from all over the address space, and no checkpoint.
+    pub async fn ticket(&self) -> Result<Ticket, Error> {
+        let sections = self.sections().await?;
+        let book = self.book().await?;
+        let elders: Vec<Peer> = (sections.iter())
+            .flat_map(|s| s.authority.seats.iter().filter(|seat| s.is_present(seat)))
+            .filter_map(|seat| Some(book.get(&seat.key)?.peer.clone()))
+            .collect();
+        let count = elders.len().min(TICKET_PEERS);
+        let peers = (0..count).map(|i| elders[i * elders.len() / count].clone()).collect();
+        Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: Vec::new() })
+    }
+
+    /// Saves the map of today in the network, and gives a fresh ticket that starts from it.
+    pub async fn checkpoint(&self, grant: &Grant) -> Result<Ticket, Error> {
+        let ticket = self.ticket().await?;
+        let granted = &Granted { client: self.clone(), grant: grant.clone() };
+        let writes = self.map().await?.checkpoint(&self.network).into_iter().map(async |bytes| {
+            let address = Address::of_chunk(&bytes);
+            granted.write(address, bytes, false).await.map(|()| address)
+        });
+        Ok(Ticket { checkpoint: try_join_all(writes).await?, ..ticket })
+    }
+
+    /// Calls one node of the map. Nothing in the reply is verified but who sent it.
+    pub async fn call(&self, to: PublicKey, call: Call, timeout: Duration) -> Result<Reply, Error> {
+        let result = self.work(move |driver, done| driver.call(to, call, timeout, done)).await?;
+        result.map_err(Error::Call)
+    }
+
+    async fn op(
+        &self,
+        op: impl FnOnce(&mut Machine, Time) -> OpId + Send + 'static,
+    ) -> Result<Outcome, Error> {
+        self.work(|driver, done| driver.start(op, done)).await
+    }
+
+    /// Starts work on the driver, and cancels it if this future is dropped.
+    async fn work<T: Send + 'static>(
+        &self,
+        start: impl FnOnce(&mut Driver, oneshot::Sender<T>) -> Work + Send + 'static,
+    ) -> Result<T, Error> {
+        let (done, result) = oneshot::channel();
+        let work = Arc::new(OnceLock::new());
+        let mut guard = CancelOnDrop { client: self, work: Some(work.clone()) };
+        self.send(move |driver| {
+            work.get_or_init(|| start(driver, done));
+        })?;
+        let result = result.await;
+        guard.work = None;
+        result.map_err(|_| Error::Closed)
+    }
+
+    async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Machine) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (done, result) = oneshot::channel();
+        self.send(|driver| answer(done, look(&driver.machine)))?;
+        result.await.map_err(|_| Error::Closed)
+    }
+
+    fn send(&self, command: impl FnOnce(&mut Driver) + Send + 'static) -> Result<(), Error> {
+        self.commands.send(Box::new(command)).map_err(|_| Error::Closed)
+    }
+}
+
+struct CancelOnDrop<'a> {
+    client: &'a Client,
+    /// The driver fills this in when it starts the work, which is before it can see the cancel.
+    work: Option<Arc<OnceLock<Work>>>,
+}
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Some(work) = self.work.take() {
+            // A driver that has stopped has nothing left to cancel.
+            self.client.send(move |driver| driver.cancel(*work.wait())).ok();
+        }
+    }
+}
+
+impl Source for Client {
+    fn chunk_bytes(&self) -> usize {
+        self.network.params().chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            match self.op(move |machine, now| machine.read(now, address, range)).await? {
+                Outcome::Read(Ok(bytes)) => Ok(bytes),
+                Outcome::Read(Err(ReadError::NotFound)) => Err(Error::NotFound(address)),
+                Outcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
+                other => unreachable!("a read ended in {other:?}"),
+            }
+        })
+    }
+}
+
+/// A client that stamps what it writes.
+struct Granted {
+    client: Client,
+    grant: Grant,
+}
+
+impl Sink for Granted {
+    fn chunk_bytes(&self) -> usize {
+        self.client.chunk_bytes()
+    }
+
+    fn write(
+        &self,
+        address: Address,
+        bytes: Bytes,
+        ask_first: bool,
+    ) -> BoxFuture<'_, Result<(), Error>> {
+        let chunk = Chunk { stamp: self.grant.stamp(&self.client.network, address), bytes };
+        Box::pin(async move { self.client.write(address, chunk, ask_first).await.map(drop) })
+    }
+}
+
+fn entropy() -> Result<[u8; 32], Error> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).map_err(cannot_start)?;
+    Ok(bytes)
+}
+
+fn cannot_start(cause: impl Display) -> Error {
+    Error::Start(cause.to_string())
+}

@@ -1,0 +1,177 @@
+//! The one task that owns the protocol's client, and gives it sockets, time and a disk.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use sectionstore_net::{Incoming, Transport};
+use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
+use sectionstore_protocol::io::{CallId, CallResult, NetOp};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Response};
+use sectionstore_protocol::{PublicKey, Time};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::map_file::MapFile;
+
+/// A client that is killed must verify again what it learnt in this time, and no more.
+const SAVE_EVERY: Duration = Duration::from_secs(10);
+
+/// Something to do on the driver's task. Each waiting future queues at most two of them.
+pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
+
+/// Work that can be cancelled.
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    Op(OpId),
+    Call(CallId),
+}
+
+pub(crate) struct Driver {
+    pub machine: Machine,
+    transport: Transport,
+    epoch: Instant,
+    ops: HashMap<OpId, oneshot::Sender<Outcome>>,
+    calls: HashMap<CallId, oneshot::Sender<CallResult>>,
+    /// Counts down from the top, as the machine's own calls count up.
+    last_call: u64,
+    map_file: Option<MapFile>,
+    saved_corrections: u64,
+    saving: JoinSet<()>,
+    closing: bool,
+}
+
+impl Driver {
+    /// `machine` must have been made at time zero.
+    pub fn new(machine: Machine, transport: Transport, map_file: Option<MapFile>) -> Self {
+        Self {
+            machine,
+            transport,
+            epoch: Instant::now(),
+            ops: HashMap::new(),
+            calls: HashMap::new(),
+            last_call: u64::MAX,
+            map_file,
+            saved_corrections: 0,
+            saving: JoinSet::new(),
+            closing: false,
+        }
+    }
+
+    /// Runs until it is closed or every sender is gone. `commands` closes only at the very end.
+    pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        let mut next_save = self.epoch + SAVE_EVERY;
+        while !self.closing {
+            self.flush();
+            let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
+            tokio::select! {
+                command = commands.recv() => match command {
+                    Some(command) => command(&mut self),
+                    None => self.close(),
+                },
+                incoming = self.transport.next() => self.receive(incoming),
+                () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
+                    self.machine.handle_timeout(self.now());
+                    if next_save <= Instant::now() {
+                        next_save = Instant::now() + SAVE_EVERY;
+                        self.save();
+                    }
+                }
+            }
+        }
+        self.saving.join_next().await;
+        self.save();
+        tokio::join!(self.saving.join_next(), self.transport.close());
+    }
+
+    pub fn close(&mut self) {
+        self.closing = true;
+    }
+
+    /// Starts an operation of the machine.
+    pub fn start(
+        &mut self,
+        op: impl FnOnce(&mut Machine, Time) -> OpId,
+        done: oneshot::Sender<Outcome>,
+    ) -> Work {
+        let now = self.now();
+        let id = op(&mut self.machine, now);
+        self.ops.insert(id, done);
+        Work::Op(id)
+    }
+
+    /// Makes a call that the machine knows nothing of.
+    pub fn call(
+        &mut self,
+        to: PublicKey,
+        call: Call,
+        timeout: Duration,
+        done: oneshot::Sender<CallResult>,
+    ) -> Work {
+        self.last_call -= 1;
+        let id = CallId(self.last_call);
+        self.transport.execute(NetOp::Call { id, to: self.machine.book().peer(to), call, timeout });
+        self.calls.insert(id, done);
+        Work::Call(id)
+    }
+
+    pub fn cancel(&mut self, work: Work) {
+        match work {
+            Work::Op(id) if self.ops.remove(&id).is_some() => self.machine.cancel(id),
+            Work::Call(id) if self.calls.remove(&id).is_some() => {
+                self.transport.execute(NetOp::Cancel(id));
+            }
+            _ => {}
+        }
+    }
+
+    fn receive(&mut self, incoming: Incoming) {
+        match incoming {
+            Incoming::Result(id, result) => match self.calls.remove(&id) {
+                Some(done) => answer(done, result),
+                None => self.machine.handle_reply(self.now(), id, result),
+            },
+            Incoming::Request(id, ..) => {
+                let response = Response::Refused(Refusal::NotResponsible);
+                let reply = Reply { mark: Default::default(), response };
+                self.transport.execute(NetOp::Reply { id, reply });
+            }
+            // Notes are for members.
+            Incoming::Note(..) => {}
+        }
+    }
+
+    fn flush(&mut self) {
+        while let Some(op) = self.machine.poll_net() {
+            self.transport.execute(op);
+        }
+        while let Some((id, outcome)) = self.machine.poll_done() {
+            if let Some(done) = self.ops.remove(&id) {
+                answer(done, outcome);
+            }
+        }
+    }
+
+    /// Starts to save the map if it may have changed, unless the last save is still under way.
+    fn save(&mut self) {
+        self.saving.try_join_next();
+        let corrections = self.machine.stats().corrections;
+        if let Some(file) = self.map_file.clone()
+            && corrections != self.saved_corrections
+            && self.saving.is_empty()
+        {
+            self.saved_corrections = corrections;
+            let saved = self.machine.saved();
+            self.saving.spawn_blocking(move || file.save(&saved));
+        }
+    }
+
+    fn now(&self) -> Time {
+        Time(self.epoch.elapsed())
+    }
+}
+
+/// Hands over a result. If its future has been dropped meanwhile, nobody wants it.
+pub(crate) fn answer<T>(done: oneshot::Sender<T>, result: T) {
+    done.send(result).ok();
+}

@@ -1,0 +1,94 @@
+//! What can go wrong. Each message says what happened and what to do.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sectionstore_protocol::Address;
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::io::CallError;
+use sectionstore_protocol::map::LookupError;
+use sectionstore_protocol::network::BadParams;
+
+/// Why an operation failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    /// Every holder and spare of a confirmed generation denies the chunk.
+    #[error(
+        "not found: this network has no chunk {0}; check that the link and the ticket belong together"
+    )]
+    NotFound(Address),
+    /// The chunk may well exist.
+    #[error("unavailable: no node that has chunk {0} can be reached; try again later")]
+    Unavailable(Address),
+    #[error("not found: there is no {0:?} under this link; check the path")]
+    NoSuchPath(String),
+    #[error("not found: this link is for a network with another chunk size; check the ticket")]
+    Foreign,
+    /// The chunk matches its address, so no other copy would be better.
+    #[error("the link is unusable, as chunk {0} {1}")]
+    Flawed(Address, Flaw),
+    #[error("not saved: {0}")]
+    NotSaved(WriteError),
+    #[error("{0}: check the ticket and your connection, and try again")]
+    Lookup(LookupError),
+    #[error("{0}")]
+    Call(CallError),
+    #[error("this grant is for another network: ask this network's steward for one")]
+    ForeignGrant,
+    #[error("this ticket names an impossible network: {0}")]
+    Ticket(BadParams),
+    #[error("cannot start a client: {0}")]
+    Start(String),
+    #[error("the client has been closed")]
+    Closed,
+    #[error("{path:?}: {cause}")]
+    Io { path: PathBuf, cause: Arc<io::Error> },
+    #[error("cannot read the data to be saved: {0}")]
+    Input(Arc<io::Error>),
+    #[error("cannot save {path:?}, as it {reason}")]
+    Unsavable { path: PathBuf, reason: &'static str },
+    #[error("{0:?} changed while it was being saved: try again once nothing writes to it")]
+    Changed(PathBuf),
+    #[error("{0:?} is in the way, and is no plain {1}: move it, or choose another target")]
+    InTheWay(PathBuf, &'static str),
+    #[error("the link needs {needed} bytes, and the disk of {path:?} has room for {room}")]
+    NoRoom { path: PathBuf, needed: u64, room: u64 },
+}
+
+/// What is wrong with the content that a link names.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Flaw {
+    #[error("is no well-formed manifest: ask the publisher for another link")]
+    Malformed,
+    #[error("is a manifest in a newer format: upgrade sectionstore")]
+    Version,
+    #[error("does not have the size that is claimed for it: ask the publisher for another link")]
+    Size,
+    #[error("is nested too deeply: ask the publisher for another link")]
+    TooDeep,
+    #[error("holds the unsafe name {0:?}: ask the publisher for another link")]
+    Name(String),
+    #[error("holds names twice or out of order: ask the publisher for another link")]
+    Order,
+}
+
+impl Error {
+    /// For `map_err`: an I/O error at `path`.
+    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::Io { path: path.to_owned(), cause: Arc::new(cause) }
+    }
+}
+
+/// Runs disk work off the runtime's threads.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Error::Closed),
+    }
+}

@@ -1,0 +1,157 @@
+//! The tree of a folder.
+//!
+//! A folder's entries are sorted by name and packed into pages. If there are several, their first
+//! names are packed into index pages, and so on up to one page. So finding a name takes one chunk
+//! for each level, and a folder of any size is listed a page at a time.
+//!
+//! Anyone may have written a page. It is accepted only if its names are safe, ascend strictly and
+//! lie where its parent says, and its sizes add up to what its parent says. So no name occurs
+//! twice, and a listing and a lookup always agree.
+
+use sectionstore_protocol::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::link::Size;
+use crate::manifest::{Emit, Manifest};
+use crate::{Error, Flaw, FolderLink, Link};
+
+/// The limit of common file systems. Two such entries fit the smallest chunk.
+const MAX_NAME_BYTES: usize = 255;
+/// Folders within folders. Far beyond real archives, and it bounds the memory of a walk.
+pub(crate) const MAX_NESTING: u32 = 128;
+/// Index pages above a page. Even the longest names in the smallest chunks fit three to an index
+/// page, and so make 10^11 entries.
+const MAX_LEVELS: u32 = 24;
+
+/// A file or folder within a folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// One component of a path: never empty, `.` or `..`, and without `/` or NUL.
+    pub name: String,
+    /// Its content.
+    pub link: Link,
+}
+
+impl Entry {
+    fn size(&self) -> Size {
+        let Size { bytes, entries } = self.link.size();
+        Size { bytes, entries: entries.saturating_add(1) }
+    }
+}
+
+pub(crate) fn is_safe_name(name: &str) -> bool {
+    !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME_BYTES && !name.contains(['/', '\0'])
+}
+
+/// A page that has not been fetched yet, with what its parent says of it.
+#[derive(Clone, Debug)]
+pub(crate) struct Run {
+    pub link: FolderLink,
+    /// Its first name, unless it is the top page.
+    first: Option<String>,
+    /// The first name after it, unless it is last.
+    next: Option<String>,
+    level: u32,
+}
+
+/// A page that has been checked.
+pub(crate) enum Page {
+    Entries(Vec<Entry>),
+    Index(Vec<Run>),
+}
+
+impl Run {
+    /// All entries of a folder.
+    pub fn whole(link: FolderLink) -> Self {
+        Self { link, first: None, next: None, level: 0 }
+    }
+
+    /// Whether `name` can only be in this run.
+    pub fn covers(&self, name: &str) -> bool {
+        self.first.as_deref().is_none_or(|first| first <= name)
+            && self.next.as_deref().is_none_or(|next| name < next)
+    }
+
+    /// Checks the run's chunk.
+    pub fn open(&self, manifest: Manifest) -> Result<Page, Flaw> {
+        self.check(&outline(&manifest))?;
+        match manifest {
+            Manifest::File { .. } => Err(Flaw::Malformed),
+            Manifest::Entries(entries) => Ok(Page::Entries(entries)),
+            Manifest::Index(_) if self.level == MAX_LEVELS => Err(Flaw::TooDeep),
+            Manifest::Index(runs) => {
+                let nexts = runs.iter().skip(1).map(|(first, _)| Some(first.clone()));
+                let run = |((first, link), next): (&(String, FolderLink), _)| Self {
+                    link: *link,
+                    first: Some(first.clone()),
+                    next,
+                    level: self.level + 1,
+                };
+                Ok(Page::Index(
+                    runs.iter().zip(nexts.chain([self.next.clone()])).map(run).collect(),
+                ))
+            }
+        }
+    }
+
+    fn check(&self, items: &[(&str, Size)]) -> Result<(), Flaw> {
+        let names = || items.iter().map(|(name, _)| *name);
+        if let Some(name) = names().find(|name| !is_safe_name(name)) {
+            return Err(Flaw::Name(name.to_owned()));
+        }
+        let starts_right = self.first.as_deref().is_none_or(|first| names().next() == Some(first));
+        if !starts_right || !names().chain(self.next.as_deref()).is_sorted_by(|a, b| a < b) {
+            return Err(Flaw::Order);
+        }
+        let total = Size::total(items.iter().map(|(_, size)| *size));
+        (total == Some(self.link.size)).then_some(()).ok_or(Flaw::Size)
+    }
+}
+
+/// The name and size of each item in a page.
+fn outline(page: &Manifest) -> Vec<(&str, Size)> {
+    match page {
+        Manifest::File { .. } => Vec::new(),
+        Manifest::Entries(entries) => entries.iter().map(|e| (&*e.name, e.size())).collect(),
+        Manifest::Index(runs) => runs.iter().map(|(first, run)| (&**first, run.size)).collect(),
+    }
+}
+
+/// Builds the tree of a folder from its entries, which are in the order of their names.
+pub(crate) fn build(
+    entries: Vec<Entry>,
+    chunk_bytes: usize,
+    emit: Emit,
+) -> Result<FolderLink, Error> {
+    let mut row = pack(entries, Manifest::Entries, chunk_bytes, emit)?;
+    while row.len() > 1 {
+        row = pack(row, Manifest::Index, chunk_bytes, emit)?;
+    }
+    Ok(row[0].1)
+}
+
+/// Fills one page after another with `items`, and gives the first name and link of each. No items
+/// make one empty page.
+fn pack<T: Serialize>(
+    items: Vec<T>,
+    into_page: fn(Vec<T>) -> Manifest,
+    chunk_bytes: usize,
+    emit: Emit,
+) -> Result<Vec<(String, FolderLink)>, Error> {
+    let mut items = items.into_iter().peekable();
+    let mut row = Vec::new();
+    while row.is_empty() || items.peek().is_some() {
+        let mut used = 0;
+        let mut fits = |item: &T| {
+            used += codec::encoded_len(item);
+            used <= Manifest::room(chunk_bytes)
+        };
+        let page = into_page(std::iter::from_fn(|| items.next_if(&mut fits)).collect());
+        let outline = outline(&page);
+        let first = outline.first().map_or("", |(name, _)| name).to_owned();
+        let size = Size::total(outline.iter().map(|(_, size)| *size));
+        let size = size.expect("what has been read from a disk does not overflow");
+        row.push((first, FolderLink { size, page: emit(page.encode())? }));
+    }
+    Ok(row)
+}

@@ -1,0 +1,216 @@
+//! Fetching a link to disk.
+//!
+//! A file grows under a hidden name beside its own, and is renamed once all of it is verified and
+//! synced. There is no record of progress to trust: a later run hashes what it finds, under either
+//! name, and fetches the rest.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures_util::TryStreamExt;
+use sectionstore_protocol::{Address, Hash};
+
+use crate::error::blocking;
+use crate::file::Span;
+use crate::folder::{MAX_NESTING, Page, Run};
+use crate::progress::Meter;
+use crate::reader::walk;
+use crate::window::Window;
+use crate::{Error, FileLink, Flaw, Link, Progress, Reader, scan};
+
+/// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
+const ENTRY_BYTES: u64 = 4096;
+
+impl Reader {
+    /// Fetches `link`, so that `target` is that file or folder. Run it again to resume.
+    ///
+    /// A file appears under its name only when it is whole, and then replaces any other file of
+    /// that name. What else a folder holds is left alone. Nothing is written through a symbolic
+    /// link within a target folder, nor over anything but a plain file.
+    pub async fn get(
+        &self,
+        link: &Link,
+        target: &Path,
+        progress: impl Fn(Progress) + Send + Sync,
+    ) -> Result<(), Error> {
+        let get = Get {
+            reader: self,
+            root: link,
+            window: Window::new(self.window_bytes),
+            meter: Meter::new(link.bytes(), &progress),
+        };
+        // A link that leads nowhere should leave nothing behind.
+        if let Link::Folder(folder) = link {
+            self.page(&Run::whole(*folder)).await?;
+        }
+        let (root, target) = (link.clone(), target.to_owned());
+        let job = blocking(move || first_job(root, &target)).await?;
+        walk(vec![job], |job| get.work(job)).await
+    }
+}
+
+enum Job {
+    /// Makes this path into that file or folder, which lies within so many folders.
+    Entry(PathBuf, Link, u32),
+    /// Fetches a run of the entries of a folder that exists.
+    Run(PathBuf, Run, u32),
+}
+
+/// Makes the folder that the work starts in, and refuses what cannot fit its disk.
+fn first_job(link: Link, target: &Path) -> Result<Job, Error> {
+    let target = std::path::absolute(target).map_err(Error::at(target))?;
+    let parent = target.parent().unwrap_or(&target);
+    fs::create_dir_all(parent).map_err(Error::at(parent))?;
+    // Only the whole disk is a sure bound, as an earlier run may have filled most of it.
+    let disk = if target.is_dir() { &target } else { parent };
+    let room = fs4::total_space(disk).map_err(Error::at(disk))?;
+    let size = link.size();
+    let needed = size.entries.saturating_mul(ENTRY_BYTES).saturating_add(size.bytes);
+    // Some file systems report no size at all.
+    if room != 0 && needed > room {
+        return Err(Error::NoRoom { path: target, needed, room });
+    }
+    Ok(match link {
+        // The user named this folder, so it may be reached through a symbolic link.
+        Link::Folder(folder) if target.is_dir() => Job::Run(target, Run::whole(folder), 0),
+        link => Job::Entry(target, link, 0),
+    })
+}
+
+struct Get<'a> {
+    reader: &'a Reader,
+    root: &'a Link,
+    window: Window,
+    meter: Meter<'a>,
+}
+
+impl Get<'_> {
+    async fn work(&self, job: Job) -> Result<Vec<Job>, Error> {
+        match job {
+            Job::Entry(path, Link::File(file), _) => self.file(path, file).await.map(|()| vec![]),
+            Job::Entry(_, Link::Folder(folder), MAX_NESTING) => {
+                Err(Error::Flawed(folder.page, Flaw::TooDeep))
+            }
+            Job::Entry(path, Link::Folder(folder), nesting) => {
+                let path = blocking(|| make_folder(&path).map(|()| path)).await?;
+                Ok(vec![Job::Run(path, Run::whole(folder), nesting)])
+            }
+            Job::Run(folder, run, nesting) => Ok(match self.reader.page(&run).await? {
+                Page::Index(runs) => {
+                    runs.into_iter().map(|run| Job::Run(folder.clone(), run, nesting)).collect()
+                }
+                Page::Entries(entries) => (entries.into_iter())
+                    .map(|entry| Job::Entry(folder.join(entry.name), entry.link, nesting + 1))
+                    .collect(),
+            }),
+        }
+    }
+
+    async fn file(&self, path: PathBuf, link: FileLink) -> Result<(), Error> {
+        let shape = self.reader.shape();
+        // No entry can have this name too, as the root's hash would have to contain itself.
+        let name = Hash::of("partial file", &(self.root, path.file_name()));
+        let hidden = path.with_file_name(format!(".sectionstore-{name:.16}.part"));
+
+        let room = self.window.admit(link.bytes.min(shape.chunk_bytes as u64) as usize).await;
+        let wanted = link.clone();
+        let opened = blocking(move || {
+            let whole = plain_file_bytes(&path)? == Some(wanted.bytes)
+                && scan::link_of(&path, shape)? == wanted;
+            (!whole).then(|| Partial::open(path, hidden)).transpose()
+        });
+        let Some(partial) = opened.await?.map(Arc::new) else {
+            self.meter.advance(link.bytes);
+            return Ok(());
+        };
+        drop(room);
+
+        let spans = self.reader.data_spans(&link, 0..link.bytes);
+        let ahead = self.window.fits(shape.chunk_bytes);
+        let filled = spans.try_for_each_concurrent(ahead, |span| self.fill(&partial, span)).await;
+        blocking(move || match filled {
+            Ok(()) => partial.finish(link.bytes),
+            Err(error) => partial.remove_if_empty().and(Err(error)),
+        })
+        .await
+    }
+
+    async fn fill(&self, partial: &Arc<Partial>, span: Span) -> Result<(), Error> {
+        let _room = self.window.admit(span.bytes as usize).await;
+        let (checked, written) = (partial.clone(), partial.clone());
+        if span.offset + span.bytes > partial.found_bytes
+            || !blocking(move || checked.has(&span)).await?
+        {
+            let bytes = self.reader.data(&span, &(0..u64::MAX)).await?;
+            blocking(move || written.io(|file| file.write_all_at(&bytes, span.offset))).await?;
+        }
+        self.meter.advance(span.bytes);
+        Ok(())
+    }
+}
+
+/// A file that is not whole yet.
+struct Partial {
+    file: File,
+    path: PathBuf,
+    hidden: PathBuf,
+    /// How far an earlier run got. There may be holes before that.
+    found_bytes: u64,
+}
+
+impl Partial {
+    fn open(path: PathBuf, hidden: PathBuf) -> Result<Self, Error> {
+        let found = plain_file_bytes(&hidden)?;
+        let file = File::options().read(true).write(true).create_new(found.is_none()).open(&hidden);
+        let file = file.map_err(Error::at(&path))?;
+        Ok(Self { file, path, hidden, found_bytes: found.unwrap_or(0) })
+    }
+
+    fn has(&self, span: &Span) -> Result<bool, Error> {
+        let mut bytes = vec![0; span.bytes as usize];
+        self.io(|file| file.read_exact_at(&mut bytes, span.offset))?;
+        Ok(Address::of_chunk(&bytes) == span.address)
+    }
+
+    fn finish(&self, bytes: u64) -> Result<(), Error> {
+        self.io(|file| {
+            file.set_len(bytes)?;
+            file.sync_data()?;
+            fs::rename(&self.hidden, &self.path)
+        })
+    }
+
+    fn remove_if_empty(&self) -> Result<(), Error> {
+        self.io(|file| match file.metadata()?.len() {
+            0 => fs::remove_file(&self.hidden),
+            _ => Ok(()),
+        })
+    }
+
+    fn io(&self, work: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
+        work(&self.file).map_err(Error::at(&self.path))
+    }
+}
+
+/// The length of the plain file at `path`, or none if nothing is there.
+fn plain_file_bytes(path: &Path) -> Result<Option<u64>, Error> {
+    match fs::symlink_metadata(path) {
+        Ok(found) if found.is_file() => Ok(Some(found.len())),
+        Ok(_) => Err(Error::InTheWay(path.to_owned(), "file")),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Error::at(path)(error)),
+    }
+}
+
+fn make_folder(path: &Path) -> Result<(), Error> {
+    match fs::create_dir(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            let found = fs::symlink_metadata(path).map_err(Error::at(path))?;
+            found.is_dir().then_some(()).ok_or_else(|| Error::InTheWay(path.to_owned(), "folder"))
+        }
+        made => made.map_err(Error::at(path)),
+    }
+}

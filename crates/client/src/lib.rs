@@ -1,0 +1,70 @@
+//! Saves and reads files and folders in a Sectionstore network.
+//!
+//! ```no_run
+//! use std::path::Path;
+//!
+//! use futures_util::TryStreamExt;
+//! use sectionstore_client::{Client, Grant, Link, Ticket};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let ticket: Ticket = std::env::var("SECTIONSTORE_TICKET")?.parse()?;
+//! let grant: Grant = std::env::var("SECTIONSTORE_GRANT")?.parse()?;
+//! let client = Client::connect(&ticket, Some(Path::new("maps"))).await?;
+//!
+//! // The link comes back only once every chunk is saved.
+//! let link = client.publisher(grant)?.put(Path::new("scans"), |_| {}).await?;
+//! println!("{link}");
+//!
+//! // Fetch all of it, ...
+//! let reader = client.reader();
+//! reader.get(&link, Path::new("copy"), |p| eprintln!("{} bytes", p.done_bytes)).await?;
+//!
+//! // ... or only the first kilobyte of one file.
+//! if let Link::File(file) = reader.resolve(&link, "1940/page-1.tiff").await? {
+//!     let mut stream = reader.read(&file, 0..1024);
+//!     while let Some(bytes) = stream.try_next().await? {
+//!         println!("{} verified bytes", bytes.len());
+//!     }
+//! }
+//! client.close().await;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A [`Client`] talks to nodes about chunks and sections. A [`Publisher`] turns files and folders
+//! into chunks and a [`Link`], and a [`Reader`] turns them back. All three are cheap to clone and
+//! need a Tokio runtime.
+//!
+//! - Every byte that a reader gives has been verified against the link.
+//! - The same content has the same link in the same network, whoever saves it.
+//! - Dropping a future or a stream cancels its work. An interrupted [`Publisher::put`] or
+//!   [`Reader::get`] resumes when it is run again.
+//! - [`Error::NotFound`] is the network's confirmed answer. [`Error::Unavailable`] is no answer.
+
+mod client;
+mod driver;
+mod error;
+mod file;
+mod folder;
+mod get;
+mod link;
+mod manifest;
+mod map_file;
+mod progress;
+mod publisher;
+mod reader;
+mod scan;
+pub mod testing;
+#[cfg(test)]
+mod tests;
+mod window;
+
+pub use client::Client;
+pub use error::{Error, Flaw};
+pub use folder::Entry;
+pub use link::{FileLink, FolderLink, Link};
+pub use progress::Progress;
+pub use publisher::{Publisher, Sink};
+pub use reader::{Reader, Source};
+pub use sectionstore_protocol::client::Stats;
+pub use sectionstore_protocol::{Grant, Ticket};

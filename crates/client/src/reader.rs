@@ -1,0 +1,244 @@
+//! Reading files and folders from a source of verified chunks.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use sectionstore_protocol::Address;
+
+use crate::file::{Shape, Span};
+use crate::folder::{Page, Run};
+use crate::manifest::Manifest;
+use crate::window::Window;
+use crate::{Entry, Error, FileLink, Flaw, FolderLink, Link};
+
+/// Fills 1 Gbit/s at a round trip of 130 ms.
+const WINDOW_BYTES: usize = 16 << 20;
+/// The files and manifests that a walk works on at once. Each may hold a file open, and some
+/// systems allow a process only 256.
+const WALK_WIDTH: usize = 128;
+
+/// Where a [`Reader`] gets chunks: a [`Client`](crate::Client), or a cache in front of one.
+pub trait Source: Send + Sync {
+    /// The network's chunk size.
+    fn chunk_bytes(&self) -> usize;
+
+    /// A whole chunk or a range of it, verified against `address`. A range gives fewer bytes than
+    /// were asked for only if the chunk ends sooner.
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+    ) -> BoxFuture<'_, Result<Bytes, Error>>;
+}
+
+/// Turns links into files and folders.
+#[derive(Clone)]
+pub struct Reader {
+    source: Arc<dyn Source>,
+    pub(crate) window_bytes: usize,
+}
+
+impl Reader {
+    /// A reader of the chunks in `source`.
+    pub fn new(source: Arc<dyn Source>) -> Self {
+        Self { source, window_bytes: WINDOW_BYTES }
+    }
+
+    /// Sets how many bytes each transfer asks for ahead, which bounds its memory. The default is
+    /// 16 MiB, and one chunk always fits.
+    #[must_use]
+    pub fn with_window(self, window_bytes: usize) -> Self {
+        Self { window_bytes, ..self }
+    }
+
+    /// The bytes of `file` that lie in `range`, in order. Only those and the manifests above them
+    /// are fetched. Stop at the first error.
+    pub fn read(
+        &self,
+        file: &FileLink,
+        range: Range<u64>,
+    ) -> BoxStream<'static, Result<Bytes, Error>> {
+        let reader = self.clone();
+        let ahead = Window::new(self.window_bytes).fits(self.shape().chunk_bytes);
+        self.data_spans(file, range.clone())
+            .map(move |span| {
+                let (reader, range) = (reader.clone(), range.clone());
+                async move { reader.data(&span?, &range).await }
+            })
+            .buffered(ahead)
+            .boxed()
+    }
+
+    /// The entries of `folder`, in the order of their names. Pages are fetched as they are needed.
+    pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<Entry, Error>> {
+        let start = (self.clone(), vec![Run::whole(*folder)]);
+        let pages = stream::try_unfold(start, |(reader, mut stack)| async move {
+            while let Some(run) = stack.pop() {
+                match reader.page(&run).await? {
+                    Page::Index(runs) => stack.extend(runs.into_iter().rev()),
+                    Page::Entries(entries) => return Ok(Some((entries, (reader, stack)))),
+                }
+            }
+            Ok(None)
+        });
+        pages.map_ok(|entries| stream::iter(entries).map(Ok)).try_flatten().boxed()
+    }
+
+    /// The link of `path` under `link`. Names are separated by `/`; no names give `link` itself.
+    pub async fn resolve(&self, link: &Link, path: &str) -> Result<Link, Error> {
+        let mut link = link.clone();
+        for name in path.split('/').filter(|name| !name.is_empty()) {
+            let found = match link {
+                Link::Folder(folder) => self.find(folder, name).await?,
+                Link::File(_) => None,
+            };
+            link = found.ok_or_else(|| Error::NoSuchPath(path.to_owned()))?;
+        }
+        Ok(link)
+    }
+
+    async fn find(&self, folder: FolderLink, name: &str) -> Result<Option<Link>, Error> {
+        let mut next = Some(Run::whole(folder));
+        while let Some(run) = next {
+            next = match self.page(&run).await? {
+                Page::Index(runs) => runs.into_iter().find(|run| run.covers(name)),
+                Page::Entries(entries) => {
+                    return Ok(entries.into_iter().find(|e| e.name == name).map(|e| e.link));
+                }
+            };
+        }
+        Ok(None)
+    }
+
+    /// The address of every chunk under `link`, manifests too. Only the manifests are fetched.
+    pub async fn chunks(&self, link: &Link) -> Result<BTreeSet<Address>, Error> {
+        // A file's bytes may equal a manifest, so having seen one says nothing of the other.
+        let mut seen = BTreeSet::new();
+        walk(self.roots(link)?, |node| {
+            let visit = seen.insert(node.identity()).then_some(node);
+            async move {
+                match visit {
+                    Some(node) => self.below(node).await,
+                    None => Ok(Vec::new()),
+                }
+            }
+        })
+        .await?;
+        Ok(seen.into_iter().map(|(address, _)| address).collect())
+    }
+
+    fn roots(&self, link: &Link) -> Result<Vec<Node>, Error> {
+        Ok(match link {
+            Link::File(file) => self.shape().top(file)?.into_iter().map(Node::Span).collect(),
+            Link::Folder(folder) => vec![Node::Run(Run::whole(*folder))],
+        })
+    }
+
+    async fn below(&self, node: Node) -> Result<Vec<Node>, Error> {
+        Ok(match node {
+            Node::Span(span) if span.is_data() => Vec::new(),
+            Node::Span(span) => self.children(&span).await?.into_iter().map(Node::Span).collect(),
+            Node::Run(run) => match self.page(&run).await? {
+                Page::Index(runs) => runs.into_iter().map(Node::Run).collect(),
+                Page::Entries(entries) => {
+                    let roots = entries.iter().map(|entry| self.roots(&entry.link));
+                    roots.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect()
+                }
+            },
+        })
+    }
+
+    pub(crate) fn shape(&self) -> Shape {
+        Shape { chunk_bytes: self.source.chunk_bytes() }
+    }
+
+    /// The chunks of the file's own bytes that overlap `range`, in order.
+    pub(crate) fn data_spans(
+        &self,
+        file: &FileLink,
+        range: Range<u64>,
+    ) -> BoxStream<'static, Result<Span, Error>> {
+        let stack = match self.shape().top(file) {
+            Ok(top) => top.into_iter().rev().collect::<Vec<_>>(),
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        stream::try_unfold((self.clone(), range, stack), |(reader, range, mut stack)| async move {
+            while let Some(span) = stack.pop() {
+                if span.part_of(&range).is_empty() {
+                    continue;
+                }
+                if span.is_data() {
+                    return Ok(Some((span, (reader, range, stack))));
+                }
+                stack.extend(reader.children(&span).await?.into_iter().rev());
+            }
+            Ok(None)
+        })
+        .boxed()
+    }
+
+    /// The part of the file's `range` that lies in a data chunk.
+    pub(crate) async fn data(&self, span: &Span, range: &Range<u64>) -> Result<Bytes, Error> {
+        let part = span.part_of(range);
+        let slice = (part != (0..span.bytes)).then_some(part.start as u32..part.end as u32);
+        let bytes = self.source.read(span.address, slice).await?;
+        let sound = bytes.len() as u64 == part.end - part.start;
+        sound.then_some(bytes).ok_or(Error::Flawed(span.address, Flaw::Size))
+    }
+
+    pub(crate) async fn page(&self, run: &Run) -> Result<Page, Error> {
+        self.manifest(run.link.page, |manifest| run.open(manifest)).await
+    }
+
+    async fn children(&self, span: &Span) -> Result<Vec<Span>, Error> {
+        self.manifest(span.address, |manifest| self.shape().children(span, manifest)).await
+    }
+
+    async fn manifest<T>(
+        &self,
+        address: Address,
+        check: impl FnOnce(Manifest) -> Result<T, Flaw>,
+    ) -> Result<T, Error> {
+        let chunk = self.source.read(address, None).await?;
+        Manifest::decode(&chunk).and_then(check).map_err(|flaw| Error::Flawed(address, flaw))
+    }
+}
+
+/// A chunk in the tree of a file or of a folder.
+enum Node {
+    Span(Span),
+    Run(Run),
+}
+
+impl Node {
+    /// The chunk, and how many bytes it stands for if it is part of a file.
+    fn identity(&self) -> (Address, Option<(u64, bool)>) {
+        match self {
+            Self::Span(span) => (span.address, Some((span.bytes, span.is_data()))),
+            Self::Run(run) => (run.link.page, None),
+        }
+    }
+}
+
+/// Does `jobs`, and all the jobs that they give, several at once. The newest go first, so that the
+/// backlog grows with a tree's depth and not with its size.
+pub(crate) async fn walk<J, F: Future<Output = Result<Vec<J>, Error>>>(
+    mut jobs: Vec<J>,
+    mut work: impl FnMut(J) -> F,
+) -> Result<(), Error> {
+    let mut running = FuturesUnordered::new();
+    loop {
+        while running.len() < WALK_WIDTH
+            && let Some(job) = jobs.pop()
+        {
+            running.push(work(job));
+        }
+        let Some(found) = running.try_next().await? else { return Ok(()) };
+        jobs.extend(found.into_iter().rev());
+    }
+}

@@ -1,0 +1,115 @@
+//! Cutting what is on disk into chunks. Everything here blocks.
+
+use std::fs::{self, File, Metadata};
+use std::io::Read;
+use std::path::Path;
+
+use sectionstore_protocol::Address;
+
+use crate::file::{Builder, Shape};
+use crate::folder::{self, MAX_NESTING, is_safe_name};
+use crate::manifest::Emit;
+use crate::{Entry, Error, FileLink, Link};
+
+/// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
+pub(crate) enum Tree {
+    /// With its length.
+    File(u64),
+    /// In the order of the names.
+    Folder(Vec<(String, Tree)>),
+}
+
+impl Tree {
+    /// Lists `path`, which alone may be a symbolic link.
+    pub fn scan(path: &Path) -> Result<Self, Error> {
+        Self::of(path, &fs::metadata(path).map_err(Error::at(path))?, 0)
+    }
+
+    fn of(path: &Path, metadata: &Metadata, nesting: u32) -> Result<Self, Error> {
+        let reason = if metadata.is_file() {
+            return Ok(Self::File(metadata.len()));
+        } else if metadata.is_symlink() {
+            "is a symbolic link: remove it, or replace it with a copy of what it points to"
+        } else if !metadata.is_dir() {
+            "is a device, socket or pipe: only plain files and folders can be saved"
+        } else if nesting == MAX_NESTING {
+            "is nested too deeply: move it nearer the top"
+        } else {
+            return Self::folder(path, nesting);
+        };
+        Err(Error::Unsavable { path: path.to_owned(), reason })
+    }
+
+    fn folder(path: &Path, nesting: u32) -> Result<Self, Error> {
+        let listed = fs::read_dir(path).and_then(|entries| {
+            entries.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>, _>>()
+        });
+        let mut names = listed.map_err(Error::at(path))?;
+        names.sort_unstable();
+        let entries = names.into_iter().map(|name| {
+            let path = path.join(&name);
+            let Some(name) = name.into_string().ok().filter(|name| is_safe_name(name)) else {
+                let reason = "has a name that is too long or not UTF-8: rename it";
+                return Err(Error::Unsavable { path, reason });
+            };
+            let metadata = fs::symlink_metadata(&path).map_err(Error::at(&path))?;
+            Ok((name, Self::of(&path, &metadata, nesting + 1)?))
+        });
+        entries.collect::<Result<_, _>>().map(Self::Folder)
+    }
+
+    /// The length of all its files.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::File(bytes) => *bytes,
+            Self::Folder(entries) => entries.iter().map(|(_, tree)| tree.bytes()).sum(),
+        }
+    }
+
+    /// Emits every chunk of the tree, which lies at `path`.
+    pub fn cut(self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
+        match self {
+            Self::File(bytes) => {
+                let file = cut_file(path, shape, emit)?;
+                (file.bytes == bytes).then_some(Link::File(file)).ok_or_else(|| changed(path))
+            }
+            Self::Folder(trees) => {
+                let entries = trees.into_iter().map(|(name, tree)| {
+                    Ok(Entry { link: tree.cut(&path.join(&name), shape, emit)?, name })
+                });
+                let entries = entries.collect::<Result<_, Error>>()?;
+                folder::build(entries, shape.chunk_bytes, emit).map(Link::Folder)
+            }
+        }
+    }
+}
+
+/// The link that the file at `path` would get.
+pub(crate) fn link_of(path: &Path, shape: Shape) -> Result<FileLink, Error> {
+    cut_file(path, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))
+}
+
+fn cut_file(path: &Path, shape: Shape, emit: Emit) -> Result<FileLink, Error> {
+    let mut file = File::open(path).map_err(Error::at(path))?;
+    let version = |file: &File| {
+        file.metadata().and_then(|m| Ok((m.len(), m.modified()?))).map_err(Error::at(path))
+    };
+    let before = version(&file)?;
+    let mut builder = Builder::new(shape);
+    let mut left = before.0;
+    while left > 0 {
+        let mut chunk = vec![0; left.min(shape.chunk_bytes as u64) as usize];
+        let read = file.read_exact(&mut chunk);
+        if version(&file)? != before {
+            return Err(changed(path));
+        }
+        read.map_err(Error::at(path))?;
+        left -= chunk.len() as u64;
+        builder.push(chunk.into(), emit)?;
+    }
+    builder.finish(emit)
+}
+
+fn changed(path: &Path) -> Error {
+    Error::Changed(path.to_owned())
+}

@@ -1,0 +1,117 @@
+//! Chunks in memory, for tests here and in other crates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use sectionstore_protocol::Address;
+use sectionstore_protocol::client::WriteError;
+
+use crate::{Error, Publisher, Reader, Sink, Source};
+
+/// Stands in for a network.
+pub struct Memory {
+    chunk_bytes: usize,
+    state: Mutex<State>,
+}
+
+/// What a test may look at and change.
+#[derive(Default)]
+pub struct State {
+    /// What is saved.
+    pub chunks: BTreeMap<Address, Bytes>,
+    /// The chunks that can be neither read nor written.
+    pub unavailable: BTreeSet<Address>,
+    /// How long each read and write takes.
+    pub delay: Duration,
+    /// The reads that were begun.
+    pub reads: usize,
+    /// The bytes that they gave.
+    pub read_bytes: usize,
+    /// The bytes that writers had to send.
+    pub sent_bytes: usize,
+}
+
+impl Memory {
+    /// An empty network with this chunk size.
+    pub fn new(chunk_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { chunk_bytes, state: Mutex::default() })
+    }
+
+    /// Its state.
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no test has panicked")
+    }
+
+    /// A reader of its chunks.
+    pub fn reader(self: &Arc<Self>) -> Reader {
+        Reader::new(self.clone())
+    }
+
+    /// A publisher that saves here.
+    pub fn publisher(self: &Arc<Self>) -> Publisher {
+        Publisher::new(self.clone())
+    }
+
+    async fn round_trip(&self) {
+        let delay = self.state().delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+}
+
+impl Source for Memory {
+    fn chunk_bytes(&self) -> usize {
+        self.chunk_bytes
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            self.state().reads += 1;
+            self.round_trip().await;
+            let mut state = self.state();
+            if state.unavailable.contains(&address) {
+                return Err(Error::Unavailable(address));
+            }
+            let chunk = state.chunks.get(&address).ok_or(Error::NotFound(address))?;
+            let [start, end] = range.map_or([0, u32::MAX], |range| [range.start, range.end]);
+            let bytes = chunk.slice(chunk.len().min(start as usize)..chunk.len().min(end as usize));
+            state.read_bytes += bytes.len();
+            Ok(bytes)
+        })
+    }
+}
+
+impl Sink for Memory {
+    fn chunk_bytes(&self) -> usize {
+        self.chunk_bytes
+    }
+
+    fn write(
+        &self,
+        address: Address,
+        bytes: Bytes,
+        ask_first: bool,
+    ) -> BoxFuture<'_, Result<(), Error>> {
+        assert!(bytes.len() <= self.chunk_bytes && address == Address::of_chunk(&bytes));
+        Box::pin(async move {
+            self.round_trip().await;
+            let mut state = self.state();
+            if state.unavailable.contains(&address) {
+                return Err(Error::NotSaved(WriteError::NoQuorum));
+            }
+            if state.chunks.insert(address, bytes.clone()).is_none() || !ask_first {
+                state.sent_bytes += bytes.len();
+            }
+            Ok(())
+        })
+    }
+}

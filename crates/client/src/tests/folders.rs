@@ -1,0 +1,112 @@
+use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixListener;
+
+use sectionstore_protocol::Address;
+use tempfile::tempdir;
+
+use super::*;
+use crate::{Entry, folder};
+
+#[tokio::test]
+async fn nested_and_empty_folders_come_back_as_they_were() {
+    let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+    fs::create_dir_all(from.path().join("a/b/empty")).unwrap();
+    fs::write(from.path().join("a/b/large"), random(200 * KIB)).unwrap();
+    for (len, name) in ["empty", ".hidden", "census 1940 %20?#.txt", "記録"].iter().enumerate() {
+        fs::write(from.path().join(name), random(len)).unwrap();
+    }
+    for number in 0..40 {
+        // The largest entries that there can be.
+        fs::write(from.path().join(format!("a/{number:0255}")), random(4 * KIB - number)).unwrap();
+    }
+    let link = memory.publisher().put(from.path(), |_| {}).await.unwrap();
+    let copy = to.path().join("copy");
+    memory.reader().get(&link, &copy, |_| {}).await.unwrap();
+    assert!(contents(&copy) == contents(from.path()));
+    assert_eq!(memory.publisher().put(&copy, |_| {}).await.unwrap(), link);
+    let chunks = memory.reader().chunks(&link).await.unwrap();
+    assert!(chunks.iter().eq(memory.state().chunks.keys()));
+
+    let large = memory.reader().resolve(&link, "a//b/large").await.unwrap();
+    assert_eq!(large, Link::File(save(&memory, &random(200 * KIB)).await));
+    for path in ["missing", "a/..", "a/b/large/more", "a/0"] {
+        assert!(matches!(memory.reader().resolve(&link, path).await, Err(Error::NoSuchPath(_))));
+    }
+}
+
+#[tokio::test]
+async fn links_of_folders_keep_their_format() {
+    let dir = tempdir().unwrap();
+    for number in 0..100 {
+        fs::write(dir.path().join(number.to_string()), [number]).unwrap();
+    }
+    let link = Memory::new(KIB).publisher().put(dir.path(), |_| {}).await.unwrap();
+    assert_eq!(
+        link.to_string(),
+        "link105i69aqhlul3d4iankc8phalkoa5njhrspihc3mhocq5bt4a6up8aem6uakh6tg"
+    );
+}
+
+#[tokio::test]
+async fn a_name_among_100_000_is_found_in_a_few_reads() {
+    for (chunk_bytes, levels) in [(KIB, 5), (4 * MIB, 2)] {
+        let memory = Memory::new(chunk_bytes);
+        let entry = |number: u64| Entry {
+            name: format!("page-{number:06}.tiff"),
+            link: Link::File(FileLink { bytes: number + 1, top: vec![Address([1; 32])] }),
+        };
+        let entries: Vec<_> = (0..100_000).map(entry).collect();
+        let folder = folder::build(entries.clone(), chunk_bytes, &mut |chunk| {
+            assert!(chunk.len() <= chunk_bytes);
+            Ok(hostile::store(&memory, chunk))
+        });
+        let (folder, reader) = (folder.unwrap(), memory.reader());
+        for Entry { name, link } in entries.iter().step_by(997).chain(entries.last()) {
+            memory.state().reads = 0;
+            assert_eq!(reader.resolve(&Link::Folder(folder), name).await.unwrap(), *link);
+            assert_eq!(memory.state().reads, levels);
+        }
+        assert!(reader.list(&folder).try_collect::<Vec<_>>().await.unwrap() == entries);
+    }
+}
+
+#[tokio::test]
+async fn what_cannot_be_saved_is_refused_before_anything_is_sent() {
+    let mut makers: Vec<fn(&Path)> = vec![
+        |dir| symlink("a", dir.join("z")).unwrap(),
+        |dir| drop(UnixListener::bind(dir.join("z")).unwrap()),
+        |dir| fs::create_dir_all(dir.join("z/".repeat(128))).unwrap(),
+    ];
+    // Other systems do not allow such a name at all.
+    if cfg!(target_os = "linux") {
+        use std::os::unix::ffi::OsStrExt;
+        makers.push(|dir| fs::write(dir.join(std::ffi::OsStr::from_bytes(b"z\xff")), "").unwrap());
+    }
+    for make in makers {
+        let (memory, dir) = (Memory::new(KIB), tempdir().unwrap());
+        fs::write(dir.path().join("a"), "text").unwrap();
+        make(dir.path());
+        let put = memory.publisher().put(dir.path(), |_| {}).await;
+        assert!(matches!(put, Err(Error::Unsavable { .. })), "{put:?}");
+        assert!(memory.state().chunks.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_written_through_a_symbolic_link_in_the_target() {
+    let (memory, from) = (Memory::new(KIB), tempdir().unwrap());
+    fs::create_dir(from.path().join("folder")).unwrap();
+    fs::write(from.path().join("folder/file"), "new").unwrap();
+    fs::write(from.path().join("file"), "new").unwrap();
+    let link = memory.publisher().put(from.path(), |_| {}).await.unwrap();
+
+    for (name, points_to) in [("folder", "."), ("file", "file"), ("file", "absent")] {
+        let (target, outside) = (tempdir().unwrap(), tempdir().unwrap());
+        fs::write(outside.path().join("file"), "old").unwrap();
+        let before = contents(outside.path());
+        symlink(outside.path().join(points_to), target.path().join(name)).unwrap();
+        let got = memory.reader().get(&link, target.path(), |_| {}).await;
+        assert!(matches!(got, Err(Error::InTheWay(..))), "{got:?}");
+        assert_eq!(contents(outside.path()), before);
+    }
+}

@@ -1,0 +1,144 @@
+//! What stands between readers and the network: a cache of verified chunks, and one fetch for all
+//! who want the same chunk at once.
+//!
+//! A full cache takes a new chunk only on probation, so a crawler that reads everything once does
+//! not push out what is popular. Errors are never cached.
+//!
+//! A fetch belongs to none of its readers. Any of them drives it, so one that stalls or leaves
+//! holds up nobody, and it is cancelled when the last has left.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use sectionstore_client::{Error, Source};
+use sectionstore_protocol::Address;
+
+use crate::metrics::Metrics;
+
+/// What an entry takes beside its bytes: the key, the tables and the rest of its message.
+const ENTRY_BYTES: u64 = 512;
+/// Records come in all sizes. This only sizes the tables, and the memory of evicted keys.
+const TYPICAL_BYTES: u64 = 256 * 1024;
+
+type Key = (Address, Option<Range<u32>>);
+type Fetch = Shared<BoxFuture<'static, Result<Bytes, Error>>>;
+type Kept = quick_cache::sync::Cache<Key, Bytes, ByLength>;
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<Key, Bytes> for ByLength {
+    fn weight(&self, _: &Key, bytes: &Bytes) -> u64 {
+        bytes.len() as u64 + ENTRY_BYTES
+    }
+}
+
+pub(crate) struct Cache {
+    source: Arc<dyn Source>,
+    /// With no capacity, it admits nothing.
+    kept: Arc<Kept>,
+    /// Each with the number of its readers.
+    fetches: Mutex<HashMap<Key, (Fetch, usize)>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Cache {
+    pub fn new(source: Arc<dyn Source>, mib: usize, metrics: Arc<Metrics>) -> Self {
+        let capacity = (mib as u64).saturating_mul(1 << 20);
+        let options = OptionsBuilder::new()
+            .weight_capacity(capacity)
+            .estimated_items_capacity((capacity / TYPICAL_BYTES) as usize)
+            // Shards would divide a small cache into parts that no chunk fits.
+            .shards(1)
+            .build()
+            .expect("both capacities are set");
+        let hasher = DefaultHashBuilder::default();
+        let kept = Arc::new(Kept::with_options(options, ByLength, hasher, Default::default()));
+        Self { source, kept, fetches: Mutex::default(), metrics }
+    }
+
+    fn get(&self, key @ (address, range): &Key) -> Option<Bytes> {
+        self.kept.get(key).or_else(|| {
+            let range = range.as_ref()?;
+            let whole = self.kept.get(&(*address, None))?;
+            let within = |at: u32| whole.len().min(at as usize);
+            Some(whole.slice(within(range.start)..within(range.end)))
+        })
+    }
+
+    fn fetch(&self, key: Key) -> Fetch {
+        let (source, kept, metrics) =
+            (self.source.clone(), self.kept.clone(), self.metrics.clone());
+        let fetch = async move {
+            let bytes = source.read(key.0, key.1.clone()).await?;
+            metrics.fetched_bytes.inc_by(bytes.len() as u64);
+            kept.insert(key, bytes.clone());
+            metrics.cache_bytes.set(kept.weight() as i64);
+            Ok(bytes)
+        };
+        fetch.boxed().shared()
+    }
+
+    /// The fetch that is under way for `key`, or a new one.
+    fn join(&self, key: Key) -> (Fetch, Seat<'_>) {
+        let mut fetches = self.fetches();
+        let (fetch, readers) =
+            fetches.entry(key.clone()).or_insert_with(|| (self.fetch(key.clone()), 0));
+        // A stalled reader must not keep a result alive for those who come later.
+        if fetch.peek().is_some() {
+            *fetch = self.fetch(key.clone());
+        }
+        let counter = if *readers == 0 { &self.metrics.misses } else { &self.metrics.merges };
+        counter.inc();
+        *readers += 1;
+        (fetch.clone(), Seat { cache: self, key })
+    }
+
+    fn fetches(&self) -> MutexGuard<'_, HashMap<Key, (Fetch, usize)>> {
+        self.fetches.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// One reader's place at a fetch.
+struct Seat<'a> {
+    cache: &'a Cache,
+    key: Key,
+}
+
+impl Drop for Seat<'_> {
+    fn drop(&mut self) {
+        let mut fetches = self.cache.fetches();
+        let (_, readers) = fetches.get_mut(&self.key).expect("a seat keeps its fetch");
+        *readers -= 1;
+        if *readers == 0 {
+            fetches.remove(&self.key);
+        }
+    }
+}
+
+impl Source for Cache {
+    fn chunk_bytes(&self) -> usize {
+        self.source.chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            let key = (address, range);
+            if let Some(bytes) = self.get(&key) {
+                self.metrics.hits.inc();
+                return Ok(bytes);
+            }
+            let (fetch, _seat) = self.join(key);
+            fetch.await
+        })
+    }
+}

@@ -1,0 +1,177 @@
+//! `GET` and `HEAD /a/LINK/path`.
+//!
+//! The first bytes are fetched before the headers go, so that most failures get a proper status.
+//! A later failure ends the body with an error, and that cuts the connection short.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Source};
+use sectionstore_protocol::Hash;
+use tokio::time::timeout;
+use tracing::warn;
+
+use crate::budget::{Budget, Lease};
+use crate::listing::{self, Format};
+use crate::media::{self, SNIFF_BYTES};
+use crate::metrics::Metrics;
+use crate::problem::Problem;
+use crate::range;
+
+/// What one response fetches ahead: all of a typical record, and what a slow reader can tie up.
+const WINDOW_BYTES: usize = 4 << 20;
+/// A reader should hear "unavailable" before its own client gives up, commonly at 30 s.
+const HEADERS_WITHIN: Duration = Duration::from_secs(20);
+/// A range from the middle of a file does not wait longer than this for the file's type.
+const SNIFF_WITHIN: Duration = Duration::from_secs(1);
+const IMMUTABLE: &str = "public, max-age=31536000, immutable";
+
+type Pieces = BoxStream<'static, Result<Bytes, Error>>;
+
+pub(crate) struct Content {
+    reader: Reader,
+    /// The window, and the chunk that is being sent.
+    most_held_bytes: u64,
+    pub budget: Budget,
+    metrics: Arc<Metrics>,
+}
+
+pub(crate) async fn get(
+    State(content): State<Arc<Content>>,
+    Path(path): Path<String>,
+    request: Parts,
+) -> Result<Response, Problem> {
+    timeout(HEADERS_WITHIN, content.answer(&path, &request)).await.map_err(|_| Problem::Late)?
+}
+
+impl Content {
+    pub fn new(source: Arc<dyn Source>, buffer_mib: usize, metrics: Arc<Metrics>) -> Self {
+        let most_held_bytes = (WINDOW_BYTES + source.chunk_bytes()) as u64;
+        let reader = Reader::new(source).with_window(WINDOW_BYTES);
+        Self { reader, most_held_bytes, budget: Budget::new(buffer_mib), metrics }
+    }
+
+    async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
+        let (word, path) = whole_path.split_once('/').unwrap_or((whole_path, ""));
+        let link = match word.parse()? {
+            root if path.is_empty() => root,
+            root => {
+                let _lease = self.budget.lease(0).await?;
+                self.reader.resolve(&root, path).await?
+            }
+        };
+        let format = matches!(link, Link::Folder(_)).then(|| Format::accepted(&request.headers));
+        let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
+        let response = match &link {
+            _ if is_cached(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
+            Link::File(file) => self.file(file, path, &etag, request).await?,
+            Link::Folder(folder) => self.folder(folder, whole_path, request).await?,
+        };
+        let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, IMMUTABLE)];
+        Ok((caching, format.map(|_| [(header::VARY, "Accept")]), response).into_response())
+    }
+
+    async fn file(
+        &self,
+        file: &FileLink,
+        path: &str,
+        etag: &str,
+        request: &Parts,
+    ) -> Result<Response, Problem> {
+        let asked = text(&request.headers, header::RANGE)
+            .filter(|_| text(&request.headers, header::IF_RANGE).is_none_or(|tag| tag == etag));
+        let part = asked.map_or(Ok(None), |asked| range::select(asked, file.bytes()))?;
+        let Range { start, end } = part.clone().unwrap_or(0..file.bytes());
+        // A HEAD fetches just enough to get the status and type that a GET would.
+        let head = request.method == Method::HEAD;
+        let fetched = start..if head { end.min(start.saturating_add(SNIFF_BYTES)) } else { end };
+        let lease = self.budget.lease(self.most_held_bytes.min(fetched.end - start)).await?;
+        let (mime, pieces) = self.open(file, path, fetched).await?;
+
+        let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+        let content_range = |_| format!("bytes {start}-{}/{}", end - 1, file.bytes());
+        let headers = (
+            [(header::CONTENT_LENGTH, end - start)],
+            [(header::ACCEPT_RANGES, "bytes")],
+            part.map(content_range).map(|range| [(header::CONTENT_RANGE, range)]),
+            mime.map(|mime| [(header::CONTENT_TYPE, mime)]),
+            media::needs_sandbox(mime).then_some([(header::CONTENT_SECURITY_POLICY, "sandbox")]),
+        );
+        Ok((status, headers, self.body(pieces, lease)).into_response())
+    }
+
+    /// Starts on `range`, and finds the file's type at the same time.
+    async fn open(
+        &self,
+        file: &FileLink,
+        path: &str,
+        range: Range<u64>,
+    ) -> Result<(Option<&'static str>, Pieces), Error> {
+        let named = media::by_name(path);
+        let has_start = range.start == 0 && range.end >= SNIFF_BYTES.min(file.bytes());
+        let pieces = begin(self.reader.read(file, range));
+        if named.is_some() || has_start {
+            let (first, pieces) = pieces.await?;
+            return Ok((Some(named.unwrap_or_else(|| media::sniff(&first))), pieces));
+        }
+        let start = timeout(SNIFF_WITHIN, begin(self.reader.read(file, 0..SNIFF_BYTES)));
+        let (pieces, start) = tokio::join!(pieces, start);
+        // The range is right without a type, and a missing one contradicts no other response.
+        let mime = start.ok().and_then(Result::ok).map(|(first, _)| media::sniff(&first));
+        Ok((mime, pieces?.1))
+    }
+
+    async fn folder(
+        &self,
+        folder: &FolderLink,
+        path: &str,
+        request: &Parts,
+    ) -> Result<Response, Problem> {
+        let format = Format::accepted(&request.headers);
+        let lease = self.budget.lease(listing::HELD_BYTES).await?;
+        let pieces = listing::render(self.reader.list(folder), format, path).await?;
+        Ok(([(header::CONTENT_TYPE, format.mime())], self.body(pieces, lease)).into_response())
+    }
+
+    fn body(&self, pieces: Pieces, lease: Lease) -> Body {
+        let (served, cut) = (self.metrics.served_bytes.clone(), self.metrics.cut_short.clone());
+        let pieces = pieces.map_ok(move |bytes| {
+            served.inc_by(bytes.len() as u64);
+            lease.attach(bytes)
+        });
+        Body::from_stream(pieces.or_else(move |error| {
+            warn!("cutting a response short: {error}");
+            cut.inc();
+            async {
+                // Lets the server send what it has, which the error would discard.
+                tokio::task::yield_now().await;
+                Err(error)
+            }
+        }))
+    }
+}
+
+/// Waits for the first piece. Gives it, and all the pieces, that one included.
+async fn begin(mut pieces: Pieces) -> Result<(Bytes, Pieces), Error> {
+    let first = pieces.try_next().await?.unwrap_or_default();
+    Ok((first.clone(), stream::iter([Ok(first)]).chain(pieces).boxed()))
+}
+
+fn is_cached(headers: &HeaderMap, etag: &str) -> bool {
+    let lists = headers.get_all(header::IF_NONE_MATCH).iter().filter_map(|list| list.to_str().ok());
+    let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
+    tags.any(|tag| tag == "*" || tag.trim_start_matches("W/") == etag)
+}
+
+pub(crate) fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
+    headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}

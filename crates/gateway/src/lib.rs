@@ -1,0 +1,115 @@
+//! HTTP for the readers of a Sectionstore network. `docs/http.md` describes the routes.
+//!
+//! The gateway stores nothing and is trusted by no node. It sends only bytes that it has verified,
+//! and acknowledges an upload only once every chunk is saved.
+//!
+//! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
+//! connection. A request reserves its buffers before it fetches anything, and is refused with 503
+//! if there are none, so that those already under way can finish.
+
+mod budget;
+mod cache;
+mod connections;
+mod content;
+mod listing;
+mod media;
+mod metrics;
+mod page;
+mod problem;
+mod range;
+mod routes;
+mod upload;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sectionstore_client::{Client, Error, Grant};
+use sectionstore_protocol::map::Map;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tracing::{error, warn};
+
+use crate::metrics::Metrics;
+use crate::upload::Uploader;
+
+/// Keeps the page current, and spares readers most corrections. At 400 sections it costs about
+/// 25 lookups a second.
+const REFRESH_EVERY: Duration = Duration::from_secs(15);
+
+/// How a gateway runs.
+#[derive(Clone)]
+pub struct Config {
+    /// The size of the chunk cache. With 0, no chunk is kept once it has been sent.
+    pub cache_mib: usize,
+    /// The most that responses under way may hold. Uploads may hold a quarter as much again.
+    pub buffer_mib: usize,
+    /// Without this, the gateway only reads.
+    pub uploads: Option<Uploads>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { cache_mib: 512, buffer_mib: 1024, uploads: None }
+    }
+}
+
+/// What a gateway needs to take uploads.
+#[derive(Clone)]
+pub struct Uploads {
+    /// The secret that uploaders must show.
+    pub token: String,
+    /// What the gateway stamps their chunks with.
+    pub grant: Grant,
+}
+
+/// Serves HTTP on `listener` until this future is dropped, which ends every connection.
+pub async fn serve(
+    listener: TcpListener,
+    client: Client,
+    config: Config,
+) -> Result<Infallible, Error> {
+    let uploader = match &config.uploads {
+        Some(Uploads { token, grant }) => {
+            Some(Uploader::new(client.publisher(grant.clone())?, token, config.buffer_mib))
+        }
+        None => None,
+    };
+    let metrics = Arc::new(Metrics::new());
+    let (publish, map) = watch::channel(client.map().await?);
+    let router = routes::router(Arc::new(client.clone()), uploader, &config, map, metrics.clone());
+    tokio::select! {
+        never = connections::accept(listener, router) => Ok(never),
+        closed = keep_map_warm(&client) => closed,
+        closed = watch_client(&client, &publish, &metrics) => closed,
+    }
+}
+
+/// Fetches every section, at once and then from time to time, so that readers need not wait for it.
+async fn keep_map_warm(client: &Client) -> Result<Infallible, Error> {
+    loop {
+        match client.sections().await {
+            Ok(_) => {}
+            Err(Error::Closed) => return Err(Error::Closed),
+            Err(problem) => warn!("cannot refresh the whole map: {problem}"),
+        }
+        tokio::time::sleep(REFRESH_EVERY).await;
+    }
+}
+
+/// Shows what the client knows on the page and in the metrics, and logs each new fork.
+async fn watch_client(
+    client: &Client,
+    publish: &watch::Sender<Map>,
+    metrics: &Metrics,
+) -> Result<Infallible, Error> {
+    loop {
+        let map = client.map().await?;
+        for rivals in map.rivals().filter(|r| publish.borrow().rivals().all(|known| known != *r)) {
+            error!("section {:?} has two certified histories: tell the steward", rivals.prefix());
+        }
+        metrics.observe_client(&map, client.stats().await?);
+        publish.send_replace(map);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -1,0 +1,88 @@
+//! A folder's entries, as HTML or JSON. They are streamed, so a folder of any size can be listed.
+
+use axum::http::{HeaderMap, header};
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use maud::html;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use sectionstore_client::{Entry, Error, Link};
+use serde_json::json;
+
+use crate::content::text;
+use crate::page;
+
+/// What a listing holds at once: a page of entries, the index above it and some rendered rows.
+pub(crate) const HELD_BYTES: u64 = 1 << 20;
+/// Rows are sent together, up to this many.
+const ROWS_AT_ONCE: usize = 128;
+/// All but the unreserved characters of RFC 3986.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+#[derive(Clone, Copy)]
+pub(crate) enum Format {
+    Html,
+    Json,
+}
+
+impl Format {
+    pub fn accepted(headers: &HeaderMap) -> Self {
+        let json = text(headers, header::ACCEPT).is_some_and(|a| a.contains(Self::Json.mime()));
+        if json { Self::Json } else { Self::Html }
+    }
+
+    pub fn mime(self) -> &'static str {
+        match self {
+            Self::Html => "text/html; charset=utf-8",
+            Self::Json => "application/json",
+        }
+    }
+}
+
+/// Lists the folder at `path`, which starts with its link. Waits for the first page.
+pub(crate) async fn render(
+    mut entries: BoxStream<'static, Result<Entry, Error>>,
+    format: Format,
+    path: &str,
+) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+    let first = entries.try_next().await?;
+    // Without a final slash, a browser resolves links against the folder's parent.
+    let base = match path.rsplit('/').next().unwrap_or_default() {
+        "" => String::new(),
+        name => format!("{}/", utf8_percent_encode(name, ESCAPED)),
+    };
+    let (top, bottom) = match format {
+        Format::Html => (html_top(path, &base), "</table>\n"),
+        Format::Json => ("{\"entries\":[".to_owned(), "]}\n"),
+    };
+    let rows = stream::iter(first.map(Ok)).chain(entries).enumerate().map(move |(index, entry)| {
+        entry.map(|entry| match format {
+            Format::Html => html_row(&entry, &base),
+            Format::Json => format!("{}{}", if index == 0 { "" } else { "," }, json_row(&entry)),
+        })
+    });
+    let all = stream::iter([Ok(top)]).chain(rows).chain(stream::iter([Ok(bottom.to_owned())]));
+    let joined = |rows: Vec<_>| rows.into_iter().collect::<Result<String, _>>().map(Bytes::from);
+    Ok(all.ready_chunks(ROWS_AT_ONCE).map(joined).boxed())
+}
+
+fn html_top(path: &str, base: &str) -> String {
+    let inner = path.split_once('/').map_or("", |(_, inner)| inner);
+    let top = html! {
+        (page::top(&format!("/{inner}")))
+        @if !inner.is_empty() { p { a href={ (base) "../" } { "Up one folder" } } }
+    };
+    top.into_string() + "<table><tr><th>Name</th><th>Bytes</th></tr>\n"
+}
+
+fn html_row(Entry { name, link }: &Entry, base: &str) -> String {
+    let slash = if matches!(link, Link::Folder(_)) { "/" } else { "" };
+    let href = format!("{base}{}{slash}", utf8_percent_encode(name, ESCAPED));
+    html! { tr { td { a href=(href) { (name) (slash) } } td { (link.bytes()) } } "\n" }
+        .into_string()
+}
+
+fn json_row(Entry { name, link }: &Entry) -> serde_json::Value {
+    let kind = if matches!(link, Link::Folder(_)) { "folder" } else { "file" };
+    json!({ "name": name, "kind": kind, "bytes": link.bytes(), "link": link.to_string() })
+}

@@ -1,0 +1,99 @@
+//! What `GET /metrics` reports. `docs/http.md` lists it.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use sectionstore_client::Stats;
+use sectionstore_protocol::map::Map;
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Answer {
+    route: String,
+    status: u16,
+}
+
+pub(crate) struct Metrics {
+    requests: Family<Answer, Counter>,
+    waits: Family<Answer, Histogram>,
+    pub served_bytes: Counter,
+    pub fetched_bytes: Counter,
+    pub uploaded_bytes: Counter,
+    pub cut_short: Counter,
+    pub hits: Counter,
+    pub misses: Counter,
+    pub merges: Counter,
+    pub cache_bytes: Gauge,
+    pub buffer_bytes: Gauge,
+    sections: Gauge,
+    forks: Gauge,
+    messages: Counter,
+    corrections: Counter,
+    hedges: Counter,
+    registry: Registry,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("sectionstore");
+        let r = &mut registry;
+        // From 1 ms to 33 s.
+        let waits: Family<_, _> =
+            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16)));
+        r.register("headers_seconds", "Time until a response's headers", waits.clone());
+        Self {
+            waits,
+            requests: add(r, "requests", "Requests answered"),
+            served_bytes: add(r, "served_bytes", "Bytes of files and listings sent"),
+            fetched_bytes: add(r, "fetched_bytes", "Verified bytes read from the network"),
+            uploaded_bytes: add(r, "uploaded_bytes", "Bytes of acknowledged uploads"),
+            cut_short: add(r, "cut_short", "Responses that failed after their headers"),
+            hits: add(r, "cache_hits", "Chunk reads answered from the cache"),
+            misses: add(r, "cache_misses", "Chunk reads sent to the network"),
+            merges: add(r, "cache_merges", "Chunk reads that joined another reader's"),
+            cache_bytes: add(r, "cache_bytes", "Bytes in the cache"),
+            buffer_bytes: add(r, "buffer_bytes", "Bytes reserved for responses under way"),
+            sections: add(r, "sections", "Sections in the verified map"),
+            forks: add(r, "forks", "Pairs of certified rival entries seen: alert above zero"),
+            messages: add(r, "messages", "Requests sent to nodes"),
+            corrections: add(r, "corrections", "Proofs received from nodes"),
+            hedges: add(r, "hedges", "Late reads that were sent to another copy"),
+            registry,
+        }
+    }
+
+    pub fn observe_response(&self, route: &str, status: StatusCode, wait: Duration) {
+        let answer = Answer { route: route.to_owned(), status: status.as_u16() };
+        self.requests.get_or_create(&answer).inc();
+        self.waits.get_or_create(&answer).observe(wait.as_secs_f64());
+    }
+
+    pub fn observe_client(&self, map: &Map, stats: Stats) {
+        self.sections.set(map.anchors().len() as i64);
+        self.forks.set(map.rivals().count() as i64);
+        let raise = |counter: &Counter, to: u64| counter.inc_by(to - counter.get());
+        raise(&self.messages, stats.messages);
+        raise(&self.corrections, stats.corrections);
+        raise(&self.hedges, stats.hedges);
+    }
+
+    pub fn encode(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("writing to a string cannot fail");
+        text
+    }
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}

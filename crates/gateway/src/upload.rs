@@ -1,0 +1,70 @@
+//! `POST /upload`: the body is cut into chunks and saved as it arrives.
+
+use std::io;
+use std::pin::pin;
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::TryStreamExt;
+use sectionstore_client::Publisher;
+use serde_json::json;
+use tokio_io_timeout::TimeoutReader;
+use tokio_util::io::StreamReader;
+
+use crate::budget::Budget;
+use crate::connections::STALL;
+use crate::content::text;
+use crate::metrics::Metrics;
+use crate::problem::Problem;
+
+/// What one upload has unacknowledged.
+const WINDOW_BYTES: usize = 8 << 20;
+/// The window, and the chunks that are being cut or wait for it.
+const MOST_HELD_BYTES: u64 = 12 << 20;
+
+pub(crate) struct Uploader {
+    publisher: Publisher,
+    /// These compare in constant time, and hide the token's length.
+    token: blake3::Hash,
+    /// Its own, so that uploads cannot shut readers out.
+    budget: Budget,
+}
+
+impl Uploader {
+    pub fn new(publisher: Publisher, token: &str, buffer_mib: usize) -> Self {
+        Self {
+            publisher: publisher.with_window(WINDOW_BYTES),
+            token: blake3::hash(token.as_bytes()),
+            budget: Budget::new(buffer_mib.div_ceil(4)),
+        }
+    }
+
+    pub async fn post(
+        &self,
+        headers: &HeaderMap,
+        body: Body,
+        metrics: &Metrics,
+    ) -> Result<Response, Problem> {
+        if bearer(headers).is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {
+            return Err(Problem::Token);
+        }
+        let length = body.size_hint().upper().unwrap_or(u64::MAX);
+        let _lease = self.budget.lease(length.min(MOST_HELD_BYTES)).await?;
+        let mut input = TimeoutReader::new(StreamReader::new(
+            body.into_data_stream().map_err(io::Error::other),
+        ));
+        input.set_timeout(Some(STALL));
+        let link = self.publisher.put_stream(pin!(input)).await?;
+        metrics.uploaded_bytes.inc_by(link.bytes());
+        let location = [(header::LOCATION, format!("a/{link}"))];
+        let answer = Json(json!({ "address": link.to_string() }));
+        Ok((StatusCode::CREATED, location, answer).into_response())
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = text(headers, header::AUTHORIZATION)?.split_once(' ')?;
+    Some(token.trim()).filter(|token| scheme.eq_ignore_ascii_case("bearer") && !token.is_empty())
+}
