@@ -1,63 +1,98 @@
-//! The votes of the slot that has just been filled.
+//! The votes of the slots that have lately been filled.
 //!
 //! A height is over as soon as a quorum agrees, so the slowest votes come late, and a liar's two
-//! stories may never have met. Of two votes in the deciding round at least one is against the
-//! decision. So elders pass on each such vote once, which costs nothing while all agree.
+//! stories may never have met. Two things bring them together:
+//!
+//! - Of two votes in the deciding round, at least one is against the decision. Elders pass on each
+//!   such vote once, which costs nothing while all agree.
+//! - Elders that were cut off keep resending the votes that they hold. So the others remember the
+//!   prevotes of some slots back.
 
-use super::ballots::{Ballots, is_far};
+use std::collections::{BTreeSet, VecDeque};
+
+use super::ballots::{Ballots, is_far, voters};
 use super::log::Log;
 use super::message::Message;
 use crate::PublicKey;
-use crate::history::{SignedVote, Vote};
+use crate::history::{Equivocation, SignedVote, Slot, Vote};
 use crate::io::Context;
 
-/// A slot after its decision.
+/// Hours of a real section's history, and seconds of the busiest, for 42 KB with 13 elders.
+const SLOTS_KEPT: usize = 16;
+
+/// Each slot's votes with the precommit that decided it, the latest first.
+#[derive(Default)]
 pub struct Aftermath {
-    /// Its votes.
-    pub ballots: Ballots,
-    decision: Vote,
+    slots: VecDeque<(Ballots, Vote)>,
+    evidence: Vec<Equivocation>,
 }
 
 impl Aftermath {
-    /// Gives none if `cx.section` has skipped the entry that `ballots` were about.
-    pub fn new(cx: &mut Context, log: &mut Log, mut ballots: Ballots) -> Option<Self> {
-        let certified = cx.section.certified.as_ref()?;
-        let decision = Some(certified.precommit()).filter(|vote| vote.slot == ballots.slot)?;
+    /// Takes the votes of the slot that has ended, and gives the elders who have cast none.
+    /// Gives nobody if `cx.section` has skipped that slot's entry.
+    pub fn close(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        mut ballots: Ballots,
+    ) -> BTreeSet<PublicKey> {
+        let certified = cx.section.certified.as_ref();
+        let Some(certified) = certified.filter(|c| c.header.slot() == ballots.slot) else {
+            return BTreeSet::new();
+        };
+        let decision = certified.precommit();
         ballots.add_certificate(certified);
-        let aftermath = Self { ballots, decision };
-        aftermath.pass_on(cx, log, aftermath.ballots.of_round(decision.round));
-        Some(aftermath)
+        self.evidence.extend(ballots.take_evidence());
+        pass_on(cx, log, decision, ballots.of_round(decision.round));
+        let missing = ballots.missing();
+        if let Some((older, _)) = self.slots.front_mut() {
+            older.keep_only_prevotes();
+        }
+        self.slots.truncate(SLOTS_KEPT - 1);
+        self.slots.push_front((ballots, decision));
+        missing
     }
 
-    /// Takes late votes, and says whether they were genuine.
+    /// Whether `slot` is among those kept.
+    pub fn has(&self, slot: Slot) -> bool {
+        self.slots.iter().any(|(ballots, _)| ballots.slot == slot)
+    }
+
+    /// Takes late votes, and gives the elders who are thus shown to have voted in the latest slot.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
         from: PublicKey,
         votes: &[SignedVote],
-    ) -> bool {
-        let near = votes.iter().all(|signed| !is_far(signed.vote.round, self.decision.round));
-        if !near || !self.ballots.verify(cx.network, votes) {
-            return false;
+    ) -> BTreeSet<PublicKey> {
+        for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
+            let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
+            if near && ballots.verify(cx.network, votes) {
+                let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();
+                pass_on(cx, log, *decision, new.into_iter().filter(|vote| vote.voter == from));
+                self.evidence.extend(ballots.take_evidence());
+                return voters(votes.iter().filter(|_| age == 0));
+            }
         }
-        let new: Vec<_> = votes.iter().filter(|vote| self.ballots.add(**vote)).collect();
-        self.pass_on(cx, log, new.into_iter().filter(|vote| vote.voter == from));
-        true
+        BTreeSet::new()
     }
 
-    fn pass_on<'a>(
-        &self,
-        cx: &mut Context,
-        log: &mut Log,
-        votes: impl Iterator<Item = &'a SignedVote>,
-    ) {
-        let Vote { round, value, .. } = self.decision;
-        let against =
-            votes.filter(|signed| signed.vote.round == round && signed.vote.value != value);
-        let against: Vec<_> = against.copied().collect();
-        if !against.is_empty() {
-            log.send(cx, Message::Votes(against), |_| true);
-        }
+    /// New evidence.
+    pub fn take_evidence(&mut self) -> Vec<Equivocation> {
+        std::mem::take(&mut self.evidence)
+    }
+}
+
+fn pass_on<'a>(
+    cx: &mut Context,
+    log: &mut Log,
+    decision: Vote,
+    votes: impl Iterator<Item = &'a SignedVote>,
+) {
+    let dissents = |vote: &Vote| vote.round == decision.round && vote.value != decision.value;
+    let against: Vec<_> = votes.filter(|signed| dissents(&signed.vote)).copied().collect();
+    if !against.is_empty() {
+        log.send(cx, Message::Votes(against), |_| true);
     }
 }

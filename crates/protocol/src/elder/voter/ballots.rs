@@ -23,7 +23,7 @@ pub struct Ballots {
     /// The slot.
     pub slot: Slot,
     authority: Arc<Authority>,
-    rounds: BTreeMap<u32, BTreeMap<(VoteKind, PublicKey), SignedVote>>,
+    rounds: BTreeMap<u32, Vec<SignedVote>>,
     caught: BTreeSet<PublicKey>,
     evidence: Vec<Equivocation>,
 }
@@ -48,8 +48,7 @@ impl Ballots {
     /// Records a genuine vote, and says whether it is its voter's first for that round and step.
     pub fn add(&mut self, signed: SignedVote) -> bool {
         let Some(&first) = self.first(&signed) else {
-            let round = self.rounds.entry(signed.vote.round).or_default();
-            round.insert((signed.vote.kind, signed.voter), signed);
+            self.rounds.entry(signed.vote.round).or_default().push(signed);
             return true;
         };
         if first.vote != signed.vote && self.caught.insert(signed.voter) {
@@ -75,18 +74,26 @@ impl Ballots {
 
     /// The votes of `round`.
     pub fn of_round(&self, round: u32) -> impl Iterator<Item = &SignedVote> {
-        self.rounds.get(&round).into_iter().flat_map(BTreeMap::values)
+        self.rounds.get(&round).into_iter().flatten()
     }
 
-    /// All votes, the latest last.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SignedVote> {
-        self.rounds.values().flat_map(BTreeMap::values)
+    /// All votes.
+    pub fn iter(&self) -> impl Iterator<Item = &SignedVote> {
+        self.rounds.values().flatten()
     }
 
     /// The elders with no vote here.
-    pub fn abstainers(&self) -> BTreeSet<PublicKey> {
+    pub fn missing(&self) -> BTreeSet<PublicKey> {
         let seated: BTreeSet<_> = self.authority.seats.iter().map(|seat| seat.key).collect();
         &seated - &voters(self.iter())
+    }
+
+    /// Halves the memory.
+    pub fn keep_only_prevotes(&mut self) {
+        for votes in self.rounds.values_mut() {
+            votes.retain(|signed| signed.vote.kind == VoteKind::Prevote);
+            votes.shrink_to_fit();
+        }
     }
 
     /// New evidence. It comes once for each liar.
@@ -95,6 +102,8 @@ impl Ballots {
     }
 
     fn first(&self, like: &SignedVote) -> Option<&SignedVote> {
-        self.rounds.get(&like.vote.round)?.get(&(like.vote.kind, like.voter))
+        let same =
+            |cast: &&SignedVote| cast.vote.kind == like.vote.kind && cast.voter == like.voter;
+        self.of_round(like.vote.round).find(same)
     }
 }

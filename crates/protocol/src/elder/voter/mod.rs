@@ -25,6 +25,8 @@ mod log;
 mod malachite;
 mod message;
 mod recall;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -59,7 +61,7 @@ pub enum VoterEvent {
 /// One elder's part in deciding entries.
 pub struct Voter {
     height: Height,
-    previous: Option<Aftermath>,
+    aftermath: Aftermath,
     /// Unchecked messages from elders that are ahead of us.
     early: BTreeMap<PublicKey, VecDeque<Message>>,
     log: Log,
@@ -77,7 +79,7 @@ impl Voter {
         let mut log = Log::default();
         let mut voter = Self {
             height: Height::new(cx, &mut log, logged),
-            previous: None,
+            aftermath: Aftermath::default(),
             early: BTreeMap::new(),
             log,
             recall: restarted.then(|| Recall::new(cx)),
@@ -99,10 +101,8 @@ impl Voter {
         let next = Height::new(cx, &mut self.log, Vec::new());
         let ended = std::mem::replace(&mut self.height, next);
         let attended = ended.was_attended();
-        self.previous = Aftermath::new(cx, &mut self.log, ended.into_ballots());
-        let witnessed = self.previous.as_ref().filter(|_| attended);
-        let mut missing = witnessed.map(|slot| slot.ballots.abstainers()).unwrap_or_default();
-        missing.remove(&cx.key.public());
+        let mut missing = self.aftermath.close(cx, &mut self.log, ended.into_ballots());
+        missing.retain(|key| attended && *key != cx.key.public());
         self.attendance.close_height(cx.now, cx.section, &missing);
         self.recall = self.recall.take().and_then(|recall| recall.follow(cx));
         for (from, messages) in std::mem::take(&mut self.early) {
@@ -256,28 +256,26 @@ impl Voter {
         self.recall.as_ref().is_none_or(Recall::is_satisfied)
     }
 
-    /// Hands an elder's message to its slot, or back if that is neither this one nor the last.
+    /// Hands an elder's message to its slot, or back if that is neither this one nor a recent one.
     fn route(&mut self, cx: &mut Context, from: PublicKey, message: Message) -> Option<Message> {
         cx.section.authority.index_of(&from)?;
         let slot = message.slot()?;
         if slot == self.height.slot() {
             self.height.admit(cx, &mut self.log, from, message);
-            return None;
-        }
-        let Some(previous) = self.previous.as_mut().filter(|p| p.ballots.slot == slot) else {
+        } else if !self.aftermath.has(slot) {
             return Some(message);
-        };
-        if let Message::Votes(votes) = message
-            && previous.admit(cx, &mut self.log, from, &votes)
-        {
-            votes.iter().for_each(|vote| self.attendance.excuse(&vote.voter));
+        } else if let Message::Votes(votes) = message {
+            for voter in self.aftermath.admit(cx, &mut self.log, from, &votes) {
+                self.attendance.excuse(&voter);
+            }
         }
         None
     }
 
     /// A log that has an elder's last vote has all before it. If we are behind, that came early.
     fn latest_votes_of(&mut self, elder: PublicKey) -> Vec<Message> {
-        let last = self.height.ballots().iter().rfind(|vote| vote.voter == elder);
+        let cast = self.height.ballots().iter().filter(|signed| signed.voter == elder);
+        let last = cast.max_by_key(|signed| (signed.vote.round, signed.vote.kind));
         let early = self.early.get(&elder).into_iter().flatten();
         let early = early.filter(|message| matches!(message, Message::Votes(_))).cloned();
         last.map(|vote| Message::Votes(vec![*vote])).into_iter().chain(early).collect()
@@ -294,10 +292,8 @@ impl Voter {
             }
             self.height.advance(cx, &mut self.log, &self.absent);
         }
-        let previous = self.previous.as_mut().map(|previous| &mut previous.ballots);
-        for ballots in previous.into_iter().chain([self.height.ballots()]) {
-            let evidence = ballots.take_evidence().into_iter().map(Box::new);
-            self.events.extend(evidence.map(VoterEvent::Equivocation));
-        }
+        let evidence = [self.aftermath.take_evidence(), self.height.ballots().take_evidence()];
+        self.events
+            .extend(evidence.into_iter().flatten().map(Box::new).map(VoterEvent::Equivocation));
     }
 }
