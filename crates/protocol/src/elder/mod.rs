@@ -15,7 +15,7 @@ use std::time::Duration;
 use agenda::Agenda;
 use envoy::Envoy;
 use throttle::Throttle;
-pub use voter::{Logged, Message};
+pub use voter::{Input, Logged, Message, Proposal, Step};
 use voter::{Voter, VoterEvent};
 
 use crate::disk::DiskResult;

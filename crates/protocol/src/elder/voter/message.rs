@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Statement;
 use crate::history::{Draft, SignedVote, Slot};
-use crate::{Hash, Signature};
+use crate::{Hash, Network, SecretKey, Signature};
 
 /// What elders send each other to decide one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +44,14 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// Signs a draft that no earlier round has favoured.
+    pub fn new(network: &Network, key: &SecretKey, round: u32, draft: Draft) -> Self {
+        let statement = Proposing { round, valid_round: None, value: draft.header.hash() };
+        Self { round, valid_round: None, draft, signature: network.sign(key, &statement) }
+    }
+
     /// What the proposer signed.
-    pub fn statement(&self) -> Proposing {
+    pub(super) fn statement(&self) -> Proposing {
         let Self { round, valid_round, .. } = *self;
         Proposing { round, valid_round, value: self.draft.header.hash() }
     }

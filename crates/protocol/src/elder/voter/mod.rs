@@ -35,7 +35,7 @@ use attendance::Attendance;
 use confirm::Confirmations;
 use height::Height;
 use log::Log;
-pub use message::{Logged, Message};
+pub use message::{Input, Logged, Message, Proposal, Step};
 use recall::Recall;
 
 use crate::disk::DiskResult;

@@ -5,8 +5,7 @@ mod council;
 
 use council::Council;
 
-use super::message::{Input, Proposal, Proposing};
-use super::{Logged, Message};
+use super::{Input, Logged, Message, Proposal};
 use crate::Hash;
 use crate::history::{Change, Draft, VoteKind};
 use crate::wire::{Confirmation, Notice, Refusal, Response};
@@ -29,10 +28,7 @@ fn votes_by(council: &Council, i: usize) -> usize {
 
 /// Elder 0's proposal for round 0.
 fn proposal(council: &Council, draft: Draft) -> Proposal {
-    let statement = Proposing { round: 0, valid_round: None, value: draft.header.hash() };
-    let signature =
-        council.cast.network.sign(council.cast.secret(&council.elders[0].key), &statement);
-    Proposal { round: 0, valid_round: None, draft, signature }
+    Proposal::new(&council.cast.network, council.cast.secret(&council.elders[0].key), 0, draft)
 }
 
 fn draft(council: &Council, change: Change) -> Draft {
