@@ -43,6 +43,11 @@ impl Census {
         self.0.get(chunk).cloned().unwrap_or_default()
     }
 
+    /// How many chunks `node` has.
+    pub fn held_by(&self, node: &Address) -> usize {
+        self.0.values().filter(|nodes| nodes.contains(node)).count()
+    }
+
     /// Whether `node` has `chunk`.
     pub fn has(&self, node: &Address, chunk: &Address) -> bool {
         self.0.get(chunk).is_some_and(|nodes| nodes.contains(node))

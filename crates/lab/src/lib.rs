@@ -6,10 +6,12 @@
 pub mod census;
 pub mod content;
 pub mod faults;
+pub mod figures;
 pub mod gateway;
 pub mod load;
 pub mod map;
 pub mod network;
+mod usage;
 pub mod wait;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

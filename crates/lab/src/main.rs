@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 use sectionstore_lab::faults::{Fault, Phase};
+use sectionstore_lab::figures::Figure;
 use sectionstore_lab::{Gateway, Load, Network, Routes, Victims, Workload};
 
 #[derive(Parser)]
@@ -21,6 +22,8 @@ struct Cli {
 enum Command {
     /// Loads a gateway through a timeline of faults, checks every byte, and prints percentiles
     Load(Box<LoadArgs>),
+    #[command(flatten)]
+    Figure(Figure),
 }
 
 #[derive(clap::Args)]
@@ -64,6 +67,7 @@ fn main() -> Result<()> {
     };
     match cli.command {
         Command::Load(args) => load(binary, *args),
+        Command::Figure(figure) => figure.measure(&binary).map(|json| println!("{json:#}")),
     }
 }
 

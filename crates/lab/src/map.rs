@@ -65,7 +65,7 @@ impl fmt::Debug for Address {
 }
 
 /// One section at one generation.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Section {
     /// Its bits; empty for the root.
     pub prefix: String,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Condvar, Mutex, PoisonError};
+use std::time::Instant;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use crate::{Address, Census, Gateway, Map, Routes, lock, wait_for};
+use crate::{Address, Census, Content, Gateway, Map, Record, Routes, Section, lock, wait_for};
 
 /// What `dev.json` says.
 #[derive(Clone, Debug, Deserialize)]
@@ -59,8 +60,8 @@ pub struct Network {
     dir: PathBuf,
     /// The index and process id of each node killed here, as `dev.json` goes on listing them.
     killed: Mutex<BTreeSet<(usize, i32)>>,
-    /// The prefix, generation and hash of every section that `status` has shown.
-    heads: Mutex<BTreeSet<(String, u64, String)>>,
+    /// Every section that `status` has shown.
+    seen: Mutex<BTreeSet<Section>>,
     owned: Option<(TempDir, Turn)>,
 }
 
@@ -79,8 +80,8 @@ impl Network {
 
     /// The network that someone else runs in `dir`.
     pub fn attach(binary: impl Into<PathBuf>, dir: PathBuf) -> Self {
-        let (killed, heads) = Default::default();
-        Self { binary: binary.into(), dir, killed, heads, owned: None }
+        let (killed, seen) = Default::default();
+        Self { binary: binary.into(), dir, killed, seen, owned: None }
     }
 
     /// Keeps the folder when the network ends.
@@ -140,8 +141,7 @@ impl Network {
     pub fn map(&self) -> Result<Map> {
         let status = self.run(&["status", "--json", "--ticket", &self.dev()?.ticket])?;
         let map: Map = serde_json::from_str(&status)?;
-        let heads = map.sections.iter().cloned().map(|s| (s.prefix, s.generation, s.hash));
-        lock(&self.heads).extend(heads);
+        lock(&self.seen).extend(map.sections.clone());
         Ok(map)
     }
 
@@ -151,8 +151,10 @@ impl Network {
         let Dev { nodes, ticket, .. } = self.dev()?;
         let crashed = Vec::from_iter(nodes.iter().filter(|node| node.state == "failed"));
         ensure!(crashed.is_empty(), "crashed: {crashed:?}");
-        let heads = Vec::from_iter(lock(&self.heads).clone());
-        let fork = heads.array_windows().find(|[a, b]| (&a.0, a.1) == (&b.0, b.1));
+        let seen = Vec::from_iter(lock(&self.seen).clone());
+        let fork = seen
+            .array_windows()
+            .find(|[a, b]| (&a.prefix, a.generation) == (&b.prefix, b.generation));
         ensure!(fork.is_none(), "forked: {fork:?}");
         self.run(&[&["audit", "--ticket", &ticket], options].concat())
     }
@@ -190,15 +192,48 @@ impl Network {
         })
     }
 
+    /// Saves `count` chunks of `len` bytes, and waits until each has its `copies`.
+    pub fn fill(
+        &self,
+        count: usize,
+        len: u64,
+        copies: usize,
+    ) -> Result<(Vec<Record>, BTreeSet<Address>)> {
+        let (start, contents) = (Instant::now(), Content::series(len, count, len));
+        let saved = self.gateway()?.save_all(&contents)?;
+        eprintln!("saved {count} chunks in {:?}", start.elapsed());
+        let chunks = contents.iter().map(Content::address).collect();
+        self.await_copies(&chunks, copies)?;
+        eprintln!("each has {copies} copies after {:?}", start.elapsed());
+        Ok((saved, chunks))
+    }
+
     /// Waits until each of `chunks` is on the disks of its `count` closest adults that still run.
+    /// It gives up only when repair stands still.
     pub fn await_copies(&self, chunks: &BTreeSet<Address>, count: usize) -> Result<()> {
-        wait_for("the copies to be in place", || {
-            let (map, census) = (self.map()?.only(&self.addresses()?), self.census()?);
-            let short = census.short(&map, chunks, count);
-            let example = short.first().map(|chunk| (chunk, census.lacking(&map, chunk, count)));
-            ensure!(short.is_empty(), "{} chunks lack some, such as {example:?}", short.len());
-            Ok(())
-        })
+        let mut fewest = usize::MAX;
+        while fewest > 0 {
+            fewest = wait_for("more copies", || {
+                let (map, census) = (self.map()?.only(&self.addresses()?), self.census()?);
+                let short = census.short(&map, chunks, count);
+                let example =
+                    short.first().map(|chunk| (chunk, census.lacking(&map, chunk, count)));
+                ensure!(short.len() < fewest, "{} chunks lack some: {example:?}", short.len());
+                Ok(short.len())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The nodes that still run and were adults in `map`, but were not in some later map.
+    pub fn evicted_since(&self, map: &Map) -> Result<BTreeSet<Address>> {
+        let (mut nodes, seen) = (&self.addresses()? & &map.adults(), lock(&self.seen));
+        nodes.retain(|node| {
+            let then = map.section(node).map_or(0, |section| section.generation);
+            let later = |s: &&Section| s.generation > then && node.starts_with(&s.prefix);
+            seen.iter().filter(later).any(|section| !section.adults.contains(node))
+        });
+        Ok(nodes)
     }
 
     /// The copies on the disks of the nodes that have not been killed.

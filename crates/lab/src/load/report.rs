@@ -100,8 +100,8 @@ fn row(phase: &str, kind: Option<Kind>, samples: &[&Sample], length: Duration) -
     }
 }
 
-/// The nearest rank among `total` times, of which those not in `sorted` never came.
-pub fn percentile(sorted: &[Duration], total: usize, per_mille: usize) -> Option<Duration> {
+/// The nearest rank among `total` values, of which those not in `sorted` never came.
+pub fn percentile<T: Copy>(sorted: &[T], total: usize, per_mille: usize) -> Option<T> {
     sorted.get((total * per_mille).div_ceil(1000).checked_sub(1)?).copied()
 }
 
@@ -138,6 +138,6 @@ mod tests {
         assert_eq!(percentile(&times, 1000, 500), Some(Duration::from_millis(500)));
         assert_eq!(percentile(&times, 1000, 990), Some(Duration::from_millis(990)));
         assert_eq!(percentile(&times, 1001, 990), None);
-        assert_eq!(percentile(&[], 0, 500), None);
+        assert_eq!(percentile(&times[..0], 0, 500), None);
     }
 }

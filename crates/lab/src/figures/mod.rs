@@ -1,0 +1,81 @@
+//! The figures that the project's documents quote, each from a network of its own.
+//!
+//! A command prints its figures as JSON. It fails if a promise is broken, but not if it is slow.
+
+mod churn;
+mod membership;
+mod repair;
+mod storm;
+mod windows;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use crate::load::percentile;
+use crate::{Network, Node};
+
+/// One measurement.
+#[derive(clap::Subcommand)]
+pub enum Figure {
+    /// Times `dev` until the network is ready
+    Ready(membership::Ready),
+    /// Times the removal of killed adults and the replacement of killed elders
+    Removal(membership::Removal),
+    /// Measures the memory and CPU of idle nodes
+    Idle(membership::Idle),
+    /// Kills and adds a node every second under load, then shrinks the network until sections merge
+    Churn(churn::Churn),
+    /// Kills many loaded nodes on home links within a minute, and times the repair
+    Storm(storm::Storm),
+    /// Counts the bytes moved by a split, and by a node that is away for a while
+    Moves(repair::Moves),
+    /// Times the start of a node with many chunks, and measures its memory in a storm
+    Crowded(repair::Crowded),
+}
+
+impl Figure {
+    /// Measures with this `sectionstore` binary.
+    pub fn measure(&self, binary: &Path) -> Result<Value> {
+        match self {
+            Self::Ready(ready) => ready.measure(binary),
+            Self::Removal(removal) => on(binary, &removal.dev, |n| removal.measure(n)),
+            Self::Idle(idle) => on(binary, &idle.dev, |n| idle.measure(n)),
+            Self::Churn(churn) => on(binary, &churn.dev(), |n| churn.measure(n)),
+            Self::Storm(storm) => on(binary, &storm.dev(), |n| storm.measure(n)),
+            Self::Moves(moves) => on(binary, &moves.dev(), |n| moves.measure(n)),
+            Self::Crowded(crowded) => on(binary, repair::Crowded::DEV, |n| crowded.measure(n)),
+        }
+    }
+}
+
+/// Runs `measure` on a new network, whose logs are kept if it fails.
+fn on(binary: &Path, dev: &str, measure: impl FnOnce(&Network) -> Result<Value>) -> Result<Value> {
+    eprintln!("starting: dev {dev}");
+    let mut network = Network::start(binary, dev)?;
+    let figures = measure(&network).inspect_err(|_| network.keep_logs())?;
+    Ok(json!({ "dev": dev, "figures": figures }))
+}
+
+/// Enough digits for any figure here.
+fn rounded(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}
+
+fn seconds(time: Duration) -> f64 {
+    rounded(time.as_secs_f64())
+}
+
+/// The median, the 99th percentile and the largest of `values`.
+fn spread(mut values: Vec<f64>) -> Value {
+    values.sort_unstable_by(f64::total_cmp);
+    let at = |per_mille| percentile(&values, values.len(), per_mille).map(rounded);
+    json!({ "count": values.len(), "median": at(500), "p99": at(990), "max": at(1000) })
+}
+
+/// `read` for each node that has not been killed.
+fn each<T>(network: &Network, read: impl Fn(&Node) -> Result<T>) -> Result<Vec<T>> {
+    network.nodes()?.iter().map(read).collect()
+}
