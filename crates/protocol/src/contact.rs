@@ -67,7 +67,7 @@ impl Contact {
 }
 
 /// The newest verified contact of each node. Its owner decides who is worth keeping.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Book(BTreeMap<PublicKey, Contact>);
 
 impl Book {

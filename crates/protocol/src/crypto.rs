@@ -106,6 +106,12 @@ pub struct Nonces {
     drawn: u64,
 }
 
+impl fmt::Debug for Nonces {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} nonces drawn", self.drawn)
+    }
+}
+
 impl Nonces {
     /// `seed` must be fresh for every run of the program.
     pub fn new(seed: [u8; 32]) -> Self {

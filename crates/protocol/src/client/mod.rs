@@ -1,28 +1,47 @@
 //! Writing, confirming and reading, as a state machine.
-#![allow(unused, missing_docs)]
+//!
+//! A client caches all that it learns of the sections, and talks to holders directly. Each
+//! operation is a small machine of its own, which ends by itself within a minute or so. What they
+//! share is a map with its lookups, the rounds of confirmation, and what is known of each node's
+//! speed. An event costs the same however many operations are in flight.
 
+mod bootstrap;
+mod confirm;
+mod op;
 mod outcome;
 mod proof;
+mod read;
+mod speeds;
+mod stragglers;
+mod write;
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use bootstrap::Bootstrap;
+use op::{Input, Kind, Op, Shared};
 pub use outcome::{OpId, Outcome, ReadError, WriteError};
 pub use proof::{BadProof, Confirmed, Proof};
+use read::Read;
+use write::Write;
 
 use crate::chunk::Chunk;
 use crate::contact::Book;
-use crate::io::{CallId, CallResult, NetOp};
-use crate::map::Map;
-use crate::{Address, Contact, Hash, Network, Ticket, Time};
+use crate::crypto::Nonces;
+use crate::io::{CallId, CallResult, NetOp, earliest};
+use crate::map::{LookupError, Map, Navigator, tiles};
+use crate::{Address, Hash, Network, Prefix, Ticket, Time};
 
 /// What a client keeps between runs. One from another network is ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
     network: Hash,
+    /// The chunks of the last checkpoint that the map has moved up to.
+    checkpoint: Vec<Address>,
     map: Map,
-    contacts: Vec<Contact>,
+    book: Book,
 }
 
 /// What a client has done so far.
@@ -38,13 +57,22 @@ pub struct Stats {
     pub proof_bytes: u64,
 }
 
-/// A client. After any other call, drain every `poll_*`. Every operation ends by itself.
+/// A client. After any other call, drain every `poll_*`.
+#[derive(Debug)]
 pub struct Client {
-    map: Map,
-    book: Book,
+    shared: Shared,
+    /// As in [`Saved`].
+    checkpoint: Vec<Address>,
+    /// Until the ticket's checkpoint is in the map. No operation starts before that.
+    bootstrap: Option<Bootstrap>,
+    ops: BTreeMap<OpId, Op>,
+    timers: BTreeSet<(Time, OpId)>,
+    done: VecDeque<(OpId, Outcome)>,
+    issued: u64,
 }
 
 impl Client {
+    /// `network` is the ticket's. `seed` must be secret, and fresh for every run.
     pub fn new(
         now: Time,
         network: Network,
@@ -52,39 +80,192 @@ impl Client {
         saved: Option<Saved>,
         seed: [u8; 32],
     ) -> Self {
-        Self { map: Map::new(&network), book: Book::default() }
+        let sound = |saved: &Saved| {
+            saved.network == network.id()
+                && tiles(Prefix::ROOT, saved.map.anchors().keys().copied())
+        };
+        let (checkpoint, map, book) = saved.filter(sound).map_or_else(
+            || (Vec::new(), Map::new(&network), Book::default()),
+            |saved| (saved.checkpoint, saved.map, saved.book),
+        );
+        let mut nonces = Nonces::new(seed);
+        let peers = ticket.peers.clone();
+        let navigator = Navigator::new(network.clone(), map, book, peers, nonces.rng());
+        let wanted = !ticket.checkpoint.is_empty() && ticket.checkpoint != checkpoint;
+        Self {
+            shared: Shared::new(now, network, navigator, nonces),
+            checkpoint,
+            bootstrap: wanted.then(|| Bootstrap::new(ticket.checkpoint.clone())),
+            ops: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            done: VecDeque::new(),
+            issued: 0,
+        }
     }
+
+    /// Reads a chunk, or a range of it. Ends in [`Outcome::Read`].
     pub fn read(&mut self, now: Time, address: Address, range: Option<Range<u32>>) -> OpId {
-        OpId(0)
+        self.start(now, address, Kind::Read(Read::new(range)))
     }
+
+    /// Saves the chunk of `address`. With `ask_first`, each holder is offered the address before
+    /// the bytes, which pays when it probably has them. Ends in [`Outcome::Written`].
     pub fn write(&mut self, now: Time, address: Address, chunk: Chunk, ask_first: bool) -> OpId {
-        OpId(0)
+        let write = Write::new(address, self.shared.nonces.draw(), chunk, ask_first);
+        self.start(now, address, Kind::Write(Box::new(write)))
     }
+
+    /// Fetches the section of `address` afresh. Ends in [`Outcome::Located`].
     pub fn locate(&mut self, now: Time, address: Address) -> OpId {
-        OpId(0)
+        self.start(now, address, Kind::Locate)
     }
-    pub fn cancel(&mut self, op: OpId) {}
-    pub fn poll_done(&mut self) -> Option<(OpId, Outcome)> {
-        None
+
+    /// Drops an operation, which then has no outcome unless it has ended already.
+    pub fn cancel(&mut self, id: OpId) {
+        if let Some(op) = self.take(id) {
+            op.abandon(id, &mut self.shared);
+        }
     }
-    pub fn handle_reply(&mut self, now: Time, id: CallId, result: CallResult) {}
-    pub fn handle_timeout(&mut self, now: Time) {}
+
+    /// Takes the result of a call.
+    pub fn handle_reply(&mut self, now: Time, id: CallId, result: CallResult) {
+        self.shared.now = now;
+        if let Some(op) = self.shared.callers.remove(&id) {
+            self.step(op, Input::Reply(id, result));
+        } else if let Some(bootstrap) = self.bootstrap.as_mut().filter(|b| b.awaits(id)) {
+            bootstrap.handle_reply(&mut self.shared, id, result);
+        } else {
+            self.shared.handle_reply(id, result);
+        }
+        self.settle();
+    }
+
+    /// Does what is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.shared.now = now;
+        self.shared.handle_timeout();
+        if let Some(bootstrap) = &mut self.bootstrap {
+            bootstrap.handle_timeout(&mut self.shared);
+        }
+        while let Some(&(_, op)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.step(op, Input::Wake);
+        }
+        self.settle();
+    }
+
+    /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        earliest([
+            self.timers.first().map(|(due, _)| *due),
+            self.shared.navigator.poll_timeout(),
+            self.shared.rounds.poll_timeout(),
+            self.bootstrap.as_ref().and_then(Bootstrap::poll_timeout),
+        ])
     }
+
+    /// The next work for the transport.
     pub fn poll_net(&mut self) -> Option<NetOp> {
-        None
+        let op = self.shared.out.poll_net()?;
+        self.shared.stats.messages += u64::from(matches!(op, NetOp::Call { .. }));
+        Some(op)
     }
+
+    /// The next operation that has ended.
+    pub fn poll_done(&mut self) -> Option<(OpId, Outcome)> {
+        self.done.pop_front()
+    }
+
+    /// Whether a saved chunk is still on its way to its fifth holder. It is kind to wait a little
+    /// before exiting, but repair would make that copy too.
+    pub fn has_stragglers(&self) -> bool {
+        !self.shared.stragglers.is_empty()
+    }
+
+    /// All that has been verified.
     pub fn map(&self) -> &Map {
-        &self.map
+        self.shared.navigator.map()
     }
+
+    /// How to reach the members in the map.
     pub fn book(&self) -> &Book {
-        &self.book
+        self.shared.navigator.book()
     }
+
+    /// What to give the next run.
     pub fn saved(&self) -> Saved {
-        Saved { network: Hash([0; 32]), map: self.map.clone(), contacts: Vec::new() }
+        Saved {
+            network: self.shared.network.id(),
+            checkpoint: self.checkpoint.clone(),
+            map: self.map().clone(),
+            book: self.book().clone(),
+        }
     }
+
+    /// What the client has done so far.
     pub fn stats(&self) -> Stats {
-        Stats::default()
+        let (stats, received) = (self.shared.stats, self.shared.navigator.received());
+        let proof_bytes = stats.proof_bytes + received.bytes;
+        Stats { corrections: received.corrections, proof_bytes, ..stats }
+    }
+
+    fn start(&mut self, now: Time, address: Address, kind: Kind) -> OpId {
+        self.shared.now = now;
+        self.issued += 1;
+        let id = OpId(self.issued);
+        self.ops.insert(id, Op::new(now, address, kind));
+        match &mut self.bootstrap {
+            Some(bootstrap) => bootstrap.start(&mut self.shared),
+            None => self.step(id, Input::Start),
+        }
+        self.settle();
+        id
+    }
+
+    fn take(&mut self, id: OpId) -> Option<Op> {
+        let op = self.ops.remove(&id)?;
+        if let Some(due) = op.due() {
+            self.timers.remove(&(due, id));
+        }
+        Some(op)
+    }
+
+    /// Gives an operation an input, unless it has ended.
+    fn step(&mut self, id: OpId, input: Input) {
+        let Some(mut op) = self.take(id) else { return };
+        if let Some(outcome) = op.handle(id, &mut self.shared, input) {
+            op.abandon(id, &mut self.shared);
+            self.done.push_back((id, outcome));
+        } else {
+            self.timers.extend(op.due().map(|due| (due, id)));
+            self.ops.insert(id, op);
+        }
+    }
+
+    /// Passes the results of shared work to the operations that wait for them.
+    fn settle(&mut self) {
+        if let Some(result) = self.bootstrap.as_mut().and_then(Bootstrap::poll_done) {
+            self.handle_checkpoint(result);
+        }
+        while let Some((op, input)) = self.shared.poll_input() {
+            self.step(op, input);
+        }
+        // Only nodes keep steps, to prove their sections with.
+        self.shared.navigator.map_mut().take_steps();
+    }
+
+    /// Without its checkpoint a client would take a retired elder's word, so it does nothing.
+    fn handle_checkpoint(&mut self, result: Result<Map, LookupError>) {
+        match result {
+            Ok(checkpoint) => {
+                self.shared.navigator.map_mut().skip_to(&checkpoint);
+                self.checkpoint = self.bootstrap.take().map(Bootstrap::finish).unwrap_or_default();
+                let parked: Vec<_> = self.ops.keys().copied().collect();
+                parked.into_iter().for_each(|op| self.step(op, Input::Start));
+            }
+            Err(error) => {
+                let parked = std::mem::take(&mut self.ops).into_iter();
+                self.done.extend(parked.map(|(id, op)| (id, op.unstarted(error))));
+            }
+        }
     }
 }

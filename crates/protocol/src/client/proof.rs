@@ -24,7 +24,12 @@ pub struct Confirmed {
 impl Confirmed {
     /// What the elders sign.
     pub fn statement(&self) -> Confirmation {
-        Confirmation { slot: self.section.slot(), nonce: Hash::of("round", &self.covers) }
+        Confirmation { slot: self.section.slot(), nonce: Self::nonce(&self.covers) }
+    }
+
+    /// The nonce of a round.
+    pub(super) fn nonce(covers: &[Hash]) -> Hash {
+        Hash::of("round", covers)
     }
 }
 

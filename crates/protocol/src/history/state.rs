@@ -52,6 +52,13 @@ pub struct Mark {
     pub generation: Generation,
 }
 
+impl Mark {
+    /// Whether this claims a later generation for some of the addresses of `other`.
+    pub fn is_ahead_of(self, other: Self) -> bool {
+        self.generation > other.generation && self.prefix.overlaps(other.prefix)
+    }
+}
+
 /// All that the entries so far have made of a section.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {

@@ -10,7 +10,7 @@ use super::lineage::STEPS_PER_CORRECTION;
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
 use super::{Correction, Map, Rejected, seeds};
 use crate::contact::Book;
-use crate::history::{Generation, Mark};
+use crate::history::Generation;
 use crate::io::{CallId, CallResult, Outbox};
 use crate::wire::{Request, Response};
 use crate::{Address, Contact, Network, Peer, PublicKey, Time, codec};
@@ -255,8 +255,7 @@ impl Navigator {
     }
 
     fn ask(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup, ask: Ask) {
-        let (prefix, anchor) = self.map.anchor(&target);
-        let known = Mark { prefix, generation: anchor.generation };
+        let known = self.map.mark(&target);
         let request = Request::Map { address: target, since: ask.since };
         let id = out.call(ask.hop.peer.clone(), known, request, CALL_TIMEOUT);
         self.calls.insert(id, target);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Correction;
-use crate::history::{BadCertificate, Certified, Generation, Header, Section};
+use crate::history::{BadCertificate, Certified, Generation, Header, Mark, Section};
 use crate::{Address, Hash, Network, Prefix};
 
 /// The latest that is known of one prefix.
@@ -117,6 +117,12 @@ impl Map {
     pub fn anchor(&self, address: &Address) -> (Prefix, &Anchor) {
         let found = self.anchors.range(..=Prefix::of(address, Prefix::MAX_DEPTH)).next_back();
         found.map(|(prefix, anchor)| (*prefix, anchor)).expect("the anchors tile the space")
+    }
+
+    /// How far the section of `address` has been followed.
+    pub fn mark(&self, address: &Address) -> Mark {
+        let (prefix, anchor) = self.anchor(address);
+        Mark { prefix, generation: anchor.generation }
     }
 
     /// The latest section of `address`, if it is known in full.

@@ -1,0 +1,305 @@
+//! Reading one chunk, or one range of it.
+//!
+//! Bytes need no authority, as the address proves them. So a read goes at once to the copy that
+//! is expected to be fastest in the section as last seen, however stale that is. A miss moves on
+//! to the next copy, and so does a late answer, without giving up on it. When the holders and
+//! spares are used up, the read walks outward through the other members in XOR order.
+//!
+//! It says **"not found"** only when every holder and spare of a generation denies the chunk in
+//! that very generation, and a round that began during the read confirms it. A chunk saved before
+//! the read began was saved no later than that generation. Without such a verdict the read makes a
+//! few more passes, and then says "unavailable".
+//!
+//! A read of a range stands alone, so a chunk can be striped over its copies as several of these:
+//! [`Speeds`](super::speeds::Speeds) already spreads concurrent reads.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::ReadError;
+use super::op::{Cx, Input};
+use crate::history::{Generation, Section};
+use crate::io::{CallId, CallResult};
+use crate::network::HOLDERS;
+use crate::wire::{Reply, Request, Response};
+use crate::{Address, PublicKey};
+
+/// About as long as an HTTP client waits.
+const MAX_TIME: Duration = Duration::from_secs(30);
+/// Lets a whole chunk through at 0.4 Mbit/s. Nobody waits for it, thanks to the hedge.
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// With their pauses these take five seconds, which outlasts a handover or a node's restart.
+const PASSES: u32 = 8;
+/// A spare gets its copy later than the holders, so it is asked only if they are this much slower.
+const SPARE_HANDICAP: u32 = 3;
+/// One miss may be the fifth holder or a liar. Two mean that the chunk or the map is amiss.
+const SUSPICIOUS: usize = 2;
+/// Members asked at once on the walk outward. Most have nothing to send.
+const OUTWARD_WIDTH: usize = 4;
+/// Without credit for a hedge, a read waits this many times longer and then hedges anyway.
+const UNPAID_DELAY: u32 = 3;
+
+/// Shared work that a pass asks for at most once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Errand {
+    #[default]
+    Unasked,
+    Pending,
+    Done,
+}
+
+/// What the timer is set for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Waiting {
+    /// Only the read's deadline.
+    #[default]
+    Nothing,
+    Answer,
+    /// The answer is late, but there was no credit for a hedge.
+    LateAnswer,
+    NextPass,
+}
+
+/// One round of asking everybody.
+#[derive(Debug, Default)]
+struct Pass {
+    asked: BTreeSet<PublicKey>,
+    /// Calls that brought no bytes, or were late.
+    misses: usize,
+    /// Whether one of them was anything but a denial.
+    doubt: bool,
+    refresh: Errand,
+    confirm: Errand,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Read {
+    range: Option<Range<u32>>,
+    pass: Pass,
+    passes: u32,
+    waiting: Waiting,
+    /// Those who have said that they have no copy.
+    lacking: BTreeSet<PublicKey>,
+    denials: BTreeSet<(PublicKey, Generation)>,
+    confirmed: Vec<Section>,
+    no_quorum: bool,
+}
+
+impl Read {
+    pub fn new(range: Option<Range<u32>>) -> Self {
+        Self { range, ..Self::default() }
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Bytes, ReadError>> {
+        let ask_another = match input {
+            Input::Start if self.range.as_ref().is_some_and(Range::is_empty) => {
+                return Some(Ok(Bytes::new()));
+            }
+            Input::Start => true,
+            Input::Wake => self.wake(cx),
+            Input::Reply(id, result) => match self.handle_reply(cx, id, result) {
+                Some(bytes) => return Some(Ok(bytes)),
+                None => true,
+            },
+            Input::Refreshed(_) => {
+                self.pass.refresh = Errand::Done;
+                self.is_idle(cx)
+            }
+            Input::Confirmed(confirmed) => {
+                self.pass.confirm = Errand::Done;
+                self.no_quorum |= confirmed.is_none() && cx.map().section(&cx.op.address).is_some();
+                self.confirmed.extend(confirmed.map(|confirmed| confirmed.section.clone()));
+                self.is_idle(cx)
+            }
+        };
+        if self.is_denied(cx) {
+            return Some(Err(ReadError::NotFound));
+        }
+        if ask_another && self.waiting != Waiting::NextPass && !self.ask(cx) {
+            self.exhausted(cx);
+        }
+        let spent = self.passes >= PASSES && cx.op.calls.is_empty();
+        let deadline = cx.op.began + MAX_TIME;
+        cx.op.due = Some(cx.op.due.map_or(deadline, |due| due.min(deadline)));
+        (spent || cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable))
+    }
+
+    /// Whether every call that is still out is late.
+    fn is_idle(&self, cx: &Cx) -> bool {
+        cx.op.calls.is_empty() || self.waiting == Waiting::Nothing
+    }
+
+    /// Says whether to ask someone else.
+    fn wake(&mut self, cx: &mut Cx) -> bool {
+        match std::mem::take(&mut self.waiting) {
+            Waiting::NextPass => {
+                let asked = cx.op.calls.values().map(|sent| sent.to).collect();
+                self.pass = Pass { asked, ..Pass::default() };
+            }
+            Waiting::Nothing => return false,
+            _ if cx.op.calls.is_empty() => {}
+            Waiting::Answer if !cx.shared.speeds.take_hedge() => {
+                self.waiting = Waiting::LateAnswer;
+                cx.wake_after(cx.shared.speeds.hedge_after() * UNPAID_DELAY);
+                return false;
+            }
+            Waiting::Answer | Waiting::LateAnswer => {
+                cx.shared.stats.hedges += 1;
+                self.pass.misses += 1;
+                self.pass.doubt = true;
+            }
+        }
+        true
+    }
+
+    /// Gives the bytes, if the reply has the right ones.
+    fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) -> Option<Bytes> {
+        let (sent, address) = (cx.receive(id, &result), cx.op.address);
+        let (now, speeds) = (cx.shared.now, &mut cx.shared.speeds);
+        let mut denied = false;
+        match result {
+            Err(_) => speeds.failed(now, sent.to),
+            Ok(Reply { response: Response::Refused(_), .. }) => speeds.refused(now, sent.to),
+            Ok(Reply { response: Response::Absent { denies }, mark }) => {
+                denied = denies && mark.prefix.covers(&address);
+                self.denials.extend(denied.then_some((sent.to, mark.generation)));
+                self.lacking.insert(sent.to);
+            }
+            Ok(Reply { response, .. }) => match self.verify(address, response) {
+                None => speeds.lied(now, sent.to),
+                Some(bytes) => {
+                    speeds.delivered(now, sent.to, now - sent.at);
+                    for loser in cx.op.calls.values().filter(|other| other.at < sent.at) {
+                        speeds.overtaken(now, loser.to, now - loser.at);
+                    }
+                    return Some(bytes);
+                }
+            },
+        }
+        self.pass.misses += 1;
+        self.pass.doubt |= !denied;
+        None
+    }
+
+    fn verify(&self, address: Address, response: Response) -> Option<Bytes> {
+        match (response, &self.range) {
+            (Response::Whole(bytes), None) => {
+                Some(bytes).filter(|b| Address::of_chunk(b) == address)
+            }
+            (Response::Slice(slice), Some(range)) => slice.verify(address, range).ok(),
+            _ => None,
+        }
+    }
+
+    /// Whether "not found" is proved.
+    fn is_denied(&self, cx: &Cx) -> bool {
+        let proves = |section: &Section| {
+            let denies = |key| self.denials.contains(&(key, section.generation));
+            section.prefix().covers(&cx.op.address) && copies(cx, section).into_iter().all(denies)
+        };
+        self.confirmed.iter().any(proves) && !cx.map().is_forked(&cx.op.address)
+    }
+
+    /// Asks whoever is next, and says whether there was anyone.
+    fn ask(&mut self, cx: &mut Cx) -> bool {
+        let anchor = cx.map().anchor(&cx.op.address).1;
+        let current = anchor.section().is_some();
+        let Some(section) = anchor.last_seen.clone() else { return false };
+        if self.pass.misses >= SUSPICIOUS && (self.pass.doubt || cx.op.ahead.is_some()) {
+            self.refresh(cx);
+        } else if !current {
+            cx.nudge();
+        }
+        let copies = copies(cx, &section);
+        let deniers = copies.iter().filter(|key| self.has_denied(key)).count();
+        if current
+            && deniers == copies.len()
+            && self.pass.confirm == Errand::Unasked
+            && !self.no_quorum
+        {
+            self.pass.confirm = Errand::Pending;
+            let nonce = cx.shared.nonces.draw();
+            cx.confirm(nonce);
+        }
+        let mut next = self.fastest(cx, &copies);
+        if deniers < SUSPICIOUS {
+            next.truncate(1);
+        }
+        if next.is_empty() && (self.pass.doubt || self.no_quorum) {
+            next = self.outward(cx, &section);
+        }
+        for key in &next {
+            self.pass.asked.insert(*key);
+            let request = Request::Read { address: cx.op.address, range: self.range.clone() };
+            cx.call(*key, request, CALL_TIMEOUT);
+            self.waiting = Waiting::Answer;
+            cx.wake_after(cx.shared.speeds.hedge_after());
+        }
+        !next.is_empty()
+    }
+
+    fn has_denied(&self, key: &PublicKey) -> bool {
+        self.denials.range((*key, 0)..=(*key, Generation::MAX)).next().is_some()
+    }
+
+    fn can_ask(&self, cx: &Cx, key: &PublicKey) -> bool {
+        !self.pass.asked.contains(key) && cx.shared.navigator.book().get(key).is_some()
+    }
+
+    /// The copies that are still to be asked, the most promising first.
+    fn fastest(&self, cx: &mut Cx, copies: &[PublicKey]) -> Vec<PublicKey> {
+        let mut ranked: Vec<_> = (copies.iter().enumerate())
+            .filter(|(_, key)| self.can_ask(cx, key))
+            .map(|(rank, key)| (if rank < HOLDERS { 1 } else { SPARE_HANDICAP }, *key))
+            .collect();
+        // Or all new clients would pick the same holder of a popular chunk.
+        cx.shared.rng.shuffle(&mut ranked);
+        ranked.sort_by_cached_key(|(handicap, key)| {
+            cx.shared.speeds.cost(cx.shared.now, key) * *handicap
+        });
+        ranked.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// The closest members that may yet have a copy. A newcomer may, as it keeps its disk.
+    fn outward(&self, cx: &Cx, section: &Section) -> Vec<PublicKey> {
+        let mut members: Vec<_> = (section.members.iter())
+            .filter(|(_, member)| {
+                self.can_ask(cx, &member.key) && !self.lacking.contains(&member.key)
+            })
+            .map(|(address, member)| (address.distance(&cx.op.address), member.key))
+            .collect();
+        members.sort_unstable();
+        let width = OUTWARD_WIDTH.saturating_sub(cx.op.calls.len()).max(1);
+        members.into_iter().take(width).map(|(_, key)| key).collect()
+    }
+
+    fn refresh(&mut self, cx: &mut Cx) {
+        if self.pass.refresh == Errand::Unasked {
+            self.pass.refresh = Errand::Pending;
+            cx.refresh();
+        }
+    }
+
+    /// Nobody is left to ask. The pass ends once nothing more can be expected of it.
+    fn exhausted(&mut self, cx: &mut Cx) {
+        if !self.is_idle(cx) || self.pass.confirm == Errand::Pending {
+            return;
+        }
+        self.refresh(cx);
+        if self.pass.refresh == Errand::Done {
+            self.passes += 1;
+            self.waiting = Waiting::NextPass;
+            let pause = if self.passes < PASSES { cx.backoff(self.passes - 1) } else { MAX_TIME };
+            cx.wake_after(pause);
+        }
+    }
+}
+
+/// The holders and then the spares.
+fn copies(cx: &Cx, section: &Section) -> Vec<PublicKey> {
+    let copies = section.closest(&cx.op.address, cx.shared.network.params().copies());
+    copies.into_iter().map(|(_, key)| key).collect()
+}
