@@ -200,3 +200,67 @@ impl Schedule {
         self.free_at = self.free_at.max(earliest) + time;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    async fn pass(pacer: &Pacer, priority: Priority, mut len: usize) {
+        let mut transfer = pacer.transfer(priority, len);
+        while len > 0 {
+            len -= transfer.piece(len).await;
+        }
+    }
+
+    /// What gets through in ten seconds, with endless transfers of these priorities.
+    async fn contest(rate: u64, priorities: &[Priority]) -> Tally {
+        let pacer = Arc::new(Pacer::new(Some(rate)));
+        for &priority in priorities {
+            let pacer = pacer.clone();
+            tokio::spawn(async move { pass(&pacer, priority, usize::MAX).await });
+        }
+        sleep(Duration::from_secs(10)).await;
+        pacer.tally()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_limit_is_kept_and_used_at_any_rate() {
+        for rate in [20_000, 2_500_000, 100_000_000] {
+            let passed = contest(rate, &[Priority::Spare; 3]).await.spare;
+            assert!((9 * rate..10 * rate).contains(&passed), "{passed} at {rate}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn readers_slow_urgent_repair_but_do_not_starve_it() {
+        let mut priorities = vec![Priority::Reader; 20];
+        priorities.extend([Priority::Urgent, Priority::Spare, Priority::Scrub]);
+        let Tally { reader, urgent, spare, scrub, .. } = contest(200_000, &priorities).await;
+        assert!((2 * urgent..4 * urgent).contains(&reader), "{reader} and {urgent}");
+        assert!(urgent > 10 * spare && spare > scrub && scrub > 0, "{urgent}, {spare} and {scrub}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn agreement_never_waits_and_the_others_pay_for_it() {
+        let (pacer, start) = (Pacer::new(Some(20_000)), Instant::now());
+        pass(&pacer, Priority::Agreement, 20_000).await;
+        pass(&pacer, Priority::Agreement, 10_000).await;
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        pass(&pacer, Priority::Reader, 1000).await;
+        assert!(start.elapsed() >= Duration::from_millis(1500));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_transfer_overtakes_a_long_one() {
+        let pacer = Pacer::new(Some(20_000));
+        tokio::select! {
+            biased;
+            () = pass(&pacer, Priority::Reader, 100_000) => panic!("the long one ended first"),
+            () = pass(&pacer, Priority::Reader, 50_000) => assert!(pacer.tally().reader < 55_000),
+        }
+    }
+}

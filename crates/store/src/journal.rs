@@ -184,7 +184,8 @@ impl JournalFile {
 
 fn builder() -> redb::Builder {
     let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES);
+    // Without the check, redb trusts its pages, and a flipped bit is a panic or a false vote.
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
 }
 

@@ -1,0 +1,67 @@
+//! Calls and notes between honest parties.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use sectionstore_net::{Config, Incoming};
+use sectionstore_protocol::io::{CallError, NetOp};
+use sectionstore_protocol::wire::{Request, Response};
+
+use crate::party::*;
+
+#[tokio::test]
+async fn a_request_arrives_whole_with_its_origin() {
+    let (mut caller, mut callee) = (Party::node(0).await, Party::node(1).await);
+    for len in [0, 1, MIB] {
+        caller.begin(&callee.peer, write(len));
+        let Incoming::Request(_, origin, call) = callee.next().await else { panic!() };
+        assert_eq!((origin.key, origin.ip), (caller.peer.key, Some(Ipv4Addr::LOCALHOST.into())));
+        assert_eq!(call.request, write(len));
+    }
+}
+
+#[tokio::test]
+async fn a_client_with_more_calls_than_streams_gets_every_reply() {
+    let node = Party::node(1).await.serve();
+    let Config { network, key, .. } = config(0);
+    let mut client = Party::new(Config::client(network, key, std::slice::from_ref(&node))).await;
+    assert!(client.transport.sockets().iter().all(|socket| socket.ip().is_loopback()));
+    for _ in 0..500 {
+        client.begin(&node, read(20_000));
+    }
+    for _ in 0..500 {
+        assert_eq!(client.result().await.1.unwrap().response, Response::Whole(bytes(20_000)));
+    }
+    assert_eq!(client.transport.stats().dials, 1);
+    assert!(client.transport.stats().bytes_received > 500 * 20_000);
+}
+
+#[tokio::test]
+async fn a_party_can_call_itself() {
+    let mut party = Party::node(0).await;
+    party.begin(&party.peer.clone(), Request::Ping);
+    let (id, request) = party.request().await;
+    party.answer(id, &request);
+    assert_eq!(party.result().await.1.unwrap().response, PONG);
+}
+
+#[tokio::test]
+async fn a_call_that_gets_no_answer_times_out() {
+    let (mut caller, silent) = (Party::node(0).await, Party::node(1).await);
+    let id = caller.begin_within(&silent.peer, Request::Ping, Duration::from_millis(300));
+    assert_eq!(caller.result().await, (id, Err(CallError::TimedOut)));
+}
+
+#[tokio::test]
+async fn notes_to_a_dead_peer_are_bounded_and_hold_up_no_others() {
+    let (mut sender, mut live) = (Party::node(0).await, Party::node(1).await);
+    let hole = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let dead = peer_at(2, vec![hole.local_addr().unwrap()]);
+    for _ in 0..1000 {
+        sender.transport.execute(NetOp::Notify { to: dead.clone(), note: note() });
+    }
+    assert!(sender.transport.stats().refused > 500);
+    sender.transport.execute(NetOp::Notify { to: live.peer.clone(), note: note() });
+    let Incoming::Note(from, received) = live.next().await else { panic!() };
+    assert_eq!((from, received), (sender.peer.key, note()));
+}

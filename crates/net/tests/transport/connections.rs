@@ -1,0 +1,95 @@
+//! How connections begin, are shared, and are replaced.
+
+use std::net::Ipv4Addr;
+
+use sectionstore_net::{Config, Transport};
+use sectionstore_protocol::Params;
+use sectionstore_protocol::Peer;
+use sectionstore_protocol::io::CallError;
+use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::wire::Request;
+use tokio::runtime::Runtime;
+
+use crate::party::*;
+
+/// Stands for a process: when the runtime is dropped, its party goes without a word.
+fn process(config: Config) -> (Runtime, Peer) {
+    let runtime = Runtime::new().unwrap();
+    let peer = runtime.block_on(async { Party::new(config).await.serve() });
+    (runtime, peer)
+}
+
+fn reach_again(same_port: bool) {
+    let runtime = Runtime::new().unwrap();
+    let mut caller = runtime.block_on(Party::node(0));
+    let (first, peer) = process(config(1));
+    runtime.block_on(caller.ping(&peer));
+    drop(first);
+    let listen = if same_port { peer.reach.sockets[0] } else { config(1).listen };
+    let (_second, peer) = process(Config { listen, ..config(1) });
+    assert_eq!(caller.transport.stats().connections, 1, "the caller has not been told");
+    runtime.block_on(caller.ping(&peer));
+    runtime.block_on(until(|| caller.transport.stats().connections == 1));
+}
+
+#[test]
+fn a_peer_that_restarts_is_reached_by_the_first_call() {
+    reach_again(true);
+}
+
+#[test]
+fn a_peer_that_restarts_elsewhere_is_reached_by_the_first_call() {
+    reach_again(false);
+}
+
+#[tokio::test]
+async fn an_empty_reach_uses_only_the_connection_that_the_peer_dialled() {
+    let (mut first, mut second) = (Party::node(0).await, Party::node(1).await);
+    let nowhere = peer_at(0, vec![]);
+    assert_eq!(second.call(&nowhere, Request::Ping).await, Err(CallError::Unreachable));
+    let peer = second.peer.clone();
+    second.serve_during(first.ping(&peer)).await;
+    first.serve_during(second.ping(&nowhere)).await;
+    let stats = second.transport.stats();
+    assert_eq!((stats.dials, stats.connections), (0, 1));
+}
+
+#[tokio::test]
+async fn crossed_dials_lose_no_call() {
+    let (mut first, mut second) = (Party::node(0).await, Party::node(1).await);
+    first.begin(&second.peer, Request::Ping);
+    second.begin(&first.peer, Request::Ping);
+    let (at_first, at_second) = (first.request().await, second.request().await);
+    first.answer(at_first.0, &at_first.1);
+    second.answer(at_second.0, &at_second.1);
+    assert!(first.result().await.1.is_ok() && second.result().await.1.is_ok());
+}
+
+#[tokio::test]
+async fn another_network_or_another_key_is_unreachable() {
+    let network = Cast::new(Params { spares: 1, ..Params::default() }).network;
+    let foreign = Party::new(Config { network, ..config(1) }).await.serve();
+    let impostor = peer_at(3, Party::node(2).await.serve().reach.sockets.clone());
+    let mut caller = Party::node(0).await;
+    for peer in [foreign, impostor] {
+        assert_eq!(caller.call(&peer, Request::Ping).await, Err(CallError::Unreachable));
+    }
+}
+
+#[tokio::test]
+async fn a_port_in_use_is_a_clear_error() {
+    let taken = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let listen = taken.local_addr().unwrap();
+    let error = Transport::bind(Config { listen, ..config(0) }).await.err().unwrap().to_string();
+    assert!(error.contains(&listen.to_string()) && error.contains("in use"), "{error}");
+}
+
+#[tokio::test]
+async fn an_unused_connection_is_closed_and_dialled_again_when_needed() {
+    let (mut caller, peer) = (Party::node(0).await, Party::node(1).await.serve());
+    caller.ping(&peer).await;
+    tokio::time::sleep(2 * PATIENCE).await;
+    until(|| caller.transport.stats().connections == 0).await;
+    caller.ping(&peer).await;
+    assert_eq!(caller.transport.stats().dials, 2);
+}

@@ -1,0 +1,173 @@
+//! Peers that break the rules or flood.
+
+use iroh::dns::DnsResolver;
+use iroh::endpoint::{Connection, NetReportConfig, presets};
+use iroh::{Endpoint, EndpointAddr, EndpointId};
+use sectionstore_net::{Config, Incoming};
+use sectionstore_protocol::history::Mark;
+use sectionstore_protocol::io::{CallError, NetOp};
+use sectionstore_protocol::wire::{self, Call, Note, Notice, Priority, Refusal, Request, Response};
+use sectionstore_protocol::{Address, Peer, codec};
+
+use crate::party::*;
+
+const BUSY: Response = Response::Refused(Refusal::Busy);
+
+fn alpn(version: u32) -> Vec<u8> {
+    format!("sectionstore/{version}/{}", config(0).network.id()).into_bytes()
+}
+
+/// A bare endpoint, which can send anything.
+async fn rogue(number: u32) -> Endpoint {
+    let Config { key, listen, .. } = config(number);
+    let builder = Endpoint::builder(presets::Minimal)
+        .secret_key(iroh::SecretKey::from_bytes(&key.into()))
+        .alpns(vec![alpn(wire::VERSION)])
+        .net_report_config(NetReportConfig::minimal())
+        .dns_resolver(DnsResolver::builder().disable_fallback().build())
+        .clear_ip_transports();
+    builder.bind_addr(listen).unwrap().bind().await.unwrap()
+}
+
+async fn dial(from: &Endpoint, to: &Peer, version: u32) -> Option<Connection> {
+    let address = EndpointAddr::new(EndpointId::from_bytes(&to.key.0).unwrap());
+    from.connect(address.with_ip_addr(to.reach.sockets[0]), &alpn(version)).await.ok()
+}
+
+fn frame(priority: u8, message_len: usize, payload_len: usize, rest: &[u8]) -> Vec<u8> {
+    let lens = [message_len, payload_len].map(|len| (len as u32).to_le_bytes());
+    [&[priority], lens.as_flattened(), rest].concat()
+}
+
+fn bad_frames() -> Vec<Vec<u8>> {
+    let call = |request| codec::encode(&Call { known: Mark::default(), request });
+    let (ping, read) = (call(Request::Ping), call(read(1)));
+    let padded = [&ping[..], &[0]].concat();
+    vec![
+        vec![],
+        vec![0; 4],
+        frame(9, ping.len(), 0, &ping),
+        frame(0, 5, 0, &[0xff; 5]),
+        frame(0, ping.len() + 1, 0, &ping),
+        frame(0, ping.len(), 0, &padded),
+        frame(0, ping.len(), 1, &padded),
+        frame(Priority::Agreement as u8, read.len(), 0, &read),
+        frame(0, wire::MAX_CONTROL_BYTES + 1, 0, &[]),
+        frame(1, 0, 2 * MIB, &[]),
+        frame(1, u32::MAX as usize, u32::MAX as usize, &[]),
+    ]
+}
+
+#[tokio::test]
+async fn another_wire_version_fails_the_handshake() {
+    let (rogue, node) = (rogue(0).await, Party::node(1).await.serve());
+    assert!(dial(&rogue, &node, wire::VERSION + 1).await.is_none());
+    assert!(dial(&rogue, &node, wire::VERSION).await.is_some());
+}
+
+#[tokio::test]
+async fn malformed_and_oversized_requests_never_reach_the_machine() {
+    let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
+    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    for frame in bad_frames() {
+        let (mut to, mut from) = connection.open_bi().await.unwrap();
+        to.write_all(&frame).await.unwrap();
+        drop(to);
+        assert!(from.read_to_end(100).await.is_err(), "{frame:?}");
+    }
+    until(|| node.transport.stats().malformed == bad_frames().len() as u64).await;
+    assert!(node.transport.try_next().is_none());
+    Party::node(2).await.ping(&node.serve()).await;
+}
+
+#[tokio::test]
+async fn an_oversized_frame_is_refused_on_its_header_alone() {
+    let (rogue, node) = (rogue(0).await, Party::node(1).await);
+    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let (mut to, _from) = connection.open_bi().await.unwrap();
+    to.write_all(&frame(1, 100, 2 * MIB, &[])).await.unwrap();
+    until(|| node.transport.stats().malformed == 1).await;
+}
+
+#[tokio::test]
+async fn a_malformed_or_oversized_reply_is_an_error() {
+    let (rogue, mut caller) = (rogue(1).await, Party::node(0).await);
+    let peer = peer_at(1, rogue.bound_sockets());
+    tokio::spawn(async move {
+        let connection = rogue.accept().await.unwrap().await.unwrap();
+        for frame in bad_frames() {
+            let (mut to, mut from) = connection.accept_bi().await.unwrap();
+            from.read_to_end(100).await.unwrap();
+            to.write_all(&frame).await.unwrap();
+        }
+        connection.closed().await;
+    });
+    for _ in bad_frames() {
+        assert_eq!(caller.call(&peer, Request::Ping).await, Err(CallError::Malformed));
+    }
+}
+
+#[tokio::test]
+async fn strangers_who_hold_all_their_room_crowd_out_no_member() {
+    let (mut node, mut member) = (Party::node(0).await, Party::node(1).await);
+    node.transport.set_members([member.peer.key].into());
+    let (peer, mut held) = (node.peer.clone(), Vec::new());
+    for number in 10..14 {
+        let rogue = rogue(number).await;
+        let connection = dial(&rogue, &peer, wire::VERSION).await.unwrap();
+        for _ in 0..100 {
+            let (mut to, from) = connection.open_bi().await.unwrap();
+            to.write_all(&frame(0, wire::MAX_CONTROL_BYTES, 0, &[])).await.unwrap();
+            held.push((rogue.clone(), to, from));
+        }
+    }
+    until(|| node.transport.stats().refused > 300).await;
+
+    let notice = Notice::Suspect(vec![Address([1; 32]); 10_000]);
+    member.transport.execute(NetOp::Notify { to: peer.clone(), note: Note { notice, ..note() } });
+    assert!(matches!(node.next().await, Incoming::Note(..)));
+    let mut stranger = Party::node(2).await;
+    let calls = async {
+        assert_eq!(member.call(&peer, write(MIB)).await.unwrap().response, PONG);
+        assert_eq!(stranger.call(&peer, write(MIB)).await.unwrap().response, BUSY);
+        stranger.ping(&peer).await;
+    };
+    node.serve_during(calls).await;
+    // Senders that have stalled are cut off, and their room is free again.
+    for (_, _, from) in &mut held {
+        assert!(from.read_to_end(100).await.is_err());
+    }
+    assert_eq!(node.serve_during(stranger.call(&peer, write(MIB))).await.unwrap().response, PONG);
+}
+
+#[tokio::test]
+async fn replies_that_cannot_leave_are_bounded() {
+    let slow = Config { upload: Some(20_000), ..config(1) };
+    let (mut reader, node) = (Party::node(0).await, Party::new(slow).await.serve());
+    for _ in 0..60 {
+        reader.begin(&node, read(MIB));
+    }
+    for _ in 0..30 {
+        assert_eq!(reader.result().await.1.unwrap().response, BUSY);
+    }
+}
+
+#[tokio::test]
+async fn a_member_is_heard_before_strangers_who_asked_first() {
+    let (mut node, mut member, mut stranger) =
+        (Party::node(0).await, Party::node(1).await, Party::node(2).await);
+    node.transport.set_members([member.peer.key].into());
+    let heard = |node: &Party| node.transport.stats().messages_received.agreement;
+    member.begin(&node.peer, Request::Ping);
+    until(|| heard(&node) > 0).await;
+    let ping_bytes = heard(&node);
+    node.request().await;
+    for _ in 0..100 {
+        stranger.begin(&node.peer, Request::Ping);
+    }
+    until(|| heard(&node) == 101 * ping_bytes).await;
+    member.begin(&node.peer, Request::Ping);
+    until(|| heard(&node) == 102 * ping_bytes).await;
+    let Incoming::Request(_, origin, _) = node.next().await else { panic!() };
+    assert_eq!(origin.key, member.peer.key);
+}

@@ -1,0 +1,80 @@
+//! Limits, priorities and cancellation. Times are only ever asserted to be long enough.
+
+use std::time::{Duration, Instant};
+
+use sectionstore_net::Config;
+use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::wire::Request;
+
+use crate::party::*;
+
+const RATE: u64 = 200_000;
+
+/// Moves two seconds' worth in four calls.
+async fn assert_kept(caller: Config, callee: Config, request: fn(usize) -> Request) {
+    let (mut caller, callee) = (Party::new(caller).await, Party::new(callee).await.serve());
+    let start = Instant::now();
+    for _ in 0..4 {
+        caller.begin(&callee, request(RATE as usize / 2));
+    }
+    while start.elapsed() < Duration::from_secs(1) {
+        let stats = caller.transport.stats();
+        // Each of the four senders may be a window of an eighth of a second ahead.
+        let allowed = RATE as f64 * (start.elapsed().as_secs_f64() + 0.7);
+        assert!((stats.bytes_sent.max(stats.bytes_received) as f64) < allowed, "{stats:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    for _ in 0..4 {
+        caller.result().await.1.unwrap();
+    }
+    assert!(start.elapsed() > Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn both_limits_hold_for_requests_and_for_replies() {
+    let up = |number| Config { upload: Some(RATE), ..config(number) };
+    let down = |number| Config { download: Some(RATE), ..config(number) };
+    tokio::join!(
+        assert_kept(up(0), config(1), write),
+        assert_kept(config(0), down(1), write),
+        assert_kept(config(0), up(1), read),
+        assert_kept(down(0), config(1), read),
+    );
+}
+
+#[tokio::test]
+async fn a_probe_overtakes_minutes_of_bulk_on_the_same_connection() {
+    let slow = Config { upload: Some(20_000), download: Some(20_000), ..config(1) };
+    let (mut caller, callee) = (Party::node(0).await, Party::new(slow).await.serve());
+    let chunk = write(MIB);
+    for _ in 0..8 {
+        caller.begin(&callee, read(MIB));
+    }
+    for _ in 0..200 {
+        caller.begin(&callee, chunk.clone());
+    }
+    until(|| caller.transport.stats().bytes_received > 20_000).await;
+    caller.ping(&callee).await;
+}
+
+#[tokio::test]
+async fn a_cancelled_transfer_stops_and_frees_the_link() {
+    // The last call is the longest, so it would wait a minute for the others if they went on.
+    let slow = Config { upload: Some(20_000), ..config(1) };
+    let (mut caller, mut callee) = (Party::node(0).await, Party::new(slow).await);
+    let peer = callee.peer.clone();
+    let cancelled = async {
+        let calls: Vec<_> = (0..40).map(|_| caller.begin(&peer, read(30_000))).collect();
+        until(|| caller.transport.stats().bytes_received > 10_000).await;
+        calls.into_iter().for_each(|id| caller.transport.execute(NetOp::Cancel(id)));
+        let id = caller.begin(&peer, read(40_000));
+        while let (ended, Ok(_)) = caller.result().await {
+            if ended == id {
+                return;
+            }
+        }
+        panic!("the last call waited behind the cancelled ones");
+    };
+    callee.serve_during(cancelled).await;
+    assert!(callee.transport.stats().messages_sent.reader < 300_000);
+}

@@ -1,0 +1,212 @@
+//! A node's folder on a real file system.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::disk::{DiskError, Identity, Record};
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::testing::{Cast, key};
+use sectionstore_protocol::{Address, Invite, Params, codec};
+use sectionstore_store::{Store, StoreError};
+use tempfile::{TempDir, tempdir};
+
+fn cast() -> Cast {
+    Cast::new(Params::default())
+}
+
+fn fresh() -> (TempDir, Store) {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path(), Some(&cast().invite(1, None))).unwrap();
+    (dir, store)
+}
+
+fn chunk(len: u32) -> (Address, Chunk) {
+    let bytes: bytes::Bytes = (0..len).map(|at| (at % 251) as u8).collect();
+    let (cast, address) = (cast(), Address::of_chunk(&bytes));
+    (address, Chunk { stamp: cast.grant().stamp(&cast.network, address), bytes })
+}
+
+fn file_of(dir: &Path, address: Address) -> PathBuf {
+    dir.join("chunks").join(address.to_string())
+}
+
+#[test]
+fn a_node_keeps_its_key_and_port_and_takes_a_newer_ticket() {
+    let (dir, mut store) = fresh();
+    store.remember_port(4321).unwrap();
+    let key = store.identity.key.clone();
+    drop(store);
+    let mut invite = cast().invite(1, None);
+    invite.ticket.checkpoint.push(Address([1; 32]));
+    Store::open(dir.path(), Some(&invite)).unwrap();
+    let mut store = Store::open(dir.path(), None).unwrap();
+    assert_eq!(store.port().unwrap(), Some(4321));
+    assert_eq!(store.identity, Identity { key, invite });
+}
+
+#[test]
+fn a_founder_gets_the_key_that_it_was_given_and_only_once() {
+    let dir = tempdir().unwrap();
+    let identity = Identity { key: key("node", 0), invite: cast().invite(0, None) };
+    Store::create(dir.path(), &identity).unwrap();
+    assert!(matches!(Store::create(dir.path(), &identity), Err(StoreError::Exists(_))));
+    assert_eq!(Store::open(dir.path(), None).unwrap().identity, identity);
+}
+
+#[test]
+fn losing_the_journal_loses_the_key_but_not_the_chunks() {
+    let ((dir, store), (address, chunk)) = (fresh(), chunk(10));
+    store.chunks.put(address, &chunk).unwrap();
+    let old = store.identity.clone();
+    drop(store);
+    fs::remove_file(dir.path().join("journal.redb")).unwrap();
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::NoInvite(_))));
+    let foreign = Cast::new(Params { spares: 1, ..Params::default() }).invite(1, None);
+    assert!(matches!(Store::open(dir.path(), Some(&foreign)), Err(StoreError::OtherNetwork(_))));
+    let store = Store::open(dir.path(), Some(&old.invite)).unwrap();
+    assert_ne!(store.identity.key, old.key);
+    assert_eq!(store.chunks.get(address), Ok(chunk));
+}
+
+#[test]
+fn a_folder_in_use_is_refused_until_all_of_it_is_let_go() {
+    let (dir, Store { chunks, journal, .. }) = fresh();
+    drop(journal);
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::InUse(_))));
+    drop(chunks);
+    Store::open(dir.path(), None).unwrap();
+}
+
+#[test]
+fn a_wrong_invite_is_refused_and_changes_nothing() {
+    let (dir, store) = fresh();
+    let identity = store.identity.clone();
+    drop(store);
+    let open = |invite: Invite| Store::open(dir.path(), Some(&invite)).unwrap_err();
+    let foreign = Cast::new(Params { spares: 1, ..Params::default() }).invite(1, None);
+    assert!(matches!(open(foreign), StoreError::OtherNetwork(_)));
+    assert!(matches!(open(cast().invite(2, None)), StoreError::OtherInvite(_)));
+    let forged = Invite { key: key("forger", 0), ..cast().invite(1, None) };
+    assert!(matches!(open(forged), StoreError::ForgedInvite));
+    assert_eq!(Store::open(dir.path(), None).unwrap().identity, identity);
+
+    let mistyped = dir.path().join("mistyped");
+    assert!(matches!(Store::open(&mistyped, None), Err(StoreError::NoInvite(_))));
+    assert!(!mistyped.exists());
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let (dir, store) = fresh();
+    drop(store);
+    fs::write(dir.path().join("format"), "sectionstore 2\nsomething new\n").unwrap();
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::NewerFormat(_))));
+}
+
+#[test]
+fn the_key_is_private_and_is_refused_if_it_is_not() {
+    let (dir, store) = fresh();
+    drop(store);
+    let journal = dir.path().join("journal.redb");
+    assert_eq!(fs::metadata(&journal).unwrap().permissions().mode() & 0o777, 0o600);
+    fs::set_permissions(&journal, fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::Exposed(_))));
+}
+
+#[test]
+fn a_damaged_journal_is_an_error() {
+    let (dir, store) = fresh();
+    drop(store);
+    let journal = dir.path().join("journal.redb");
+    let sound = fs::read(&journal).unwrap();
+    let scrambled = (sound.iter().enumerate()).map(|(at, b)| b ^ u8::from(at > 4096)).collect();
+    for damaged in [vec![], vec![7; 10_000], sound[..5000].to_vec(), scrambled] {
+        fs::write(&journal, &damaged).unwrap();
+        let error = Store::open(dir.path(), None).unwrap_err();
+        assert!(matches!(error, StoreError::Damaged(..)), "{} bytes: {error}", damaged.len());
+    }
+}
+
+#[test]
+fn the_journal_gives_back_what_was_appended() {
+    let ((dir, mut store), mut cast) = (fresh(), cast());
+    let (entries, head) = cast.grow(&Section::genesis(&cast.network), 1..4);
+    let (steps, gaps): (Vec<_>, _) =
+        (entries.iter().map(|entry| entry.certified.clone()).collect(), [head.head()].into());
+    store.journal.append(&[Record::Step(steps[0].clone()), Record::Gaps(gaps)]).unwrap();
+    drop(store);
+    let mut records: Vec<_> = entries.iter().cloned().map(Record::Entry).collect();
+    records.extend([Record::Step(steps[1].clone()), Record::Head(head.clone())]);
+    Store::open(dir.path(), None).unwrap().journal.append(&records).unwrap();
+
+    let mut file = Store::open(dir.path(), None).unwrap().journal;
+    let journal = file.load().unwrap();
+    assert_eq!((journal.steps, journal.head), (steps, Some(head.clone())));
+    assert_eq!(journal.gaps, [head.head()].into());
+    let (last, first) = (entries[1].clone(), entries[0].clone());
+    assert_eq!(file.entries(head.head(), 0).unwrap(), std::slice::from_ref(&last));
+    assert_eq!(file.entries(head.head(), codec::encoded_len(&last)).unwrap(), [last, first]);
+    assert_eq!(file.entries(cast.network.id(), usize::MAX).unwrap(), []);
+}
+
+#[test]
+fn chunks_of_every_shape_are_listed_read_sliced_and_deleted() {
+    let (dir, Store { chunks, .. }) = fresh();
+    for len in [0, 1, 16_383, 16_384, 16_385, 32_768, 32_769, 100_000, 1 << 20] {
+        let (address, chunk) = chunk(len);
+        assert_eq!(chunks.get(address), Err(DiskError::Missing));
+        chunks.put(address, &chunk).unwrap();
+        assert_eq!(chunks.list().unwrap(), [(address, len)]);
+        assert!(fs::read(file_of(dir.path(), address)).unwrap().starts_with(&chunk.bytes));
+        let range = len / 2..len + 5;
+        let sliced = chunks.slice(address, &range).unwrap().verify(address, &range).unwrap();
+        assert_eq!(sliced, chunk.bytes[len as usize / 2..]);
+        assert_eq!(chunks.get(address), Ok(chunk));
+        chunks.delete(address).unwrap();
+        chunks.delete(address).unwrap();
+    }
+}
+
+#[test]
+fn a_torn_or_flipped_file_is_never_served_and_does_not_block_its_replacement() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(40_000));
+    chunks.put(address, &chunk).unwrap();
+    let path = file_of(dir.path(), address);
+    let sound = fs::read(&path).unwrap();
+    for at in (0..40_000).step_by(997).chain(40_000..sound.len()) {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1;
+        for damaged in [&flipped, &sound[..at]] {
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(chunks.get(address), Err(DiskError::Corrupt), "at {at}");
+            assert_eq!(chunks.slice(address, &(0..40_000)), Err(DiskError::Corrupt), "at {at}");
+        }
+    }
+    chunks.put(address, &chunk).unwrap();
+    assert_eq!(chunks.get(address), Ok(chunk));
+}
+
+#[test]
+fn a_start_clears_what_a_crash_left() {
+    let ((dir, store), (address, _)) = (fresh(), chunk(10));
+    drop(store);
+    let leftovers = [dir.path().join("tmp/0"), file_of(dir.path(), address)];
+    leftovers.iter().for_each(|path| fs::write(path, "half").unwrap());
+    assert_eq!(Store::open(dir.path(), None).unwrap().chunks.list().unwrap(), []);
+    assert!(!leftovers.iter().any(|path| path.exists()));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_disk_refuses_the_chunk_and_harms_no_other() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
+    chunks.put(address, &chunk).unwrap();
+    // The second write's temporary file is a device that is always full.
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("tmp/1")).unwrap();
+    assert_eq!(chunks.put(address, &chunk), Err(DiskError::Full));
+    assert_eq!(fs::read_dir(dir.path().join("tmp")).unwrap().count(), 0);
+    assert_eq!(chunks.get(address), Ok(chunk));
+}
