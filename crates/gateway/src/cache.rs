@@ -75,6 +75,11 @@ impl Cache {
         let (source, kept, metrics) =
             (self.source.clone(), self.kept.clone(), self.metrics.clone());
         let fetch = async move {
+            // Another fetch may have ended since the reader looked.
+            if let Some(bytes) = kept.peek(&key) {
+                return Ok(bytes);
+            }
+            metrics.misses.inc();
             let bytes = source.read(key.0, key.1.clone()).await?;
             metrics.fetched_bytes.inc_by(bytes.len() as u64);
             kept.insert(key, bytes.clone());
@@ -89,12 +94,12 @@ impl Cache {
         let mut fetches = self.fetches();
         let (fetch, readers) =
             fetches.entry(key.clone()).or_insert_with(|| (self.fetch(key.clone()), 0));
-        // A stalled reader must not keep a result alive for those who come later.
         if fetch.peek().is_some() {
+            // A stalled reader must not keep a result alive for those who come later.
             *fetch = self.fetch(key.clone());
+        } else if *readers > 0 {
+            self.metrics.merges.inc();
         }
-        let counter = if *readers == 0 { &self.metrics.misses } else { &self.metrics.merges };
-        counter.inc();
         *readers += 1;
         (fetch.clone(), Seat { cache: self, key })
     }

@@ -18,6 +18,8 @@ mod page;
 mod problem;
 mod range;
 mod routes;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 use std::convert::Infallible;

@@ -1,0 +1,273 @@
+//! The routes, over chunks in memory.
+
+use std::fs;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use axum::response::Response;
+use futures_util::future::join_all;
+use sectionstore_client::Link;
+use sectionstore_client::testing::Memory;
+use sectionstore_protocol::history::{Change, Section};
+use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::{Address, Params};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tower::ServiceExt;
+
+use super::*;
+
+const CHUNK: usize = 64 * 1024;
+const MIB: usize = 1 << 20;
+const PNG: &[u8] = b"\x89PNG\r\n\x1a\n";
+
+struct Site {
+    memory: Arc<Memory>,
+    router: Router,
+    map: watch::Sender<Map>,
+}
+
+impl Site {
+    fn new(cache_mib: usize, buffer_mib: usize) -> Self {
+        let memory = Memory::new(CHUNK);
+        let uploader = Uploader::new(memory.publisher(), "secret", buffer_mib);
+        let (map, seen) = watch::channel(Map::new(&Cast::new(Params::default()).network));
+        let config = Config { cache_mib, buffer_mib, uploads: None };
+        let metrics = Arc::new(Metrics::new());
+        let router = routes::router(memory.clone(), Some(uploader), &config, seen, metrics);
+        Self { memory, router, map }
+    }
+
+    /// Saves a file, and gives its path on the site.
+    async fn save(&self, bytes: &[u8]) -> String {
+        format!("/a/{}", self.memory.publisher().put_stream(bytes).await.unwrap())
+    }
+
+    async fn ask(&self, line: &str, headers: &[(&str, &str)], body: &[u8]) -> Response {
+        let (method, uri) = line.split_once(' ').unwrap();
+        let request = Request::builder().method(method).uri(uri);
+        let request = headers.iter().fold(request, |r, (name, value)| r.header(*name, *value));
+        self.router.clone().oneshot(request.body(Body::from(body.to_vec())).unwrap()).await.unwrap()
+    }
+
+    async fn get(&self, path: &str, headers: &[(&str, &str)]) -> Response {
+        self.ask(&format!("GET {path}"), headers, b"").await
+    }
+
+    /// All that comes back over a real connection, until the gateway closes it.
+    async fn over_tcp(&self, request: &[u8]) -> Vec<u8> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(connections::accept(listener, self.router.clone()));
+        socket.write_all(request).await.unwrap();
+        let mut answer = Vec::new();
+        socket.read_to_end(&mut answer).await.unwrap();
+        answer
+    }
+}
+
+fn random(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(len as u64).fill(&mut bytes);
+    bytes
+}
+
+fn header<'a>(response: &'a Response, name: &str) -> &'a str {
+    response.headers()[name].to_str().unwrap()
+}
+
+async fn body(response: Response) -> Vec<u8> {
+    to_bytes(response.into_body(), usize::MAX).await.unwrap().into()
+}
+
+async fn text(response: Response) -> String {
+    String::from_utf8(body(response).await).unwrap()
+}
+
+#[tokio::test]
+async fn an_upload_needs_the_token_and_every_chunk_saved() {
+    let (site, bytes) = (Site::new(0, 64), random(5 * CHUNK + 1));
+    assert_eq!(site.ask("POST /upload", &[], &bytes).await.status(), 401);
+    for wrong in ["Bearer secre", "Bearer ", "Basic secret", "secret"] {
+        let refused = site.ask("POST /upload", &[("authorization", wrong)], &bytes).await;
+        assert_eq!(refused.status(), 401);
+    }
+    assert!(site.memory.state().chunks.is_empty());
+
+    let token = [("authorization", "Bearer secret")];
+    site.memory.state().unavailable.insert(Address::of_chunk(&bytes[5 * CHUNK..]));
+    assert_eq!(site.ask("POST /upload", &token, &bytes).await.status(), 503);
+    site.memory.state().unavailable.clear();
+    for bytes in [&bytes[..], b""] {
+        let saved = site.ask("POST /upload", &token, bytes).await;
+        assert_eq!(saved.status(), 201);
+        let answer: serde_json::Value = serde_json::from_slice(&body(saved).await).unwrap();
+        let path = format!("/a/{}", answer["address"].as_str().unwrap());
+        assert!(body(site.get(&path, &[]).await).await == bytes);
+    }
+}
+
+#[tokio::test]
+async fn ranges_and_validators() {
+    let (site, bytes) = (Site::new(0, 64), [PNG, &random(3 * CHUNK)].concat());
+    let (path, len) = (site.save(&bytes).await, bytes.len());
+    let head = site.ask(&format!("HEAD {path}"), &[], b"").await;
+    assert_eq!(header(&head, "content-length"), len.to_string());
+    assert_eq!(header(&head, "content-type"), "image/png");
+    assert!(header(&head, "cache-control").contains("immutable"));
+    assert_eq!(site.memory.state().read_bytes, 1024);
+    let etag = header(&head, "etag");
+
+    for (range, part) in [("0-1", 0..2), ("65530-65540", 65530..65541), ("-9", len - 9..len)] {
+        let range = format!("bytes={range}");
+        let got = site.get(&path, &[("range", &range), ("if-range", etag)]).await;
+        assert_eq!(got.status(), 206);
+        let expected = format!("bytes {}-{}/{len}", part.start, part.end - 1);
+        assert_eq!(header(&got, "content-range"), expected);
+        assert_eq!(header(&got, "content-type"), "image/png");
+        assert_eq!(body(got).await, bytes[part]);
+    }
+    let stale = site.get(&path, &[("range", "bytes=0-1"), ("if-range", "\"other\"")]).await;
+    assert!(stale.status() == 200 && body(stale).await == bytes);
+    let beyond = site.get(&path, &[("range", &format!("bytes={len}-"))]).await;
+    assert_eq!(beyond.status(), 416);
+    assert_eq!(header(&beyond, "content-range"), format!("bytes */{len}"));
+    let cached = site.get(&path, &[("if-none-match", &format!("\"other\", W/{etag}"))]).await;
+    assert!(cached.status() == 304 && header(&cached, "etag") == etag);
+    assert_eq!(site.get(&path, &[("if-none-match", "\"other\"")]).await.status(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn malformed_missing_and_unavailable_are_told_apart() {
+    let site = Site::new(8, 64);
+    let path = site.save(b"record").await;
+    assert_eq!(site.get(&path[..path.len() - 1], &[]).await.status(), 400);
+    assert_eq!(site.get(&format!("{path}/inner"), &[]).await.status(), 404);
+    let missing = site.get(&Site::new(0, 1).save(b"elsewhere").await, &[]).await;
+    assert!(missing.status() == 404 && header(&missing, "cache-control") == "no-store");
+
+    site.memory.state().unavailable.insert(Address::of_chunk(b"record"));
+    for method in ["GET", "HEAD"] {
+        let unavailable = site.ask(&format!("{method} {path}"), &[], b"").await;
+        assert!(unavailable.status() == 503 && unavailable.headers().contains_key("retry-after"));
+    }
+    site.memory.state().unavailable.clear();
+    site.memory.state().delay = Duration::from_secs(3600);
+    assert_eq!(site.get(&path, &[]).await.status(), 503);
+    site.memory.state().delay = Duration::ZERO;
+    assert_eq!(text(site.get(&path, &[]).await).await, "record");
+}
+
+#[tokio::test]
+async fn a_failure_after_the_headers_cuts_the_connection_short() {
+    let (site, bytes) = (Site::new(0, 64), random(3 * CHUNK));
+    let path = site.save(&bytes).await;
+    site.memory.state().unavailable.insert(Address::of_chunk(&bytes[CHUNK..2 * CHUNK]));
+    let answer = site.over_tcp(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await;
+    let (head, sent) =
+        answer.split_at(answer.windows(4).position(|w| w == b"\r\n\r\n").unwrap() + 4);
+    assert!(String::from_utf8_lossy(head).contains(&format!("content-length: {}", bytes.len())));
+    assert!(sent.len() <= CHUNK && bytes.starts_with(sent));
+}
+
+#[tokio::test]
+async fn an_uploader_that_does_not_wait_still_hears_the_refusal() {
+    let head = format!("POST /upload HTTP/1.1\r\nHost: x\r\nContent-Length: {}\r\n\r\n", 16 * MIB);
+    let answer = Site::new(0, 64).over_tcp(&[head.as_bytes(), &vec![0; 16 * MIB]].concat()).await;
+    assert!(answer.starts_with(b"HTTP/1.1 401"));
+}
+
+#[tokio::test]
+async fn folders_are_listed_and_their_files_typed_by_name() {
+    let (site, dir) = (Site::new(0, 64), tempfile::tempdir().unwrap());
+    fs::create_dir(dir.path().join("sub folder")).unwrap();
+    fs::write(dir.path().join("sub folder/<b>:?#.svg"), "<svg/>").unwrap();
+    fs::write(dir.path().join("notes"), "plain words").unwrap();
+    let root = site.memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+
+    let listing = text(site.get(&format!("/a/{root}"), &[]).await).await;
+    assert!(listing.contains(&format!("<a href=\"{root}/sub%20folder/\">sub folder/</a>")));
+    let listing = text(site.get(&format!("/a/{root}/sub%20folder/"), &[]).await).await;
+    assert!(listing.contains("<a href=\"%3Cb%3E%3A%3F%23.svg\">&lt;b&gt;:?#.svg</a>"), "{listing}");
+
+    let path = format!("/a/{root}/sub%20folder/%3Cb%3E%3A%3F%23.svg");
+    let svg = site.get(&path, &[("origin", "https://example.org")]).await;
+    assert_eq!(header(&svg, "content-type"), "image/svg+xml");
+    assert_eq!(header(&svg, "content-security-policy"), "sandbox");
+    assert_eq!(header(&svg, "x-content-type-options"), "nosniff");
+    assert_eq!(header(&svg, "access-control-allow-origin"), "*");
+    let notes = site.get(&format!("/a/{root}/notes"), &[]).await;
+    assert_eq!(header(&notes, "content-type"), "text/plain; charset=utf-8");
+
+    let json = site.get(&format!("/a/{root}/"), &[("accept", "application/json")]).await;
+    assert_eq!(header(&json, "vary"), "Accept");
+    let json: serde_json::Value = serde_json::from_slice(&body(json).await).unwrap();
+    let [notes, folder] = &json["entries"].as_array().unwrap()[..] else { panic!("{json}") };
+    assert!(notes["name"] == "notes" && notes["bytes"] == 11 && folder["kind"] == "folder");
+    assert!(matches!(folder["link"].as_str().unwrap().parse(), Ok(Link::Folder(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_share_a_fetch_and_without_a_cache_nothing_is_kept() {
+    for (cache_mib, reads) in [(0, 4), (1, 2)] {
+        let (site, bytes) = (Site::new(cache_mib, 1024), random(2 * CHUNK));
+        let path = site.save(&bytes).await;
+        site.memory.state().delay = Duration::from_millis(100);
+        let read = async || assert!(body(site.get(&path, &[]).await).await == bytes);
+        // The reader that starts the fetches leaves before they end.
+        let quitter = tokio::time::timeout(Duration::from_millis(50), read());
+        let (quit, _) = tokio::join!(biased; quitter, join_all((0..1000).map(|_| read())));
+        assert!(quit.is_err());
+        assert_eq!(site.memory.state().reads, 2);
+        read().await;
+        assert_eq!(site.memory.state().reads, reads);
+    }
+}
+
+#[tokio::test]
+async fn a_crawler_does_not_flush_the_cache() {
+    let site = Site::new(2, 64);
+    let read = async |len| body(site.get(&site.save(&random(len)).await, &[]).await).await;
+    let popular = || (0..10).map(|number| read(CHUNK - number));
+    for reading in popular().chain(popular()).chain((10..500).map(|number| read(CHUNK - number))) {
+        reading.await;
+    }
+    site.memory.state().reads = 0;
+    join_all(popular()).await;
+    assert_eq!(site.memory.state().reads, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_readers_hold_a_bounded_share_and_then_others_are_refused() {
+    let site = Site::new(0, 9);
+    let path = site.save(&random(12 * MIB)).await;
+    let stalled = [site.get(&path, &[]).await, site.get(&path, &[]).await];
+    assert!(stalled.iter().all(|response| response.status() == 200));
+    let refused = site.get(&path, &[]).await;
+    assert!(refused.status() == 503 && refused.headers().contains_key("retry-after"));
+    assert!(site.memory.state().read_bytes <= 9 * MIB);
+
+    drop(stalled);
+    assert_eq!(body(site.get(&path, &[]).await).await.len(), 12 * MIB);
+    let metrics = text(site.get("/metrics", &[]).await).await;
+    assert!(metrics.contains("sectionstore_buffer_bytes 0\n"), "{metrics}");
+    assert!(
+        metrics.contains("sectionstore_requests_total{route=\"/a/{*path}\",status=\"503\"} 1\n")
+    );
+}
+
+#[tokio::test]
+async fn the_page_shows_sections_and_a_fork() {
+    let (site, mut cast) = (Site::new(0, 1), Cast::new(Params::default()));
+    let genesis = Section::genesis(&cast.network);
+    let (_, grown) = cast.grow(&genesis, 1..3);
+    site.map.send_modify(|map| map.adopt(&grown).unwrap());
+    let page = text(site.get("/", &[]).await).await;
+    assert!(page.contains("Nodes: 3.") && !page.contains("Fork alarm"), "{page}");
+
+    let (_, rival) = cast.decide(&cast.decide(&genesis, Change::empty()).1[0], Change::empty());
+    site.map.send_modify(|map| assert!(map.adopt(&rival[0]).is_err()));
+    assert!(text(site.get("/", &[]).await).await.contains("Fork alarm"));
+    assert_eq!(site.get("/healthz", &[]).await.status(), 200);
+}
