@@ -5,6 +5,8 @@ mod lineage;
 mod navigator;
 mod routes;
 mod seeds;
+#[cfg(test)]
+mod tests;
 mod trust;
 pub(crate) mod walk;
 

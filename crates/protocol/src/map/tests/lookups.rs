@@ -1,0 +1,229 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::*;
+use crate::Time;
+use crate::history::Mark;
+use crate::io::{NetOp, Outbox};
+use crate::testing::key;
+use crate::wire::{Reply, Request, Response};
+
+const ROOT: Prefix = Prefix::ROOT;
+const ROUND_TRIP: Duration = Duration::from_millis(60);
+
+fn peer(number: u32) -> Peer {
+    Peer { key: PublicKey(crate::Hash::of("peer", &number).0), reach: Arc::default() }
+}
+
+fn is(who: &Peer, number: u32) -> bool {
+    *who == peer(number)
+}
+
+/// A navigator whose calls a closure answers.
+struct Bench {
+    navigator: Navigator,
+    out: Outbox,
+    now: Time,
+    asks: usize,
+}
+
+impl Bench {
+    /// It falls back on peers 0 to `peers` - 1.
+    fn new(past: &Past, map: Map, peers: u32) -> Self {
+        let (network, peers) = (past.network().clone(), (0..peers).map(peer).collect());
+        let rng = fastrand::Rng::with_seed(1);
+        let navigator = Navigator::new(network, map, Book::default(), peers, rng);
+        Self { navigator, out: Outbox::default(), now: Time::default(), asks: 0 }
+    }
+
+    fn want(&mut self, address: Address, at_least: Generation, first: Vec<Peer>) -> &mut Self {
+        self.navigator.refresh(self.now, &mut self.out, address, at_least, first);
+        self
+    }
+
+    /// Runs until all lookups have ended. A peer that gives no answer hangs.
+    fn run(
+        &mut self,
+        mut answer: impl FnMut(&Peer, &Address, Generation) -> Option<Response>,
+    ) -> Vec<Result<(), LookupError>> {
+        let mut replies = VecDeque::new();
+        while let Some(due) = self.navigator.poll_timeout() {
+            while let Some(op) = self.out.poll_net() {
+                let NetOp::Call { id, to, call, .. } = op else { continue };
+                let Request::Map { address, since } = call.request else { panic!("{call:?}") };
+                self.asks += 1;
+                replies
+                    .extend(answer(&to, &address, since).map(|r| (self.now + ROUND_TRIP, id, r)));
+            }
+            if let Some((at, id, response)) = replies.pop_front_if(|(at, ..)| *at <= due) {
+                self.now = at;
+                let reply = Reply { mark: Mark::default(), response };
+                self.navigator.handle_reply(at, &mut self.out, id, Ok(reply));
+            } else {
+                self.now = due;
+                self.navigator.handle_timeout(due, &mut self.out);
+            }
+        }
+        std::iter::from_fn(|| self.navigator.poll_done()).map(|(_, result)| result).collect()
+    }
+
+    fn run_with(&mut self, past: &Past) -> Vec<Result<(), LookupError>> {
+        self.run(|_, address, since| proof(past, address, since))
+    }
+}
+
+fn proof(past: &Past, address: &Address, since: Generation) -> Option<Response> {
+    Some(Response::Map(past.correction(address, since)))
+}
+
+/// Leads to ever new nodes, which all claim to be right at `address`.
+fn decoys(address: &Address, next: &mut u32) -> Option<Response> {
+    let numbers = *next..*next + 7;
+    *next = numbers.end;
+    Some(Response::Leads(numbers.map(|n| Lead { address: *address, peer: peer(n) }).collect()))
+}
+
+#[test]
+fn a_thousand_addresses_cost_one_correction_for_each_section() {
+    let mut past = Past::new();
+    let mut bench = Bench::new(&past, past.map(), 1);
+    for at in ["", "0", "1", "11"] {
+        past.split(prefix(at));
+    }
+    for number in 0..1000u32 {
+        bench.want(Address::of_chunk(&number.to_le_bytes()), 0, Vec::new());
+    }
+    assert_eq!(bench.run_with(&past), vec![Ok(()); 1000]);
+    assert_eq!(bench.asks, past.sections.len());
+    assert_eq!(bench.navigator.map().anchors(), past.map().anchors());
+}
+
+#[test]
+fn a_long_proof_comes_in_pages_and_only_once() {
+    let mut past = Past::new();
+    (0..200).for_each(|_| drop(past.hand_over(ROOT)));
+    let mut bench = Bench::new(&past, Map::new(past.network()), 3);
+    assert_eq!(bench.want(ROOT.first(), 0, Vec::new()).run_with(&past), [Ok(())]);
+    assert_eq!(bench.asks, 3);
+}
+
+/// Whatever a map or checkpoint knew, and in whatever order it asks, it reaches the truth without
+/// a false alarm, also when stale nodes answer in between.
+#[test]
+fn any_old_map_catches_up_through_merges_and_new_splits() {
+    for seed in 0..4 {
+        let (mut rng, mut pasts) = (fastrand::Rng::with_seed(seed), vec![Past::new()]);
+        for _ in 0..24 {
+            let mut past = pasts[pasts.len() - 1].clone();
+            let at = *rng.choice(past.sections.keys()).unwrap();
+            let sibling = at.sibling().filter(|sibling| past.sections.contains_key(sibling));
+            match rng.u8(..4) {
+                0 if at.depth() < 3 => past.split(at),
+                1 if sibling.is_some() => past.merge(at.parent().unwrap()),
+                2 => (0..rng.u8(1..8)).for_each(|_| past.idle(at)),
+                _ => drop(past.hand_over(at)),
+            }
+            pasts.push(past);
+        }
+        let truth = &pasts[pasts.len() - 1];
+        for map in pasts.iter().flat_map(|past| [past.map(), past.checkpointed()]) {
+            let mut bench = Bench::new(truth, map, 1);
+            for _ in 0..3 {
+                let address = Address([rng.u8(..); 32]);
+                bench.want(address, 0, Vec::new()).run_with(rng.choice(&pasts).unwrap());
+            }
+            let mut sections: Vec<_> = truth.sections.values().collect();
+            rng.shuffle(&mut sections);
+            for section in sections {
+                let address = section.prefix().last();
+                assert_eq!(bench.want(address, 0, Vec::new()).run_with(truth), [Ok(())], "{seed}");
+                assert_eq!(bench.navigator.map().section(&address), Some(section));
+            }
+            assert_eq!(bench.navigator.map().rivals().count(), 0);
+        }
+    }
+}
+
+#[test]
+fn liars_with_endless_leads_waste_only_their_own_trails() {
+    let (past, mut next) = (Past::new(), 100);
+    let mut bench = Bench::new(&past, Map::new(past.network()), 1);
+    bench.want(ROOT.first(), 0, vec![peer(1), peer(2), peer(3)]);
+    let results = bench.run(|who, address, since| match is(who, 0) {
+        true => proof(&past, address, since),
+        false => decoys(address, &mut next),
+    });
+    assert_eq!(results, [Ok(())]);
+}
+
+#[test]
+fn leads_to_stale_nodes_do_not_end_a_lookup() {
+    let (old, mut next) = (Past::new(), 100);
+    let mut past = old.clone();
+    past.idle(ROOT);
+    let mut bench = Bench::new(&past, past.map(), 1);
+    let results = bench.want(ROOT.first(), 0, vec![peer(1)]).run(|who, address, since| match () {
+        () if is(who, 0) => proof(&past, address, since),
+        () if is(who, 1) => decoys(address, &mut next),
+        () => proof(&old, address, since),
+    });
+    assert_eq!(results, [Ok(())]);
+}
+
+#[test]
+fn hung_nodes_are_hedged_and_not_waited_for() {
+    let past = Past::new();
+    let mut bench = Bench::new(&past, Map::new(past.network()), 1);
+    bench.want(ROOT.first(), 0, (1..5).map(peer).collect());
+    let results = bench.run(|who, at, since| proof(&past, at, since).filter(|_| is(who, 0)));
+    assert_eq!(results, [Ok(())]);
+    assert!(bench.now.0 < walk::CALL_TIMEOUT);
+}
+
+#[test]
+fn every_lookup_ends() {
+    let (past, mut next) = (Past::new(), 100);
+    let mut bench = Bench::new(&past, past.map(), 3);
+    let mut end = |answer: &mut dyn FnMut(&Address) -> Option<Response>| {
+        bench.asks = 0;
+        let results = bench.want(ROOT.first(), 0, Vec::new()).run(|_, at, _| answer(at));
+        assert!(bench.asks <= 64);
+        results[0].unwrap_err()
+    };
+    assert_eq!(end(&mut |_| None), LookupError::NoAnswer);
+    assert_eq!(end(&mut |address| decoys(address, &mut next)), LookupError::NoRoute);
+    let empty = Correction { steps: past.steps.clone(), section: None, contacts: Vec::new() };
+    assert_eq!(end(&mut |_| Some(Response::Map(empty.clone()))), LookupError::Unproved);
+}
+
+#[test]
+fn an_inflated_mark_costs_three_questions_and_holds_up_nobody() {
+    let past = Past::new();
+    let mut bench = Bench::new(&past, past.map(), 20);
+    bench.want(ROOT.first(), Generation::MAX, Vec::new()).want(ROOT.last(), 0, Vec::new());
+    assert_eq!(bench.run_with(&past), [Ok(()), Err(LookupError::Behind)]);
+    assert_eq!(bench.asks, 3);
+}
+
+/// The other branch's nodes send only what is later than the map, which shows no contradiction.
+#[test]
+fn s23_a_lookup_that_meets_the_other_past_finds_where_they_part() {
+    let (past, rival) = proofs::forked();
+    for (first, second) in [(&past, &rival), (&rival, &past)] {
+        let mut bench = Bench::new(&past, first.map(), 1);
+        let results = bench.want(ROOT.first(), 0, Vec::new()).run_with(second);
+        assert_eq!(results, [Err(LookupError::Fork)]);
+        assert!(bench.navigator.map().is_forked(&ROOT.first()));
+    }
+}
+
+#[test]
+fn only_genuine_contacts_of_members_are_kept() {
+    let past = Past::new();
+    let contact = |number| Contact::new(past.network(), &key("node", number), <_>::default(), 1);
+    let contacts = vec![contact(1), Contact { version: 2, ..contact(2) }, contact(99)];
+    let correction = Correction { contacts, ..past.correction(&ROOT.first(), 0) };
+    let mut bench = Bench::new(&past, Map::new(past.network()), 1);
+    bench.want(ROOT.first(), 0, Vec::new()).run(|_, _, _| Some(Response::Map(correction.clone())));
+    assert!(bench.navigator.book().iter().eq([&contact(1)]));
+}

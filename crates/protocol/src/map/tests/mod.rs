@@ -1,0 +1,129 @@
+//! Histories made by hand, and what maps and lookups make of them.
+
+mod lookups;
+mod proofs;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::*;
+use crate::history::{Change, Entry, Finding, Generation};
+use crate::testing::Cast;
+use crate::{Network, Params, Prefix};
+
+const SMALL: Params = Params { elders: 4, split_at: 5, merge_at: 5, spares: 0, chunk_kib: 1 };
+
+fn prefix(bits: &str) -> Prefix {
+    let value = bits.bytes().fold(0, |value, bit| value * 2 + u64::from(bit == b'1'));
+    Prefix::try_from((bits.len() as u8, value)).unwrap()
+}
+
+/// One history of a whole network. A clone can go on to make a rival.
+#[derive(Clone)]
+struct Past {
+    cast: Cast,
+    sections: BTreeMap<Prefix, Section>,
+    steps: Vec<Arc<Certified>>,
+    invited: u32,
+}
+
+impl Past {
+    /// A root with four elders.
+    fn new() -> Self {
+        let cast = Cast::new(SMALL);
+        let sections = [(Prefix::ROOT, Section::genesis(&cast.network))].into();
+        let mut past = Self { cast, sections, steps: Vec::new(), invited: 1 };
+        past.grow(Prefix::ROOT);
+        past.hand_over(Prefix::ROOT);
+        past
+    }
+
+    fn network(&self) -> &Network {
+        &self.cast.network
+    }
+
+    fn section(&self, address: &Address) -> &Section {
+        self.sections.values().find(|section| section.prefix().covers(address)).unwrap()
+    }
+
+    fn decide(&mut self, at: Prefix, change: impl FnOnce(&Cast, &Section) -> Change) -> Entry {
+        let section = self.sections.remove(&at).unwrap();
+        let (entry, next) = self.cast.decide(&section, change(&self.cast, &section));
+        self.sections.extend(next.into_iter().map(|section| (section.prefix(), section)));
+        self.steps.extend(entry.header().is_step().then(|| entry.certified.clone()));
+        entry
+    }
+
+    /// Admits about six adults.
+    fn grow(&mut self, at: Prefix) {
+        let numbers = self.invited..self.invited + (6 << at.depth());
+        self.invited = numbers.end;
+        self.sections.insert(at, self.cast.grow(&self.sections[&at], numbers).1);
+    }
+
+    fn idle(&mut self, at: Prefix) {
+        self.decide(at, |_, _| Change::empty());
+    }
+
+    fn hand_over(&mut self, at: Prefix) -> Entry {
+        for index in (0..4).cycle() {
+            if self.sections[&at].due_handover(&SMALL).is_some() {
+                break;
+            }
+            self.decide(at, |cast, section| {
+                cast.find(section, &[Finding::Unfit(section.authority.seats[index].address)])
+            });
+        }
+        self.decide(at, |cast, section| Change::Handover {
+            ready: cast.ready(section, &section.due_handover(&SMALL).unwrap()),
+        })
+    }
+
+    fn split(&mut self, at: Prefix) {
+        while self.sections[&at].due_split(&SMALL).is_none() {
+            self.grow(at);
+        }
+        self.decide(at, |cast, section| cast.succession(section).unwrap());
+    }
+
+    fn merge(&mut self, parent: Prefix) {
+        let (depth, [zero, one]) = (parent.depth(), parent.children().unwrap());
+        for child in [zero, one] {
+            self.decide(child, |cast, section| Change::Pledge {
+                depth,
+                reports: cast.reports(section, &[Finding::MergeAsked(depth)]),
+            });
+        }
+        self.decide(one, |cast, section| Change::Seal {
+            reports: cast.reports(section, &[Finding::SiblingWaits]),
+        });
+        let sealed = self.sections.remove(&one).unwrap();
+        self.decide(zero, |cast, section| Change::Absorb {
+            reports: cast.reports(section, &[Finding::SiblingSealed(sealed.head())]),
+            sealed,
+        });
+    }
+
+    /// What a node of the section of `address` would answer.
+    fn correction(&self, address: &Address, since: Generation) -> Correction {
+        let mut lineage = Lineage::default();
+        self.steps.iter().for_each(|step| lineage.insert(step));
+        lineage.correction(self.section(address), since, Vec::new)
+    }
+
+    /// A map that has followed all of it.
+    fn map(&self) -> Map {
+        let mut map = Map::new(self.network());
+        self.steps.iter().for_each(|step| map.adopt_step(step).unwrap());
+        self.sections.values().for_each(|section| map.adopt(section).unwrap());
+        map
+    }
+
+    /// The map of a new client with a checkpoint of this moment.
+    fn checkpointed(&self) -> Map {
+        let (network, mut map) = (self.network(), Map::new(self.network()));
+        let bytes = self.map().checkpoint(network).concat();
+        map.skip_to(&Map::from_checkpoint(network, &bytes).unwrap());
+        map
+    }
+}
