@@ -56,7 +56,8 @@ impl Client {
         Ok(Self { network, commands })
     }
 
-    /// Saves the map and ends the connections. Whatever clones still do ends in [`Error::Closed`].
+    /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
+    /// connections. Whatever clones still do ends in [`Error::Closed`].
     pub async fn close(self) {
         if self.send(Driver::close).is_ok() {
             self.commands.closed().await;

@@ -10,12 +10,15 @@ use sectionstore_protocol::wire::{Call, Refusal, Reply, Response};
 use sectionstore_protocol::{PublicKey, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::map_file::MapFile;
 
 /// A client that is killed must verify again what it learnt in this time, and no more.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
+
+/// A write is saved at four holders. Waiting this long for the fifth spares the network a repair.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// Something to do on the driver's task. Each waiting future queues at most two of them.
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
@@ -78,6 +81,21 @@ impl Driver {
                     }
                 }
             }
+        }
+        self.finish().await;
+    }
+
+    async fn finish(mut self) {
+        for (id, _) in self.ops.drain() {
+            self.machine.cancel(id);
+        }
+        self.flush();
+        let deadline = Instant::now() + LINGER;
+        while self.machine.has_stragglers()
+            && let Ok(incoming) = timeout_at(deadline, self.transport.next()).await
+        {
+            self.receive(incoming);
+            self.flush();
         }
         self.saving.join_next().await;
         self.save();

@@ -20,7 +20,7 @@ use crate::scan::Tree;
 use crate::window::Window;
 use crate::{Error, Link, Progress};
 
-/// Each of these bytes is on its way to five holders, and may be in memory once for each.
+/// Each byte goes to five holders, so this fills 1 Gbit/s at a round trip of half a second.
 const WINDOW_BYTES: usize = 12 << 20;
 
 /// Where a [`Publisher`] saves chunks.
