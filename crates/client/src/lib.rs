@@ -41,6 +41,7 @@
 //!   [`Reader::get`] resumes when it is run again.
 //! - [`Error::NotFound`] is the network's confirmed answer. [`Error::Unavailable`] is no answer.
 
+pub mod audit;
 mod client;
 mod driver;
 mod error;

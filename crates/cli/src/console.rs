@@ -1,0 +1,102 @@
+//! All that reaches the terminal. A reader that has gone away, as `head` does, is no failure.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::error::ErrorKind;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use tracing_subscriber::EnvFilter;
+
+/// Often enough that a bar never looks stuck.
+const REDRAW: Duration = Duration::from_millis(100);
+
+/// Prints results in the form that the user asked for.
+#[derive(Clone, Copy)]
+pub struct Console {
+    pub json: bool,
+}
+
+impl Console {
+    /// Prints a result, as `json` for scripts or as `text` for people.
+    pub fn report(self, json: &impl Serialize, text: impl Display) -> Result<()> {
+        let output = if self.json { serde_json::to_string(json)? } else { text.to_string() };
+        match writeln!(io::stdout(), "{}", output.trim_end()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => written.context("cannot write the result"),
+        }
+    }
+}
+
+/// Prints progress or advice.
+pub fn note(text: impl Display) {
+    // If standard error is gone, there is nowhere left to say so.
+    writeln!(io::stderr(), "{text}").ok();
+}
+
+/// Prints why a command failed.
+pub fn failure(error: &anyhow::Error) -> ExitCode {
+    let mut line = error.to_string();
+    // Some errors repeat their cause in their own text.
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !line.contains(&cause) {
+            line = format!("{line}: {cause}");
+        }
+    }
+    note(format_args!("error: {}", one_line(&line)));
+    ExitCode::FAILURE
+}
+
+/// Prints help that was asked for, or what is wrong with the command line.
+pub fn misuse(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let is_boilerplate = |part: &&str| part.starts_with("Usage") || part.starts_with("For more");
+    let parts: Vec<_> = text.split("\n\n").filter(|p| !is_boilerplate(p)).map(one_line).collect();
+    note(format_args!("{}; see --help", parts.join("; ")));
+    ExitCode::from(2)
+}
+
+fn one_line(text: &str) -> String {
+    text.lines().map(str::trim).collect::<Vec<_>>().join(" ")
+}
+
+/// Sends logs to standard error, as `RUST_LOG` says or else as `filter` does.
+pub fn start_logging(filter: &str) {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into()))
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+}
+
+/// A progress bar in indicatif's `template`. It shows only on a terminal, until it is dropped.
+pub fn progress(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("our templates are well formed");
+    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(REDRAW);
+    bar
+}
+
+/// "1 node", "2 nodes".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// `path` as it must be typed in a shell.
+pub fn quoted(path: &Path) -> String {
+    let path = path.to_string_lossy();
+    shlex::try_quote(&path).map_or_else(|_| path.to_string(), Into::into)
+}
+
+/// How to type this program's name. After `cargo run`, it is not on the `PATH`.
+pub fn program() -> String {
+    std::env::args_os().next().map_or_else(|| "sectionstore".into(), |path| quoted(path.as_ref()))
+}

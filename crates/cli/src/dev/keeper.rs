@@ -1,0 +1,243 @@
+//! The process that runs a local network.
+//!
+//! The keeper is the parent of every node and gateway, so it learns at once when one is killed
+//! or paused, and none lingers as a zombie. It restarts nothing unasked. It alone writes
+//! `dev.json`, and it carries out commands one at a time, so they may overlap.
+//!
+//! It ends all its children and then itself when it is told to, when `dev.json` is deleted, and
+//! when the `dev` in the foreground is gone.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use sectionstore_node::Status;
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::{Invite, Peer, Reach, Zone};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Duration, sleep, timeout};
+
+use super::control::{self, Answer, Request};
+use super::roster::{Gateway, Home, Node, Roster, State, last_words};
+use super::{POLL, process};
+use crate::console::note;
+use crate::signals::Interrupts;
+use crate::steward::Steward;
+use crate::{gateway, secret};
+
+/// A copy of the ticket works until all of these are gone. Each adds 64 letters to it.
+const TICKET_PEERS: usize = 16;
+/// How soon the keeper notices what sends it no signal: new members, and reasons to end.
+const TICK: Duration = Duration::from_millis(250);
+/// How long a command that has been paused in mid-sentence may hold up the others.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+struct Keeper {
+    home: Home,
+    /// This program. Asking again later fails once a new build has replaced it.
+    program: PathBuf,
+    steward: Steward,
+    roster: Roster,
+    saved: Roster,
+}
+
+/// Runs the network in `home`, for no longer than the process `owner` lives, if there is one.
+/// Standard input is the folder's lock, so that the lock lasts exactly as long as this process.
+pub async fn run(home: Home, owner: Option<u32>) -> Result<()> {
+    let mut interrupts = Interrupts::catch()?;
+    rustix::process::setsid().context("cannot leave the terminal")?;
+    let listener = control::listen(&home)?;
+    let mut steward = Steward::open(&home.steward())?;
+    let roster = Roster::load(&home)?;
+    steward.ticket = roster.ticket.parse()?;
+    let program = std::env::current_exe()?;
+    let mut keeper = Keeper { home, program, steward, saved: roster.clone(), roster };
+    let result = tokio::select! {
+        result = keeper.serve(listener, owner) => result,
+        () = interrupts.next() => Ok(()),
+    };
+    process::end_children(keeper.roster.processes())?;
+    if keeper.home.roster().exists() {
+        keeper.save()?;
+    }
+    result
+}
+
+impl Keeper {
+    async fn serve(&mut self, listener: UnixListener, owner: Option<u32>) -> Result<()> {
+        let mut children = signal(SignalKind::child())?;
+        self.start_up().await?;
+        while self.home.roster().exists()
+            && owner.is_none_or(|owner| owner == std::os::unix::process::parent_id())
+        {
+            self.look_around()?;
+            // A full disk is a fault that people try out, and must not end the network.
+            if let Err(error) = self.save() {
+                note(format_args!("{error:#}"));
+            }
+            tokio::select! {
+                accepted = listener.accept() => {
+                    let mut stream = accepted?.0;
+                    match timeout(PATIENCE, control::receive(&mut stream)).await {
+                        Ok(Ok(Request::Down)) => break,
+                        Ok(Ok(request)) => self.answer(request, stream).await,
+                        _ => note("a command gave up before it asked anything"),
+                    }
+                }
+                _ = children.recv() => {}
+                () = sleep(TICK) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the nodes that exist, at first only the founder. The others' invites must name a
+    /// member that is up, and it may have found its port taken.
+    async fn start_up(&mut self) -> Result<()> {
+        let existing: Vec<_> = (0..self.roster.nodes.len().max(1)).collect();
+        self.start_nodes(&existing, None)?;
+        self.save()?;
+        while self.members().is_empty() {
+            if !self.roster.nodes.iter().any(|node| node.process.exists()) {
+                bail!("no node starts: {}", last_words(&self.roster.nodes[0].process.log));
+            }
+            sleep(POLL).await;
+            self.look_around()?;
+        }
+        self.look_around()?;
+        let missing: Vec<_> = (existing.len()..self.roster.settings.nodes).collect();
+        self.start_nodes(&missing, None).map(drop)
+    }
+
+    async fn answer(&mut self, request: Request, mut stream: UnixStream) {
+        let result = self.look_around().and_then(|()| self.carry_out(request));
+        let answer: Answer = self.save().and(result).map_err(|error| format!("{error:#}"));
+        if !matches!(timeout(PATIENCE, control::send(&mut stream, &answer)).await, Ok(Ok(()))) {
+            note("a command gave up before it was answered");
+        }
+    }
+
+    fn carry_out(&mut self, request: Request) -> Result<Vec<Node>> {
+        let known = self.roster.nodes.len();
+        match request {
+            Request::List | Request::Down => Ok(self.roster.nodes.clone()),
+            Request::Open => self.start_gateways().map(|()| Vec::new()),
+            Request::Add { count, zone } => {
+                self.start_nodes(&Vec::from_iter(known..known + count), zone)
+            }
+            Request::Restart { mut indexes, wipe } => {
+                indexes.sort_unstable();
+                indexes.dedup();
+                if let Some(index) = indexes.last().filter(|index| **index >= known) {
+                    bail!("there is no node {index}: they are numbered 0 to {}", known - 1);
+                }
+                let chosen = self.roster.nodes.iter_mut().filter(|n| indexes.contains(&n.index));
+                process::end_children(chosen.map(|node| &mut node.process))?;
+                for dir in indexes.iter().map(|index| self.home.node(*index)) {
+                    if wipe && dir.exists() {
+                        fs::remove_dir_all(&dir).context("cannot wipe the node's folder")?;
+                    }
+                }
+                self.look_around()?;
+                self.start_nodes(&indexes, None)
+            }
+        }
+    }
+
+    fn start_nodes(&mut self, indexes: &[usize], zone: Option<Zone>) -> Result<Vec<Node>> {
+        indexes.iter().map(|index| self.start_node(*index, zone)).collect()
+    }
+
+    /// Starts a node that does not run: a listed one, or the next.
+    fn start_node(&mut self, index: usize, zone: Option<Zone>) -> Result<Node> {
+        let path = self.home.invite(index);
+        let invite = if path.exists() {
+            Invite { ticket: self.steward.ticket.clone(), ..fs::read_to_string(&path)?.parse()? }
+        } else {
+            self.steward.invite(zone.or(super::zone_of(index, self.roster.settings.zones)))?
+        };
+        secret::replace(&path, &invite.to_string())?;
+
+        let (dir, log) = (self.home.node(index), self.home.log(&format!("node-{index}")));
+        let mut command = process::command(&self.program, &log)?;
+        command.args(["node", "--listen", "127.0.0.1:0"]).args(self.roster.settings.limits.flags());
+        command.arg("--dir").arg(&dir).arg("--invite").arg(path);
+        let address = invite.invitation().address(&self.steward.network).to_string();
+        let node = Node { index, process: process::start(&mut command, dir, log)?, address };
+        match self.roster.nodes.get_mut(index) {
+            Some(listed) => *listed = node.clone(),
+            None => self.roster.nodes.push(node.clone()),
+        }
+        Ok(node)
+    }
+
+    /// The keeper binds each port and hands the socket over, so no other network can take it.
+    fn start_gateways(&mut self) -> Result<()> {
+        ensure!(self.roster.gateways.is_empty(), "the gateways have been started already");
+        self.save()?;
+        for index in 0..self.roster.settings.gateways {
+            let usual = u16::try_from(usize::from(gateway::USUAL_PORT) + index).unwrap_or(0);
+            let bind = |port| gateway::listen((Ipv4Addr::LOCALHOST, port).into());
+            let listener = bind(usual).or_else(|_| bind(0)).context("there is no free port")?;
+            let url = format!("http://{}", listener.local_addr()?);
+
+            let (dir, log) = (self.home.gateway(index), self.home.log(&format!("gateway-{index}")));
+            let mut command = process::command(&self.program, &log)?;
+            command.args(["gateway", "--listen-on-stdin"]).stdin(OwnedFd::from(listener));
+            command.args(self.roster.settings.cache_mib.map(|mib| format!("--cache-mib={mib}")));
+            command.arg("--map-dir").arg(&dir);
+            for word in ["--ticket", "--grant", "--token"] {
+                command.arg(word).arg(self.home.roster());
+            }
+            let process = process::start(&mut command, dir, log)?;
+            self.roster.gateways.push(Gateway { url, process });
+        }
+        Ok(())
+    }
+
+    /// Notes what has become of the children, and keeps the ticket naming members that run.
+    fn look_around(&mut self) -> Result<()> {
+        while let Some((pid, state)) = process::next_change()? {
+            let mut children = self.roster.processes().filter(|child| child.exists());
+            if let Some(child) = children.find(|child| child.pid == pid) {
+                child.state = state;
+            }
+        }
+        let peers = self.members();
+        if !peers.is_empty() {
+            self.steward.ticket.peers = peers;
+            self.roster.ticket = self.steward.ticket.to_string();
+        }
+        Ok(())
+    }
+
+    /// Some members that run, chosen by the last digits of their addresses: evenly over sections
+    /// and ages, and mostly the same ones each time.
+    fn members(&self) -> Vec<Peer> {
+        let mut nodes: Vec<_> =
+            self.roster.nodes.iter().filter(|node| node.process.state == State::Running).collect();
+        nodes.sort_unstable_by_key(|node| node.address.get(48..));
+        let as_member = |node: &Node| {
+            // There is no status, or the last run's, until the node has started.
+            let status = Status::read(&node.process.dir).ok().filter(|status| {
+                status.pid == node.process.pid
+                    && matches!(status.standing, Standing::Adult | Standing::Elder)
+            })?;
+            let reach = Arc::new(Reach { sockets: status.sockets, relay: None });
+            Some(Peer { key: status.key.parse().ok()?, reach })
+        };
+        nodes.into_iter().filter_map(as_member).take(TICKET_PEERS).collect()
+    }
+
+    fn save(&mut self) -> Result<()> {
+        if self.roster != self.saved {
+            self.roster.save(&self.home)?;
+            self.saved = self.roster.clone();
+        }
+        Ok(())
+    }
+}

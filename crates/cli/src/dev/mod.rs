@@ -1,0 +1,140 @@
+//! A whole network on loopback, with a process for each node.
+//!
+//! It is founded and joined with the steward's and the volunteer's own code. A [`keeper`]
+//! process runs it; the commands here start the keeper, ask it for things, and wait.
+
+mod control;
+mod keeper;
+mod process;
+mod ready;
+mod roster;
+mod up;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use sectionstore_protocol::Zone;
+use serde_json::json;
+
+use self::control::Request;
+use self::roster::{Home, Roster};
+use crate::console::{Console, note};
+
+/// Between looks at a lock, a process or a file. Too short to notice, and looking is cheap.
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    up: up::Up,
+}
+
+#[derive(clap::Args)]
+struct Place {
+    /// The network's folder. `dev.json` in it has the ticket, the gateways and the nodes
+    #[arg(long, default_value = "sectionstore-dev")]
+    dir: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start new nodes
+    Add {
+        /// How many
+        #[arg(value_name = "N")]
+        count: u16,
+        /// Put them all in this zone
+        #[arg(long, value_name = "LABEL", value_parser = Zone::labelled)]
+        zone: Option<Zone>,
+        /// Return only once they are adults
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Kill these nodes if they run, and start them again
+    Restart {
+        /// The nodes' numbers
+        #[arg(value_name = "INDEX", required = true)]
+        indexes: Vec<usize>,
+        /// Empty their folders first. They keep their addresses, and must be admitted anew
+        #[arg(long)]
+        wipe: bool,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Stop every process. The folder stays, and `dev` brings the network back
+    Down(Place),
+    #[command(hide = true)]
+    Keep {
+        #[arg(long)]
+        owner: Option<u32>,
+        #[command(flatten)]
+        place: Place,
+    },
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        match self.command {
+            None => self.up.run(console).await,
+            Some(Command::Add { count, zone, wait, place }) => {
+                let home = Home::open(&place.dir)?;
+                let nodes =
+                    control::ask(&home, &Request::Add { count: count.into(), zone }).await?;
+                if wait {
+                    ready::adults(&home, &nodes).await?;
+                }
+                report(console, &nodes)
+            }
+            Some(Command::Restart { indexes, wipe, place }) => {
+                let request = Request::Restart { indexes, wipe };
+                report(console, &control::ask(&Home::open(&place.dir)?, &request).await?)
+            }
+            Some(Command::Down(place)) => {
+                let home = Home::open(&place.dir)?;
+                down(&home).await?;
+                note(format_args!("Stopped. To bring it back: {}", home.command("dev")));
+                Ok(())
+            }
+            Some(Command::Keep { owner, place }) => {
+                keeper::run(Home::open(&place.dir)?, owner).await
+            }
+        }
+    }
+}
+
+fn report(console: Console, nodes: &[roster::Node]) -> Result<()> {
+    let line = |node: &roster::Node| {
+        format!("node {}  pid {}  address {}\n", node.index, node.process.pid, node.address)
+    };
+    console.report(&json!({ "nodes": nodes }), nodes.iter().map(line).collect::<String>())
+}
+
+/// Returns once no process of the network is left, whether or not its keeper was alive.
+async fn down(home: &Home) -> Result<()> {
+    let _lock = loop {
+        if let Some(lock) = home.try_lock()? {
+            break lock;
+        }
+        if let Some(mut stream) = control::connect(home).await? {
+            // The keeper hangs up without an answer, and may be doing so already.
+            if control::send(&mut stream, &Request::Down).await.is_ok() {
+                stream.readable().await?;
+            }
+        }
+    };
+    let mut roster = Roster::load(home)?;
+    process::end_strays(&mut roster).await?;
+    roster.save(home)
+}
+
+/// The zone that node `index` is dealt.
+fn zone_of(index: usize, zones: Option<u16>) -> Option<Zone> {
+    let label = format!("zone-{}", index.checked_rem(zones?.into())?);
+    Some(Zone::labelled(&label).expect("the label is short and plain"))
+}

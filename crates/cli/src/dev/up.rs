@@ -1,0 +1,239 @@
+//! Bringing a local network up, for the first time or again.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::num::NonZeroUsize;
+use std::process::Child;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sectionstore_protocol::Hash;
+use sectionstore_protocol::network::HOLDERS;
+use tokio::time::{Duration, sleep, timeout};
+
+use super::control::{self, Request};
+use super::roster::{Home, Roster, Settings, last_words, typed};
+use super::{POLL, Place, process, ready};
+use crate::console::{Console, count, note, program};
+use crate::node::Limits;
+use crate::signals::Interrupts;
+use crate::steward::{Founder, Steward};
+use crate::{params, secret};
+
+/// Enough for a full set of elders, and for every copy after a few have been killed.
+const USUAL_NODES: usize = 16;
+/// Other commands hold the lock for a moment to see whether the network runs.
+const LOCK_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Up {
+    #[command(flatten)]
+    place: Place,
+    /// How many nodes [default: 16]
+    #[arg(long, value_name = "N")]
+    nodes: Option<NonZeroUsize>,
+    /// How many gateways [default: 1]
+    #[arg(long, value_name = "G")]
+    gateways: Option<usize>,
+    /// Deal the nodes out over this many zones
+    #[arg(long, value_name = "Z", value_parser = clap::value_parser!(u16).range(1..))]
+    zones: Option<u16>,
+    /// Each gateway's cache of chunks, in MiB; 0 turns it off
+    #[arg(long, value_name = "C")]
+    cache_mib: Option<usize>,
+    /// Return once the network is ready, and leave it running
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    params: params::Chosen,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+impl Up {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let mut interrupts = Interrupts::catch()?;
+        // Before any folder is made.
+        if secret::is_vacant(&self.place.dir) {
+            self.params.complete()?;
+        }
+        let home = Home::create(&self.place.dir)?;
+        let lock = lock(&home).await?;
+        self.prepare(&home).await?;
+        let mut keeper = self.start_keeper(&home, lock)?;
+
+        let outcome = tokio::select! {
+            outcome = self.attend(&home, console) => match outcome {
+                Ok(()) => return Ok(()),
+                failed => failed,
+            },
+            () = interrupts.next() => self.stopped_early(),
+            () = ended(&mut keeper) => self.stopped_early(),
+        };
+        let kept_well = stop(&home, keeper).await?;
+        ensure!(kept_well, "the network has stopped: {}", last_words(&home.log("dev")));
+        if outcome.is_ok() && home.roster().exists() {
+            note(format_args!("Stopped. To bring it back: {}", home.command("dev")));
+        }
+        outcome
+    }
+
+    /// In the foreground, being stopped is the normal end.
+    fn stopped_early(&self) -> Result<()> {
+        ensure!(!self.detach, "stopped before the network was ready: run the same command again");
+        Ok(())
+    }
+
+    /// Leaves a `dev.json` that says what to start, and lists nothing that runs.
+    async fn prepare(&self, home: &Home) -> Result<()> {
+        let mut roster =
+            if home.roster().exists() { self.reopen(home)? } else { self.found(home)? };
+        process::end_strays(&mut roster).await?;
+        roster.gateways.clear();
+        let before = roster.settings;
+        roster.settings = Settings {
+            nodes: self.nodes.map_or(before.nodes, NonZeroUsize::get),
+            gateways: self.gateways.unwrap_or(before.gateways),
+            zones: self.zones.or(before.zones),
+            cache_mib: self.cache_mib.or(before.cache_mib),
+            limits: self.limits.or(before.limits),
+        };
+        roster.save(home)
+    }
+
+    fn reopen(&self, home: &Home) -> Result<Roster> {
+        let params = *Steward::open(&home.steward())?.network.params();
+        ensure!(
+            self.params.agrees_with(&params),
+            "the network in {} has {}: delete it, or name another folder with --dir",
+            typed(home.path()),
+            params::flags(&params)
+        );
+        note(format_args!("Bringing back the network in {}.", typed(home.path())));
+        Roster::load(home)
+    }
+
+    fn found(&self, home: &Home) -> Result<Roster> {
+        let params = self.params.complete()?;
+        let free = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+        let zone = super::zone_of(0, self.zones);
+        home.furnish()?;
+        let founder = Founder { dir: &home.node(0), socket: free, zone };
+        let (steward, invite) = Steward::found(&home.steward(), params, founder)?;
+        secret::create(&home.invite(0), &invite.to_string())?;
+        note(format_args!("Starting a network in {}.", typed(home.path())));
+        let limits = Limits::default();
+        Ok(Roster {
+            ticket: steward.ticket.to_string(),
+            grant: steward.grant()?.to_string(),
+            token: Hash(secret::entropy()?).to_string(),
+            gateways: Vec::new(),
+            nodes: Vec::new(),
+            settings: Settings {
+                nodes: USUAL_NODES,
+                gateways: 1,
+                zones: None,
+                cache_mib: None,
+                limits,
+            },
+        })
+    }
+
+    fn start_keeper(&self, home: &Home, lock: File) -> Result<Child> {
+        let mut command = process::command(&std::env::current_exe()?, &home.log("dev"))?;
+        command.args(["dev", "keep", "--dir"]).arg(home.path()).stdin(lock);
+        if !self.detach {
+            command.arg(format!("--owner={}", std::process::id()));
+        }
+        command.spawn().context("cannot start another process")
+    }
+
+    /// Returns once the network is ready if it is to be left running, and else only on a failure.
+    async fn attend(&self, home: &Home, console: Console) -> Result<()> {
+        let nodes = control::ask(home, &Request::List).await?;
+        let sections = ready::adults(home, &nodes).await?;
+        // Only now, so that they start with a ticket that names many peers.
+        control::ask(home, &Request::Open).await?;
+        let link = if nodes.len() >= HOLDERS { ready::gateways(home).await? } else { None };
+
+        let roster = Roster::load(home)?;
+        let urls: Vec<_> = roster.gateways.iter().map(|gateway| gateway.url.as_str()).collect();
+        let summary = format!(
+            "Ready: {} in {}, and {}{}",
+            count(nodes.len(), "node"),
+            count(sections.len(), "section"),
+            count(urls.len(), "gateway"),
+            urls.first().map_or(String::new(), |_| format!(" at {}", urls.join(" ")))
+        );
+        console.report(&roster, summary)?;
+        note(self.advice(home, &roster, link));
+        if !self.detach {
+            std::future::pending::<()>().await;
+        }
+        Ok(())
+    }
+
+    fn advice(&self, home: &Home, roster: &Roster, link: Option<String>) -> String {
+        let (program, file) = (program(), crate::console::quoted(&home.roster()));
+        let mut text = String::new();
+        if let Some(short) = HOLDERS.checked_sub(roster.nodes.len()).filter(|short| *short > 0) {
+            let add = home.command(&format!("dev add {short}"));
+            text += &format!("\nIt takes no writes until it has {HOLDERS} nodes:\n  {add}\n");
+        }
+        text += &format!(
+            "\nTry this{}:\n  \
+             export SECTIONSTORE_TICKET={file}\n  \
+             export SECTIONSTORE_GRANT={file}\n  \
+             LINK=$({program} put README.md)    # any file or folder\n  \
+             {program} get $LINK -o copy.md\n",
+            if self.detach { "" } else { " in another terminal" }
+        );
+        if let (Some(link), Some(gateway)) = (link, roster.gateways.first()) {
+            text += &format!("  curl {0}/a/$LINK\n  curl {0}/a/{link}\n", gateway.url);
+        }
+        text += &format!("  {program} status\n  {program} audit\n");
+        if let [_, .., last] = &roster.nodes[..] {
+            let (pid, index) = (last.process.pid, last.index);
+            let restart = home.command(&format!("dev restart {index}"));
+            text += &format!("\nAnd disturb it:\n  kill -9 {pid}\n  {restart}\n");
+            text += &format!("  {}\n", home.command("dev add 4"));
+        }
+        if self.detach {
+            text + &format!("\nTo stop it:\n  {}", home.command("dev down"))
+        } else {
+            text + "\nCtrl-C stops it."
+        }
+    }
+}
+
+async fn lock(home: &Home) -> Result<File> {
+    let waiting = async {
+        loop {
+            match home.try_lock()? {
+                Some(lock) => return Ok(lock),
+                None => sleep(POLL).await,
+            }
+        }
+    };
+    timeout(LOCK_WAIT, waiting).await.map_err(|_| {
+        let (dir, down) = (typed(home.path()), home.command("dev down"));
+        anyhow!("a network is running in {dir}: name another folder with --dir, or run `{down}`")
+    })?
+}
+
+async fn ended(keeper: &mut Child) {
+    while let Ok(None) = keeper.try_wait() {
+        sleep(POLL).await;
+    }
+}
+
+/// Ends every process of the network, and says whether the keeper did that itself.
+async fn stop(home: &Home, mut keeper: Child) -> Result<bool> {
+    if keeper.try_wait()?.is_none() {
+        process::terminate(keeper.id())?;
+    }
+    let status = keeper.wait()?;
+    if status.success() || process::was_terminated(status) {
+        return Ok(true);
+    }
+    super::down(home).await.map(|()| false)
+}

@@ -1,0 +1,82 @@
+//! The operator's command.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::AsFd;
+
+use anyhow::{Context, Result, ensure};
+use sectionstore_gateway::{Config, Uploads};
+use serde_json::json;
+
+use crate::console::{Console, note};
+use crate::words::{self, Access};
+
+pub const USUAL_PORT: u16 = 8080;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+    /// Where to serve HTTP. Port 0 is any free one
+    #[arg(long, value_name = "IP:PORT", default_value_t = (Ipv4Addr::LOCALHOST, USUAL_PORT).into())]
+    listen: SocketAddr,
+    /// Standard input is a listening socket, as inetd passes one
+    #[arg(long, hide = true)]
+    listen_on_stdin: bool,
+    /// The cache of chunks, in MiB; 0 turns it off
+    #[arg(long, value_name = "C", default_value_t = Config::default().cache_mib)]
+    cache_mib: usize,
+    /// The memory for chunks on their way to and from clients, in MiB
+    #[arg(long, value_name = "B", default_value_t = Config::default().buffer_mib)]
+    buffer_mib: usize,
+    /// Take uploads from those who show this secret (or the one in this file). Needs --grant
+    #[arg(long, env = "SECTIONSTORE_TOKEN", hide_env_values = true, requires = "grant")]
+    token: Option<String>,
+    /// The grant to save uploads with, or a file that holds it
+    #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true)]
+    grant: Option<String>,
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let Self { cache_mib, buffer_mib, .. } = self;
+        let config = Config { cache_mib, buffer_mib, uploads: self.uploads()? };
+        let listener = self.bind()?;
+        let url = format!("http://{}", listener.local_addr()?);
+        let serve = async |client: &sectionstore_client::Client| {
+            console.report(&json!({ "url": url }), &url)?;
+            note(format_args!("Serving files at {url}/a/LINK. Ctrl-C stops it."));
+            if config.uploads.is_none() {
+                note("It takes no uploads. For those, give it --grant and --token.");
+            }
+            Ok(sectionstore_gateway::serve(listener, client.clone(), config).await?)
+        };
+        self.access.run_until_interrupted(serve).await.map(drop)
+    }
+
+    fn uploads(&self) -> Result<Option<Uploads>> {
+        let (Some(token), Some(grant)) = (&self.token, &self.grant) else { return Ok(None) };
+        let token = words::text("token", token)?;
+        ensure!(!token.is_empty(), "the token is empty: choose a long random one");
+        Ok(Some(Uploads { token, grant: words::parse("grant", grant)? }))
+    }
+
+    fn bind(&self) -> Result<tokio::net::TcpListener> {
+        let listener = if self.listen_on_stdin {
+            TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?)
+        } else {
+            listen(self.listen).with_context(|| {
+                format!("cannot serve at {} (choose another place with --listen)", self.listen)
+            })?
+        };
+        listener.set_nonblocking(true)?;
+        Ok(listener.try_into()?)
+    }
+}
+
+/// Binds `socket` with the longest queue that the system allows. With the usual 128, most of a
+/// crowd of readers would wait a second for their first packet to be sent again.
+pub fn listen(socket: SocketAddr) -> std::io::Result<TcpListener> {
+    let listener = TcpListener::bind(socket)?;
+    rustix::net::listen(&listener, i32::MAX)?;
+    Ok(listener)
+}

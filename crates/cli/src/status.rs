@@ -1,0 +1,140 @@
+//! The verified map, and tickets made from it.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use sectionstore_client::Client;
+use sectionstore_protocol::history::{Role, Section};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::console::{Console, count, note};
+use crate::words::{Access, Permission};
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    access: Access,
+    /// List every member too
+    #[arg(long)]
+    members: bool,
+    /// Print only a new ticket, which names nodes that are members now
+    #[arg(long, conflicts_with = "members")]
+    fresh_ticket: bool,
+}
+
+/// A section as scripts see it. They depend on these names.
+#[derive(Serialize)]
+struct Shown {
+    prefix: String,
+    generation: u64,
+    hash: String,
+    elders: BTreeSet<String>,
+    adults: BTreeSet<String>,
+    newcomers: BTreeSet<String>,
+    #[serde(skip)]
+    remark: &'static str,
+}
+
+impl Status {
+    pub async fn run(self, console: Console) -> Result<()> {
+        self.access.run(async |client| self.show(client, console).await).await
+    }
+
+    async fn show(&self, client: &Client, console: Console) -> Result<()> {
+        let shown = async {
+            let sections: Vec<_> = client.sections().await?.iter().map(Shown::from).collect();
+            if self.fresh_ticket {
+                let ticket = client.ticket().await?.to_string();
+                console.report(&json!({ "ticket": ticket }), &ticket)
+            } else {
+                console.report(&json!({ "sections": sections }), self.table(client, &sections))
+            }
+        };
+        let shown = shown.await;
+        // A fork may also be why the map could not be fetched.
+        raise_alarm(client).await.and(shown)
+    }
+
+    fn table(&self, client: &Client, sections: &[Shown]) -> String {
+        let nodes = sections.iter().map(|s| s.adults.len() + s.newcomers.len()).sum();
+        let mut text = format!(
+            "Network {:.8}: {} in {}\n\n{:<14}generation  hash      elders  adults  newcomers\n",
+            client.network().id(),
+            count(nodes, "node"),
+            count(sections.len(), "section"),
+            "section"
+        );
+        for Shown { prefix, generation, hash, elders, adults, newcomers, remark } in sections {
+            let sizes = format!("{:>6}  {:>6}  {:>9}", elders.len(), adults.len(), newcomers.len());
+            text += &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{remark}\n");
+            let roles = [("elder", elders), ("adult", &(adults - elders)), ("newcomer", newcomers)];
+            for (role, members) in roles.iter().filter(|_| self.members) {
+                text.extend(members.iter().map(|address| format!("  {address}  {role}\n")));
+            }
+        }
+        text
+    }
+}
+
+impl From<&Section> for Shown {
+    fn from(section: &Section) -> Self {
+        let with_role = |role| {
+            let members = section.members.iter().filter(|(_, member)| member.role == role);
+            members.map(|(address, _)| address.to_string()).collect()
+        };
+        Self {
+            prefix: section.prefix().to_string(),
+            generation: section.generation,
+            hash: section.head().to_string(),
+            elders: section.authority.seats.iter().map(|seat| seat.address.to_string()).collect(),
+            adults: with_role(Role::Adult),
+            newcomers: with_role(Role::Newcomer),
+            remark: if section.sealed {
+                "  sealed for a merge: takes no writes"
+            } else if !section.takes_writes() {
+                "  takes no writes until it has five adults"
+            } else if section.pledge.is_some() {
+                "  about to merge"
+            } else {
+                ""
+            },
+        }
+    }
+}
+
+/// Fails if the client has ever seen two certified histories.
+pub async fn raise_alarm(client: &Client) -> Result<()> {
+    let Some(rivals) = client.rivals().await?.into_iter().next() else { return Ok(()) };
+    let prefix = rivals.prefix();
+    bail!(
+        "FORK in section /{prefix}: its elders signed both {} and {}; stop writing, and tell the \
+         steward",
+        rivals.accepted,
+        rivals.rival.header.hash()
+    )
+}
+
+#[derive(clap::Args)]
+pub struct Checkpoint {
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    permission: Permission,
+}
+
+impl Checkpoint {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let grant = self.permission.grant()?;
+        let save = async |client: &Client| {
+            let ticket = client.checkpoint(&grant).await?;
+            raise_alarm(client).await.map(|()| ticket.to_string())
+        };
+        let ticket = self.access.run(save).await?;
+        console.report(&json!({ "ticket": ticket }), &ticket)?;
+        note(
+            "Give readers this ticket in place of the old one. It spares them the history so far.",
+        );
+        Ok(())
+    }
+}

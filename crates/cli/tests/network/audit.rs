@@ -1,0 +1,55 @@
+//! `audit` on real processes. Its own tests give it doctored histories.
+
+use anyhow::Result;
+use sectionstore_lab::{Address, wait_for};
+use serde_json::{Value, json};
+
+use crate::shell::Shell;
+use crate::start;
+
+#[test]
+fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Result<()> {
+    let network = start("--nodes 32 --elders 4 --split-at 7 --chunk-kib 4");
+    let shell = Shell::of(&network);
+    shell.write("scan", Vec::from_iter((0..30_000u32).flat_map(u32::to_le_bytes)));
+    let link = shell.run("put scan")?;
+    let chunks = network.census()?.chunks();
+    network.await_copies(&chunks, 7)?;
+
+    let (all, sections) = (shell.json("audit")?, network.map()?.sections.len());
+    assert!(sections > 1);
+    assert_eq!(all["histories"]["splits"], sections - 1);
+    assert_eq!((&all["sound"], &all["copies"]["chunks"]), (&json!(true), &json!(chunks.len())));
+    assert_eq!(all["copies"]["missing_spares"], 0);
+    // The other chunk is the file that `dev` saved.
+    assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], chunks.len() - 1);
+    Ok(())
+}
+
+#[test]
+fn audit_fails_while_a_holder_is_without_its_copy() -> Result<()> {
+    let network = start("--nodes 5 --elders 1");
+    let shell = Shell::of(&network);
+    shell.write("scan", "five copies");
+    let (link, chunk) = (shell.run("put scan")?, Address::of(b"five copies"));
+    wait_for("the fifth copy", || shell.run(&format!("audit {link}")))?;
+
+    // With four nodes, repair cannot make up for it.
+    let elders = network.map()?.elders();
+    let victim = network.nodes()?.into_iter().find(|node| !elders.contains(&node.address)).unwrap();
+    network.kill(&victim)?;
+    for line in [format!("audit {link} --json"), "audit --json".to_owned()] {
+        let output = shell.command(&line).output()?;
+        let report: Value = serde_json::from_slice(&output.stdout)?;
+        assert_eq!((output.status.code(), &report["sound"]), (Some(1), &json!(false)));
+        let short = report["copies"]["short"].as_array().unwrap();
+        assert!(
+            short.iter().any(|s| s["chunk"] == chunk.to_string() && s["copies"] == 4),
+            "{report}"
+        );
+    }
+    shell.run("audit --histories-only")?;
+
+    network.restart(&[victim])?;
+    wait_for("the holder to be back", || shell.run("audit")).map(drop)
+}

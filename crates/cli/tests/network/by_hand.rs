@@ -1,0 +1,71 @@
+//! A network founded and joined with the steward's and the volunteer's commands alone.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use sectionstore_lab::{Map, wait_for};
+
+use crate::shell::{Job, Shell, free_port, is_private};
+
+fn await_adults(shell: &Shell, ticket: &str, count: usize) -> Result<Map> {
+    wait_for("the adults", || {
+        let map: Map = serde_json::from_value(shell.json(&format!("status --ticket {ticket}"))?)?;
+        ensure!(map.adults().len() == count && map.elders().is_subset(&map.adults()), "{map:?}");
+        Ok(map)
+    })
+}
+
+fn join(shell: &Shell, name: &str, invite: &str) -> Job {
+    shell.write(&format!("{name}.invite"), invite);
+    let line =
+        format!("node --dir {name} --invite {name}.invite --capacity 1GB --upload-limit 800Mbit");
+    shell.spawn(&line, &format!("{name}.log"))
+}
+
+#[test]
+fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
+    let (steward, volunteers, publisher) = (Shell::new(), Shell::new(), Shell::new());
+    let ticket =
+        steward.run(&format!("steward init --address 127.0.0.1:{} --elders 4", free_port()))?;
+    assert!(is_private(&steward.path("steward/key")) && is_private(&steward.path("founder")));
+    fs::rename(steward.path("founder"), volunteers.path("first"))?;
+    let founder = volunteers.spawn("node --dir first", "first.log");
+    let invites = steward.run("steward invite --count 5 --zone north")?;
+    let mut nodes: Vec<_> = (invites.lines().enumerate())
+        .map(|(number, invite)| join(&volunteers, &format!("node{number}"), invite))
+        .collect();
+    await_adults(&publisher, &ticket, 6)?;
+
+    publisher.write("grant", steward.run("steward grant")?);
+    publisher.write("scan", "a page of the census");
+    let link = publisher.run(&format!("put scan --ticket {ticket} --grant grant"))?;
+
+    // The first ticket names only the founder.
+    let fresh = publisher.run(&format!("status --fresh-ticket --ticket {ticket}"))?;
+    assert!(founder.end(Signal::TERM)?.success());
+    await_adults(&Shell::new(), &fresh, 5)?;
+    steward.run(&format!("steward invite --ticket {fresh}"))?;
+    nodes.push(join(&volunteers, "late", &steward.run("steward invite")?));
+    let before = await_adults(&publisher, &fresh, 6)?.adults();
+
+    assert!(nodes.remove(0).end(Signal::INT)?.success());
+    await_adults(&publisher, &fresh, 5)?;
+    nodes.push(volunteers.spawn("node --dir node0", "again.log"));
+    assert_eq!(await_adults(&publisher, &fresh, 6)?.adults(), before);
+
+    let reader = Shell::new();
+    let checkpointed = publisher.run(&format!("checkpoint --ticket {fresh} --grant grant"))?;
+    reader.run(&format!("get {link} -o scan --ticket {checkpointed}"))?;
+    assert_eq!(fs::read(reader.path("scan"))?, fs::read(publisher.path("scan"))?);
+    reader.run(&format!("audit --histories-only --ticket {checkpointed}"))?;
+
+    let gateway =
+        reader.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {fresh}"), "gateway.log");
+    let url = format!("{}/a/{link}", gateway.says("http://")?);
+    let fetched =
+        std::process::Command::new("curl").args(["-sf", "--noproxy", "*", &url]).output()?;
+    assert_eq!(fetched.stdout, b"a page of the census");
+    assert!(gateway.end(Signal::TERM)?.success());
+    Ok(())
+}

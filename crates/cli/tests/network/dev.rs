@@ -1,0 +1,193 @@
+//! What `dev` promises to people and to scripts.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, thread};
+
+use anyhow::Result;
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use sectionstore_lab::{Network, wait_until};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
+
+use crate::shell::{Shell, is_private};
+use crate::{BINARY, start};
+
+/// The process id and arguments of all that run with a path in `dir`, listed or not.
+fn processes(dir: &Path) -> Vec<(i32, String)> {
+    let (mut system, dir) = (System::new(), dir.canonicalize().unwrap());
+    let arguments = ProcessRefreshKind::nothing().without_tasks().with_cmd(UpdateKind::Always);
+    system.refresh_processes_specifics(ProcessesToUpdate::All, true, arguments);
+    (system.processes().values())
+        .filter(|process| process.cmd().iter().any(|word| Path::new(word).starts_with(&dir)))
+        .map(|p| (p.pid().as_u32().cast_signed(), p.cmd().join(" ".as_ref()).display().to_string()))
+        .collect()
+}
+
+/// As scripts ask it, so that a zombie counts.
+fn exists(pid: i32) -> bool {
+    test_kill_process(Pid::from_raw(pid).unwrap()).is_ok()
+}
+
+fn dev(network: &Network, line: &str) -> String {
+    format!("dev {line} --dir {}", network.dir().display())
+}
+
+#[test]
+fn detach_returns_with_every_node_an_adult_and_every_gateway_taking_writes() -> Result<()> {
+    let network = start("--nodes 8 --elders 4 --gateways 2 --zones 3 --cache-mib 0");
+    let (map, listed, shell) = (network.map()?, network.dev()?, Shell::of(&network));
+    assert_eq!((map.adults(), map.elders().len()), (network.addresses()?, 4));
+    assert_eq!((listed.nodes.len(), map.sections[0].prefix.as_str()), (8, ""));
+    assert!(listed.gateways.iter().all(|gateway| gateway.url.starts_with("http://127.0.0.1:")));
+    assert_ne!(listed.gateways[0].url, listed.gateways[1].url);
+
+    assert!(is_private(&network.dir().join("dev.json")));
+    for (_, arguments) in processes(network.dir()) {
+        let secrets = ["invite1", &listed.grant, &listed.token];
+        assert!(!secrets.iter().any(|secret| arguments.contains(secret)), "{arguments}");
+    }
+    shell.refuses(&dev(&network, ""), "is running");
+    shell.refuses(&dev(&network, "restart 1 8"), "no node 8");
+    shell.refuses("dev down --dir elsewhere", "no local network");
+    shell.refuses("dev --dir elsewhere --elders 13 --split-at 8", "split-at");
+    assert!(!shell.path("elsewhere").exists());
+    assert!(listed.nodes.iter().all(|node| exists(node.pid)));
+    Ok(())
+}
+
+#[test]
+fn commands_overlap_and_nodes_disturbed_from_outside_stay_so() -> Result<()> {
+    let network = start("--nodes 8 --elders 4");
+    let (before, elders, shell) = (network.nodes()?, network.map()?.elders(), Shell::new());
+    let adults = Vec::from_iter(before.iter().filter(|node| !elders.contains(&node.address)));
+    let [killed, paused, restarted, _] = adults[..] else { panic!("{adults:?}") };
+    network.kill(killed)?;
+    network.pause(paused)?;
+    wait_until("the killed node to be no zombie", || Ok(!exists(killed.pid)))?;
+
+    let restart = format!("restart {}", restarted.index);
+    let lines = ["add 1", &restart, "add 2", &restart, "add 1"].map(|line| dev(&network, line));
+    thread::scope(|scope| {
+        for line in &lines {
+            scope.spawn(|| shell.run(line).unwrap());
+        }
+    });
+    let after = network.dev()?.nodes;
+    assert!(after.iter().map(|node| node.index).eq(0..12));
+    assert_eq!(BTreeSet::from_iter(after.iter().map(|node| node.address)).len(), 12);
+    assert_eq!([killed, paused].map(|n| after[n.index].state.as_str()), ["killed", "paused"]);
+    assert!(!exists(restarted.pid) && exists(after[restarted.index].pid));
+    // Eleven nodes, the gateway and the keeper.
+    assert_eq!(processes(network.dir()).len(), 13);
+
+    shell.run(&dev(&network, "down"))?;
+    assert!(processes(network.dir()).is_empty() && !after.iter().any(|node| exists(node.pid)));
+    shell.refuses(&dev(&network, "add 1"), "not running");
+    Ok(())
+}
+
+#[test]
+fn new_and_wiped_nodes_join_after_all_the_first_ones_have_gone() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (first, shell) = (network.nodes()?, Shell::of(&network));
+    shell.write("scan", "older than every node");
+    let link = shell.run("put scan")?;
+    shell.run(&dev(&network, "add 5 --wait"))?;
+    for node in &first {
+        network.settle()?;
+        wait_until("repair", || shell.run("audit").map(|_| true))?;
+        kill_process(Pid::from_raw(node.pid).unwrap(), Signal::TERM)?;
+        wait_until("the node to leave", || Ok(!exists(node.pid)))?;
+    }
+    network.settle()?;
+
+    // A reader who has never seen the network has only the ticket to go by.
+    Shell::of(&network).run(&format!("get {link} -o scan"))?;
+    fs::write(first[0].dir.join("marker"), "")?;
+    shell.run(&dev(&network, "restart 0 --wipe"))?;
+    shell.run(&dev(&network, "restart 1"))?;
+    shell.run(&dev(&network, "add 1"))?;
+    let adults = network.settle()?.adults();
+    assert!(adults.len() == 8 && adults.contains(&first[0].address));
+    assert!(!first[0].dir.join("marker").exists());
+    Ok(())
+}
+
+#[test]
+fn dev_brings_a_stopped_network_back_with_its_files() -> Result<()> {
+    let network = start("--nodes 6 --elders 4");
+    let (before, shell) = (network.addresses()?, Shell::of(&network));
+    shell.write("scan", "kept through the night");
+    let link = shell.run("put scan")?;
+    shell.run(&dev(&network, "down"))?;
+    shell.refuses(&dev(&network, "--elders 7"), "--elders 4");
+
+    shell.run(&dev(&network, "--detach --nodes 7"))?;
+    let adults = network.map()?.adults();
+    assert!(adults.len() == 7 && adults.is_superset(&before));
+    shell.run(&format!("get {link} -o copy"))?;
+    assert_eq!(fs::read(shell.path("copy"))?, b"kept through the night");
+    Ok(())
+}
+
+#[test]
+fn down_ends_what_a_killed_keeper_left_and_no_stranger_with_a_listed_pid() -> Result<()> {
+    let network = start("--nodes 2");
+    let keeper = processes(network.dir()).into_iter().find(|(_, line)| line.contains("dev keep"));
+    kill_process(Pid::from_raw(keeper.unwrap().0).unwrap(), Signal::KILL)?;
+    wait_until("the keeper's end", || Ok(processes(network.dir()).len() == 3))?;
+
+    let (reused, path) = (&network.nodes()?[1], network.dir().join("dev.json"));
+    network.kill(reused)?;
+    let [theirs, ours] =
+        [reused.pid.cast_unsigned(), std::process::id()].map(|pid| format!("\"pid\": {pid},"));
+    let listed = fs::read_to_string(&path)?;
+    assert!(listed.contains(&theirs));
+    fs::write(&path, listed.replace(&theirs, &ours))?;
+    Shell::new().run(&dev(&network, "down"))?;
+    assert_eq!(processes(network.dir()), []);
+    Ok(())
+}
+
+#[test]
+fn a_foreground_network_leaves_no_process_behind_however_it_is_ended() -> Result<()> {
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let shell = Shell::new();
+        let job = shell.spawn("dev --nodes 2", "log");
+        job.says("Ctrl-C stops it")?;
+        let network = Network::attach(BINARY, shell.path("sectionstore-dev"));
+        shell.run("dev add 1")?;
+        network.pause(&network.nodes()?[1])?;
+        if job.end(signal)?.success() {
+            assert_eq!(processes(network.dir()), []);
+        } else {
+            assert_eq!(signal, Signal::KILL);
+            wait_until("all to end", || Ok(processes(network.dir()).is_empty()))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_interrupted_start_leaves_no_process_behind() -> Result<()> {
+    for line in ["dev --nodes 24", "dev --nodes 24 --detach"] {
+        let shell = Shell::new();
+        let job = shell.spawn(line, "log");
+        let home = shell.path("sectionstore-dev");
+        while !home.join("logs/node-1.log").exists() {
+            job.says("Starting")?;
+        }
+        job.end(Signal::INT)?;
+        assert_eq!(processes(&home), []);
+    }
+    Ok(())
+}
+
+#[test]
+fn deleting_the_folder_ends_the_network() -> Result<()> {
+    let shell = Shell::new();
+    let listed = shell.json("dev --detach --nodes 1")?;
+    fs::remove_file(shell.path("sectionstore-dev/dev.json"))?;
+    assert_eq!(listed["nodes"][0]["state"], "running");
+    wait_until("all to end", || Ok(processes(&shell.path(".")).is_empty()))
+}

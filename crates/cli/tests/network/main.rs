@@ -1,0 +1,20 @@
+//! The binary, used as people use it, on networks of real processes.
+//!
+//! All of these are one test binary so that they can take turns on a small machine.
+
+#![allow(clippy::unwrap_used)]
+
+mod audit;
+mod bad_input;
+mod by_hand;
+mod dev;
+mod shell;
+
+use sectionstore_lab::Network;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_sectionstore");
+
+/// A network from `dev --detach` with `options`, once it is this test's turn.
+fn start(options: &str) -> Network {
+    Network::start(BINARY, options).unwrap()
+}

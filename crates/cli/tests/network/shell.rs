@@ -1,0 +1,120 @@
+//! A user at a terminal, in a folder of their own.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use sectionstore_lab::{Network, wait_for};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::BINARY;
+
+pub struct Shell {
+    home: TempDir,
+    exported: Vec<(&'static str, PathBuf)>,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        Self { home: TempDir::new().unwrap(), exported: Vec::new() }
+    }
+
+    /// With the ticket and the grant in its environment, as `dev` advises.
+    pub fn of(network: &Network) -> Self {
+        let names = ["SECTIONSTORE_TICKET", "SECTIONSTORE_GRANT"];
+        Self {
+            exported: names.map(|name| (name, network.dir().join("dev.json"))).into(),
+            ..Self::new()
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    /// Writes a private file.
+    pub fn write(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.path(name), content).unwrap();
+        fs::set_permissions(self.path(name), PermissionsExt::from_mode(0o600)).unwrap();
+    }
+
+    /// The binary with the arguments in `line`.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(line.split_whitespace()).current_dir(&self.home).stdin(Stdio::null());
+        command.env_clear().env("HOME", self.home.path()).envs(self.exported.clone());
+        command
+    }
+
+    /// What the command prints, if it succeeds.
+    pub fn run(&self, line: &str) -> Result<String> {
+        let output = self.command(line).output()?;
+        ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
+    }
+
+    pub fn json(&self, line: &str) -> Result<Value> {
+        Ok(serde_json::from_str(&self.run(&format!("{line} --json"))?)?)
+    }
+
+    /// Checks that the command fails with no result, and one line that has `advice` in it.
+    #[track_caller]
+    pub fn refuses(&self, line: &str, advice: &str) -> String {
+        let output = self.command(line).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(matches!(output.status.code(), Some(1 | 2)), "`{line}`: {}", output.status);
+        assert!(error.starts_with("error: ") && error.contains(advice), "`{line}`: {error}");
+        assert_eq!((error.lines().count(), output.stdout.len()), (1, 0), "`{line}`: {error}");
+        error
+    }
+
+    /// Runs the command in the background, with all its output in the file `log`.
+    pub fn spawn(&self, line: &str, log: &str) -> Job {
+        let file = fs::File::create(self.path(log)).unwrap();
+        let child = self.command(line).stdout(file.try_clone().unwrap()).stderr(file).spawn();
+        Job { child: child.unwrap(), log: self.path(log) }
+    }
+}
+
+/// A process that is killed when this is dropped.
+pub struct Job {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Job {
+    /// Waits until it has printed a line with `text` in it, and gives that line.
+    pub fn says(&self, text: &str) -> Result<String> {
+        wait_for(text, || {
+            let log = fs::read_to_string(&self.log)?;
+            log.lines().find(|line| line.contains(text)).map(str::to_owned).context(log.clone())
+        })
+    }
+
+    /// Sends it `signal`, and waits for its end.
+    pub fn end(mut self, signal: Signal) -> Result<ExitStatus> {
+        kill_process(Pid::from_child(&self.child), signal)?;
+        Ok(self.child.wait()?)
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+/// Whether only its owner can read or write `path`.
+pub fn is_private(path: &Path) -> bool {
+    fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0
+}
+
+/// A port on loopback that nothing uses just now.
+pub fn free_port() -> u16 {
+    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+}

@@ -1,0 +1,137 @@
+//! Judging a history, as a pure function of its entries.
+//!
+//! The replay starts from the genesis and keeps the sections that own the address space. Each
+//! entry must continue one of them, as an honest elder would have judged it, and replaces it.
+//! So the sections tile the space at every step, and each address has one chain.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sectionstore_protocol::history::{
+    Certified, Change, Draft, Entry, Generation, Header, Invalid, Section,
+};
+use sectionstore_protocol::map::tiles;
+use sectionstore_protocol::{Hash, Network, Prefix};
+
+/// What the histories hold, as far as they are sound.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Histories {
+    /// The sections that there are now.
+    pub sections: usize,
+    /// Entries of every kind. One that several sections descend from counts once.
+    pub entries: usize,
+    /// Entries that installed new elders and did nothing else.
+    pub handovers: usize,
+    /// Entries that split a section.
+    pub splits: usize,
+    /// Entries that absorbed a sealed section.
+    pub merges: usize,
+    /// The first thing found wrong.
+    pub fault: Option<Fault>,
+}
+
+/// Why the histories cannot be called sound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Fault {
+    #[error("no member gives entry {entry} of section /{prefix}: audit again when more are up")]
+    Withheld { prefix: Prefix, entry: Hash },
+    #[error("entry {entry} of section /{prefix} breaks the rules ({why}): tell the steward")]
+    Invalid { prefix: Prefix, entry: Hash, why: Invalid },
+    #[error("FORK in section /{prefix}, at entry {entry}: stop writing, and tell the steward")]
+    Fork { prefix: Prefix, entry: Hash },
+    #[error("the sections do not cover every address exactly once: tell the steward")]
+    Untiled,
+}
+
+fn fork(header: &Header) -> Fault {
+    Fault::Fork { prefix: header.authority.prefix, entry: header.hash() }
+}
+
+/// Checks that `entries` lead from the genesis to `heads`, and that nothing `witnessed` is a rival.
+pub(super) fn replay(
+    network: &Network,
+    heads: &[Section],
+    entries: &BTreeMap<Hash, Entry>,
+    witnessed: &[Arc<Certified>],
+) -> Histories {
+    let mut replay = Replay {
+        network,
+        owners: [(Prefix::ROOT, Section::genesis(network))].into(),
+        terms: BTreeMap::new(),
+        found: Histories { sections: heads.len(), ..Histories::default() },
+    };
+    // An entry's generation is above that of all that it continues.
+    let mut ordered = Vec::from_iter(entries.values());
+    ordered.sort_by_key(|entry| entry.header().generation);
+    let mut unknown = witnessed.iter().filter(|seen| !entries.contains_key(&seen.header.hash()));
+    let verdict = (ordered.into_iter().try_for_each(|entry| replay.apply(entry)))
+        .and_then(|()| replay.ends_in(heads))
+        .and_then(|()| unknown.try_for_each(|seen| replay.leaves_room_for(seen)));
+    Histories { fault: verdict.err(), ..replay.found }
+}
+
+struct Replay<'a> {
+    network: &'a Network,
+    owners: BTreeMap<Prefix, Section>,
+    /// For each authority that has signed, the generation up to which all its entries are known.
+    terms: BTreeMap<Hash, Generation>,
+    found: Histories,
+}
+
+impl Replay<'_> {
+    fn apply(&mut self, entry: &Entry) -> Result<(), Fault> {
+        let header = entry.header();
+        let prefix = header.authority.prefix;
+        let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
+        let draft = Draft { header: header.clone(), change: entry.change.clone() };
+        let next = (parent.check(self.network, &draft))
+            .and_then(|()| parent.advance(self.network, entry))
+            .map_err(|why| Fault::Invalid { prefix, entry: header.hash(), why })?;
+        match &*entry.change {
+            Change::Handover { .. } => self.found.handovers += 1,
+            Change::Split { .. } => self.found.splits += 1,
+            Change::Absorb { sealed, .. } => {
+                self.take(sealed.prefix(), sealed.head()).ok_or_else(|| fork(header))?;
+                self.found.merges += 1;
+            }
+            Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } => {}
+        }
+        self.found.entries += 1;
+        let ends_term = header.is_step() || next[0].sealed;
+        let known = if ends_term { Generation::MAX } else { header.generation };
+        self.terms.insert(header.authority.id(), known);
+        self.owners.extend(next.into_iter().map(|section| (section.prefix(), section)));
+        Ok(())
+    }
+
+    /// The owner of `prefix`, if its chain still ends in `head`.
+    fn take(&mut self, prefix: Prefix, head: Hash) -> Option<Section> {
+        self.owners.remove(&prefix).filter(|section| section.head() == head)
+    }
+
+    fn ends_in(&mut self, heads: &[Section]) -> Result<(), Fault> {
+        let mut prefixes = Vec::from_iter(heads.iter().map(|head| head.prefix()));
+        prefixes.sort_unstable();
+        if !tiles(Prefix::ROOT, prefixes) {
+            return Err(Fault::Untiled);
+        }
+        heads.iter().try_for_each(|head| {
+            let (prefix, entry) = (head.prefix(), head.head());
+            let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);
+            replayed.map(drop).ok_or(Fault::Fork { prefix, entry })
+        })
+    }
+
+    /// An entry outside the history is harmless if it is forged, or newer than the heads.
+    fn leaves_room_for(&self, seen: &Certified) -> Result<(), Fault> {
+        let header = &seen.header;
+        let known = self.terms.get(&header.authority.id());
+        if known.is_some_and(|known| header.generation <= *known)
+            && seen.verify(self.network).is_ok()
+        {
+            return Err(fork(header));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,278 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use sectionstore_protocol::chunk::{self, Slice};
+use sectionstore_protocol::history::{Batch, Change, Draft, Entry, Finding, Invalid};
+use sectionstore_protocol::map::Correction;
+use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::{Address, Params, Prefix, custody};
+
+use super::*;
+
+/// A history in the making.
+struct Story {
+    cast: Cast,
+    entries: Vec<Entry>,
+}
+
+impl Story {
+    /// With a root section that has its elders, and is about to split.
+    fn begin() -> (Self, Section) {
+        let params = Params { elders: 4, split_at: 7, merge_at: 7, spares: 2, chunk_kib: 64 };
+        let mut cast = Cast::new(params);
+        let (entries, grown) = cast.grow(&Section::genesis(&cast.network), 1..30);
+        let handover =
+            Change::Handover { ready: cast.ready(&grown, &grown.due_handover(&params).unwrap()) };
+        let mut story = Self { cast, entries };
+        let root = story.decide(&grown, handover).remove(0);
+        (story, root)
+    }
+
+    fn decide(&mut self, section: &Section, change: Change) -> Vec<Section> {
+        let (entry, next) = self.cast.decide(section, change);
+        self.entries.push(entry);
+        next
+    }
+
+    fn split(&mut self, section: &Section) -> Vec<Section> {
+        self.decide(section, self.cast.succession(section).unwrap())
+    }
+
+    fn pledge(&mut self, section: &Section) -> Section {
+        let reports = self.cast.reports(section, &[Finding::MergeAsked(0)]);
+        self.decide(section, Change::Pledge { depth: 0, reports }).remove(0)
+    }
+
+    fn seal(&mut self, pledged: &Section) -> Section {
+        let reports = self.cast.reports(pledged, &[Finding::SiblingWaits]);
+        self.decide(pledged, Change::Seal { reports }).remove(0)
+    }
+
+    fn absorb(&mut self, pledged: &Section, sealed: Section) -> Section {
+        let reports = self.cast.reports(pledged, &[Finding::SiblingSealed(sealed.head())]);
+        self.decide(pledged, Change::Absorb { sealed, reports }).remove(0)
+    }
+
+    /// A split, a merge and a split again. Gives the two last sections.
+    fn eventful() -> (Self, Vec<Section>) {
+        let (mut story, root) = Self::begin();
+        let halves = story.split(&root);
+        let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
+        let sealed = story.seal(&one);
+        let merged = story.absorb(&zero, sealed);
+        let heads = story.split(&merged);
+        (story, heads)
+    }
+
+    /// A change that removes a member who is no elder.
+    fn removal(&self, section: &Section) -> Change {
+        let is_seated = |address| section.authority.seats.iter().any(|s| s.address == address);
+        let victim = section.members.keys().find(|address| !is_seated(**address)).unwrap();
+        self.cast.find(section, &[Finding::Unreachable(*victim)])
+    }
+
+    /// The last two entries up to `last`, so that every walk takes several pages.
+    fn page(&self, last: sectionstore_protocol::Hash) -> Vec<Entry> {
+        let find = |hash| self.entries.iter().find(|entry| entry.header().hash() == hash).cloned();
+        std::iter::successors(find(last), |entry| find(entry.header().parent)).take(2).collect()
+    }
+
+    /// What a member that is at `section` and has every entry answers.
+    fn answer(&self, section: &Section, request: &Request) -> Option<Response> {
+        Some(match request {
+            Request::Entries { last, .. } => Response::Entries(self.page(*last)),
+            _ => Response::Map(Correction {
+                steps: vec![],
+                section: Some(section.clone()),
+                contacts: vec![],
+            }),
+        })
+    }
+
+    async fn audit(&self, heads: &[Section]) -> Histories {
+        let honest = |section: &Section, _, request: Request| self.answer(section, &request);
+        check_histories(&honest, &self.cast.network, heads).await
+    }
+}
+
+impl<F: Fn(&Section, PublicKey, Request) -> Option<Response>> Nodes for F {
+    async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        self(section, node, request)
+    }
+}
+
+fn any_member(section: &Section) -> PublicKey {
+    section.members.values().next_back().unwrap().key
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_history_is_replayed_through_its_sealed_branch() {
+    let (story, heads) = Story::eventful();
+    let expected =
+        Histories { sections: 2, entries: 9, handovers: 1, splits: 2, merges: 1, fault: None };
+    assert_eq!(story.audit(&heads).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_honest_member_outweighs_any_number_that_lie_or_lack_entries() {
+    let (story, heads) = Story::eventful();
+    let honest: Vec<_> = heads.iter().map(any_member).collect();
+    let members = |section: &Section, key: PublicKey, request: Request| {
+        let mut answer = story.answer(section, &request)?;
+        if let (Response::Entries(page), false) = (&mut answer, honest.contains(&key)) {
+            match key.0[0] % 5 {
+                0 => return None,
+                1 => page.clear(),
+                2 => page[0].change = Change::empty().into(),
+                3 => std::sync::Arc::make_mut(&mut page[0].certified).certificate.round += 1,
+                _ => *page = story.entries[..1].to_vec(),
+            }
+        }
+        Some(answer)
+    };
+    let found = check_histories(&members, &story.cast.network, &heads).await;
+    assert_eq!((found.fault, found.entries), (None, 9));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_entry_is_missed_if_nobody_has_it() {
+    for index in 0..9 {
+        let (mut story, heads) = Story::eventful();
+        let hash = story.entries.remove(index).header().hash();
+        let fault = story.audit(&heads).await.fault;
+        assert!(matches!(fault, Some(Fault::Withheld { entry, .. }) if entry == hash), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_certified_removal_without_evidence_is_invalid() {
+    let (mut story, root) = Story::begin();
+    let (cast, network) = (&story.cast, &story.cast.network);
+    let Change::Batch(batch) = story.removal(&root) else { unreachable!() };
+    let mut header = root.draft(network, Change::Batch(batch.clone()).into()).unwrap().header;
+    let change = Change::Batch(Batch { reports: BTreeMap::new(), ..batch });
+    header.change = change.hash();
+    let entry = cast.certify(Draft { header, change: change.into() });
+    let heads = root.advance(network, &entry).unwrap();
+    story.entries.push(entry);
+    let fault = story.audit(&heads).await.fault;
+    assert!(matches!(fault, Some(Fault::Invalid { why: Invalid::NoEvidence, .. })), "{fault:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn halves_of_rival_splits_are_a_fork() {
+    let (mut story, root) = Story::begin();
+    let later = story.decide(&root, Change::empty()).remove(0);
+    let heads = [story.split(&root).remove(0), story.split(&later).remove(1)];
+    assert!(matches!(story.audit(&heads).await.fault, Some(Fault::Fork { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_section_that_lives_on_beside_its_absorbed_seal_is_a_fork() {
+    let (mut story, root) = Story::begin();
+    let halves = story.split(&root);
+    let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
+    let (sealed, living) = (story.seal(&one), story.decide(&one, Change::empty()).remove(0));
+    let merged = story.absorb(&zero, sealed);
+    let heads = [story.split(&merged).remove(0), living];
+    assert!(matches!(story.audit(&heads).await.fault, Some(Fault::Fork { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_on_a_rival_entry_is_a_fork_but_one_that_is_ahead_or_forges_is_not() {
+    let (mut story, root) = Story::begin();
+    let heads = story.decide(&root, Change::empty());
+    let rival = story.cast.decide(&root, story.removal(&root)).1.remove(0);
+    let ahead = story.cast.decide(&heads[0], Change::empty()).1.remove(0);
+    let mut forged = rival.clone();
+    std::sync::Arc::make_mut(forged.certified.as_mut().unwrap()).certificate.round += 1;
+    let fork = Fault::Fork { prefix: Prefix::ROOT, entry: rival.head() };
+    for (own, expected) in [(rival, Some(fork)), (ahead, None), (forged, None)] {
+        let members = |section: &Section, key: PublicKey, request: Request| {
+            story.answer(if key == any_member(section) { &own } else { section }, &request)
+        };
+        assert_eq!(check_histories(&members, &story.cast.network, &heads).await.fault, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_in_the_address_space_is_found() {
+    let (story, heads) = Story::eventful();
+    assert_eq!(story.audit(&heads[..1]).await.fault, Some(Fault::Untiled));
+}
+
+/// What one node does with the one chunk that there is.
+#[derive(Clone, Copy, PartialEq)]
+enum Keeps {
+    Copy,
+    /// It got its copy just after it was asked for its list.
+    UnlistedCopy,
+    /// It lists the chunk, and has other bytes.
+    Claim,
+    Nothing,
+    Silence,
+}
+
+/// Counts a chunk of which the members, closest first, keep `kept`, and all others nothing.
+async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Address>) {
+    let (story, root) = Story::begin();
+    let (bytes, other) = ([7; 40_000], [8; 40_000]);
+    let (chunk, len) = (Address::of_chunk(&bytes), bytes.len() as u32);
+    let closest = root.closest(&chunk, usize::MAX);
+    let members = |_: &Section, key: PublicKey, request: Request| {
+        let rank = closest.iter().position(|(_, member)| *member == key).unwrap();
+        let keeps =
+            Some(*kept.get(rank).unwrap_or(&Keeps::Nothing)).filter(|k| *k != Keeps::Silence)?;
+        let Request::Custody(request) = request else { unreachable!() };
+        Some(Response::Custody(match request {
+            custody::Request::Prove { .. } if keeps == Keeps::Nothing => custody::Response::Missing,
+            custody::Request::Prove { range, .. } => {
+                let data = if keeps == Keeps::Claim { &other[..] } else { &bytes[..] };
+                let slice =
+                    Slice::cut(Address::of_chunk(data), data, len, &chunk::tree(data), &range);
+                custody::Response::Proof(slice.unwrap())
+            }
+            _ => {
+                let listed = matches!(keeps, Keeps::Copy | Keeps::Claim).then_some((chunk, len));
+                custody::Response::List { chunks: Vec::from_iter(listed), more: false }
+            }
+        }))
+    };
+    let scope = Scope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
+    let sections = std::slice::from_ref(&root);
+    let copies = copies::count(&members, story.cast.network.params(), sections, &scope).await;
+    (copies, closest.iter().map(|(address, _)| *address).collect())
+}
+
+#[tokio::test]
+async fn five_holders_are_enough_whatever_spares_and_others_have() {
+    use Keeps::*;
+    let kept = [Copy, UnlistedCopy, Copy, Copy, Copy, Nothing, Copy, Copy];
+    let expected = Copies {
+        chunks: 1,
+        chunks_by_copies: [(7, 1)].into(),
+        missing_spares: 1,
+        surplus: 1,
+        ..Copies::default()
+    };
+    assert_eq!(count(&kept, false, true).await.0, expected);
+    assert_eq!(count(&kept, true, true).await.0, expected);
+}
+
+#[tokio::test]
+async fn a_holder_without_a_true_copy_leaves_the_chunk_short_however_many_others_have_one() {
+    for fault in [Keeps::Claim, Keeps::Nothing, Keeps::Silence] {
+        let mut kept = [Keeps::Copy; 8];
+        kept[4] = fault;
+        let (copies, closest) = count(&kept, false, true).await;
+        let [short] = &copies.short[..] else { panic!("{copies:?}") };
+        assert_eq!((short.copies, &short.lacking[..]), (7, &closest[4..5]));
+        assert_eq!(copies.silent.len(), usize::from(fault == Keeps::Silence));
+        assert_eq!(count(&kept, false, false).await.0.short.is_empty(), fault == Keeps::Claim);
+    }
+}
+
+#[tokio::test]
+async fn a_named_chunk_that_nobody_has_is_short() {
+    let (copies, _) = count(&[], true, true).await;
+    assert_eq!((copies.short.len(), copies.chunks_by_copies), (1, [(0, 1)].into()));
+}
