@@ -67,8 +67,8 @@ pub struct Volunteer {
     pub limits: Limits,
     /// The longest that the disk takes over one piece of work.
     pub disk_delay: Duration,
-    /// Its disk has been put back in time under the same key, so it counts among the f.
-    pub rolled_back: bool,
+    /// It has lied, or its disk has been put back in time, so it counts among the f.
+    pub faulty: bool,
 }
 
 impl Volunteer {
@@ -121,7 +121,7 @@ impl Host {
 
     /// Whether it counts among the f elders that may contradict themselves.
     pub fn may_equivocate(&self) -> bool {
-        self.liar.is_some() || self.volunteer().rolled_back
+        self.volunteer().faulty
     }
 
     /// Whether the copies on its disk are of any use to others.

@@ -19,23 +19,30 @@
 //! One seed gives one trace. `SIM_TRACE=story` prints it, and `SIM_TRACE=messages` adds every
 //! message. `SIM_SEED` runs a scenario with another seed than its own.
 
+pub mod chaos;
 mod check;
+mod churn;
 mod disk;
 mod host;
 pub mod liar;
 mod link;
+mod load;
 mod message;
 mod queue;
 mod scheme;
 mod setup;
+mod tally;
 mod trace;
 mod world;
 
 pub use check::{Decision, History, Violation};
+pub use churn::Churn;
 pub use disk::Disk;
 pub use host::HostId;
 pub use link::Bandwidth;
+pub use load::Load;
 pub use message::{Count, Envelope, Kind, Message, Traffic};
 pub use setup::{Conditions, Setup, millis, secs};
+pub use tally::Tally;
 pub use trace::Detail;
 pub use world::{Direction, Fate, FilterId, Op, Recording, World};

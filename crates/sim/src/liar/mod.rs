@@ -1,17 +1,22 @@
 //! Byzantine nodes. Each is a real node whose traffic a [`Liar`] rewrites, with the node's key.
 
+mod elders;
+mod holders;
+
 use std::time::Duration;
 
+pub use elders::{NeverReady, Replayer, Silent, Slanderer, Willing};
+pub use holders::{Corrupter, Pretender, Refuser, Trickler};
 use sectionstore_protocol::history::{Mark, Section};
-use sectionstore_protocol::wire::{Call, Note, Reply, Request, Response};
+use sectionstore_protocol::wire::{Note, Notice, Reply, Request};
 use sectionstore_protocol::{Network, PublicKey, SecretKey};
 
-use crate::Message;
+use crate::{HostId, Message, World, secs};
 
 /// One way of breaking the rules. It does nothing by default.
 pub trait Liar: std::fmt::Debug {
-    /// A call or a note has come. It gives an answer of its own to keep a call from the node.
-    fn hear(&mut self, _cx: &mut Lies, _from: PublicKey, _message: &Message) -> Option<Response> {
+    /// A message has come. It gives a reply of its own to keep a call from the node.
+    fn hear(&mut self, _cx: &mut Lies, _from: PublicKey, _message: &Message) -> Option<Reply> {
         None
     }
 
@@ -52,13 +57,32 @@ impl Lies<'_> {
         self.section.map(|section| section.mark()).unwrap_or_default()
     }
 
-    /// Sends a note that the node knows nothing of.
-    pub fn notify(&mut self, to: PublicKey, note: Note) {
-        self.extra.push((to, Message::Note(note)));
+    /// Sends a note or a call that the node knows nothing of. A reply is ignored.
+    pub fn send(&mut self, to: PublicKey, message: Message) {
+        if to != self.key.public() {
+            self.extra.push((to, message));
+        }
     }
 
-    /// Makes a call, and ignores its reply.
-    pub fn call(&mut self, to: PublicKey, call: Call) {
-        self.extra.push((to, Message::Call(call)));
+    /// Tells every sitting elder.
+    pub fn notify_elders(&mut self, notice: &Notice) {
+        for seat in self.section.into_iter().flat_map(|section| &section.authority.seats) {
+            self.send(seat.key, Message::Note(Note { mark: self.mark(), notice: notice.clone() }));
+        }
+    }
+}
+
+/// Turns the node into a liar of any kind.
+pub fn corrupt_at_random(world: &mut World, node: HostId) {
+    match world.dice.u8(..9) {
+        0 => world.corrupt(node, Silent),
+        1 => world.corrupt(node, NeverReady),
+        2 => world.corrupt(node, Slanderer),
+        3 => world.corrupt(node, Replayer::default()),
+        4 => world.corrupt(node, Willing::default()),
+        5 => world.corrupt(node, Corrupter),
+        6 => world.corrupt(node, Trickler(secs(20))),
+        7 => world.corrupt(node, Pretender),
+        _ => world.corrupt(node, Refuser),
     }
 }

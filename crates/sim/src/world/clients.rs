@@ -116,6 +116,11 @@ impl World {
         self.ops[&op].ended.as_ref().map(|(_, outcome)| outcome)
     }
 
+    /// The ends of all operations so far.
+    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.ops.keys().filter_map(|op| self.outcome(*op))
+    }
+
     /// How long the operation took, if it has ended.
     pub fn latency(&self, op: Op) -> Option<Duration> {
         let operation = &self.ops[&op];

@@ -64,7 +64,7 @@ impl World {
     /// The same with an earlier clone of its [`disk`](Self::disk). It then counts among the f.
     pub fn restart_from(&mut self, node: HostId, backup: Disk) {
         self.kill(node);
-        self.volunteer(node).rolled_back = true;
+        self.volunteer(node).faulty = true;
         self.replace_disk(node, backup);
     }
 
@@ -133,6 +133,15 @@ impl World {
     pub fn corrupt(&mut self, node: HostId, liar: impl Liar + 'static) {
         self.tell(format_args!("{node:?} turns into {liar:?}"));
         self.host_mut(node).liar = Some(Box::new(liar));
+        self.volunteer(node).faulty = true;
+        self.watch_service(node);
+    }
+
+    /// Makes a liar honest from now on. It may still be banned for what it has done.
+    pub fn reform(&mut self, node: HostId) {
+        self.tell(format_args!("{node:?} stops lying"));
+        let (now, host) = (self.now, self.host_mut(node));
+        (host.liar, host.last_trouble) = (None, now);
         self.watch_service(node);
     }
 

@@ -311,9 +311,7 @@ impl World {
         let Some(process) = host.process.as_mut().filter(|_| host.key == receiver) else { return };
         process.note_connection(now, from);
         let (lie, delay) = match host.liar {
-            Some(_) => self.lie(to, |liar, cx| {
-                liar.hear(cx, sender, &message).map(|response| Reply { mark: cx.mark(), response })
-            }),
+            Some(_) => self.lie(to, |liar, cx| liar.hear(cx, sender, &message)),
             None => (None, Duration::ZERO),
         };
         match message {

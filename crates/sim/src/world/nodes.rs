@@ -1,7 +1,7 @@
 //! Adding nodes, and looking at them.
 
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::node::{Boot, Node, Standing};
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::{Address, Invite, Peer, Prefix, PublicKey, SecretKey, Ticket, Zone};
@@ -63,7 +63,7 @@ impl World {
             disk: Disk::new(identity),
             limits: self.setup.limits,
             disk_delay: Volunteer::DISK_DELAY,
-            rolled_back: false,
+            faulty: false,
         }));
         self.tell(format_args!("{id:?} is new, at {address:?} with key {:?}", self.key(id)));
         self.boot(id);
@@ -155,7 +155,17 @@ impl World {
         &self.host(node).volunteer().disk
     }
 
-    /// Whether the node is a liar's, or has had its disk put back: one of the f, if an elder.
+    /// The host that has or had this key.
+    pub fn host_with(&self, key: &PublicKey) -> HostId {
+        self.by_key[key]
+    }
+
+    /// Whether the node lies at present.
+    pub fn is_liar(&self, node: HostId) -> bool {
+        self.host(node).liar.is_some()
+    }
+
+    /// Whether the node has ever lied, or has had its disk put back: one of the f, if an elder.
     pub fn is_faulty(&self, node: HostId) -> bool {
         self.host(node).may_equivocate()
     }
@@ -174,6 +184,12 @@ impl World {
     pub fn is_member(&self, node: HostId) -> bool {
         let member = self.section_of(node).members.get(&self.address(node));
         member.is_some_and(|member| member.key == self.key(node))
+    }
+
+    /// Whether the node is an adult by the true history, under its present key.
+    pub fn is_adult(&self, node: HostId) -> bool {
+        let member = self.section_of(node).members.get(&self.address(node));
+        member.is_some_and(|member| (member.key, member.role) == (self.key(node), Role::Adult))
     }
 
     /// Whether the node has a seat by the true history, under its present key.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::{Address, Time};
 
 use super::{World, require};
+use crate::check::ensure;
 use crate::host::Host;
 use crate::{HostId, Violation, millis, secs};
 
@@ -35,13 +36,19 @@ impl World {
     #[track_caller]
     pub fn await_repair(&mut self) -> Duration {
         let start = self.now;
-        while let Some((chunk, holder)) = self.missing_copy() {
-            if self.now - start >= Self::REPAIR_TIME {
-                require(Err(Violation::NotRepaired(chunk, holder)));
-            }
+        while !self.is_repaired_since(start) {
             self.run_for(Self::SURVEY);
         }
         self.now - start
+    }
+
+    /// Whether every saved chunk is on its five holders. Panics if that is overdue.
+    #[track_caller]
+    pub fn is_repaired_since(&self, last_fault: Time) -> bool {
+        let Some((chunk, holder)) = self.missing_copy() else { return true };
+        let in_time = self.now - last_fault < Self::REPAIR_TIME;
+        require(ensure(in_time, Violation::NotRepaired(chunk, holder)));
+        false
     }
 
     /// Demands repair on time and then calm, with every chunk still in place. Gives the time to

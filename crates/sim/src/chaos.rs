@@ -1,0 +1,361 @@
+//! One random run. The seed picks the network's sizes, its weather and a mix of faults. Under
+//! reads and writes the network grows and shrinks, so that sections split and merge. Then the
+//! faults stop, and it must repair itself, calm down, and serve every saved chunk.
+//!
+//! Faults that pass may take any number of elders at once. Those that last (lies, lost keys,
+//! old disks) never burden a section with more than f members.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sectionstore_protocol::history::Section;
+use sectionstore_protocol::network::HOLDERS;
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::{Call, Request};
+use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time};
+
+use crate::load::Load;
+use crate::{
+    Conditions, Detail, Direction, Disk, HostId, Message, Setup, Tally, World, liar, millis, secs,
+};
+
+/// How often the plan acts.
+const TICK: Duration = millis(100);
+
+/// Runs the seed, and counts what happened. Panics if a promise is broken.
+pub fn run(seed: u32, detail: Detail) -> Tally {
+    let mut dice = Rng::with_seed(!u64::from(seed));
+    let setup = Setup { seed, detail, ..draw_setup(&mut dice) };
+    let split_at = usize::from(setup.params.split_at);
+    let mut world = World::grown(setup, dice.usize(split_at..=4 * split_at));
+    world.tell(format_args!("{setup:?}"));
+    let mut chaos = Chaos {
+        load: Load::new(&mut world, 2),
+        mix: Fault::ALL.into_iter().filter(|_| dice.bool()).chain([Fault::Crash]).collect(),
+        fault_chance: 0.01 + dice.f64() * 0.06,
+        undo: Vec::new(),
+        backups: Vec::new(),
+        spent: BTreeSet::new(),
+        leaving: BTreeSet::new(),
+        tally: Tally::default(),
+        world,
+    };
+    for _ in 0..dice.u32(2..=5) {
+        chaos.phase();
+    }
+    chaos.finish()
+}
+
+fn draw_setup(dice: &mut Rng) -> Setup {
+    let (elders, spares) = (pick(dice, [4, 4, 7, 7, 7, 10]), pick(dice, [0, 1, 2, 2]));
+    let merge_at = u16::from(elders).max(HOLDERS as u16 + u16::from(spares)) + dice.u16(0..=2);
+    let split_at = merge_at + dice.u16(1..=4);
+    let conditions = Conditions {
+        delay: millis(pick(dice, [1, 25, 25, 100])),
+        jitter: millis(pick(dice, [1, 10, 50, 200])),
+        loss: pick(dice, [0.0, 0.0, 0.01, 0.05]),
+        duplication: pick(dice, [0.0, 0.0, 0.05]),
+    };
+    let params = Params { elders, split_at, merge_at, spares, ..Params::default() };
+    Setup { params, conditions, zones: pick(dice, [0, 3, 6]), ..Setup::new(0) }
+}
+
+fn pick<T: Copy, const N: usize>(dice: &mut Rng, options: [T; N]) -> T {
+    options[dice.usize(..N)]
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    PowerCut,
+    SectionPowerCut,
+    ZoneOutage,
+    Pause,
+    Overload,
+    Partition,
+    ClockJump,
+    Move,
+    SlowDisk,
+    FullDisk,
+    Rot,
+    Vanish,
+    EmptyDisk,
+    OldDisk,
+    Lie,
+}
+
+impl Fault {
+    const ALL: [Self; 16] = {
+        use Fault::*;
+        [
+            Crash,
+            PowerCut,
+            SectionPowerCut,
+            ZoneOutage,
+            Pause,
+            Overload,
+            Partition,
+            ClockJump,
+            Move,
+            SlowDisk,
+            FullDisk,
+            Rot,
+            Vanish,
+            EmptyDisk,
+            OldDisk,
+            Lie,
+        ]
+    };
+
+    fn lasts(self) -> bool {
+        matches!(self, Self::Vanish | Self::EmptyDisk | Self::OldDisk | Self::Lie)
+    }
+}
+
+/// What ends a passing fault.
+type Undo = Box<dyn FnOnce(&mut World)>;
+
+struct Chaos {
+    world: World,
+    load: Load,
+    mix: Vec<Fault>,
+    /// For each tick.
+    fault_chance: f64,
+    undo: Vec<(Time, Undo)>,
+    backups: Vec<(HostId, Disk)>,
+    /// Keys that are lost or have had an old disk, and nodes that have gone for good.
+    spent: BTreeSet<PublicKey>,
+    leaving: BTreeSet<HostId>,
+    tally: Tally,
+}
+
+impl Chaos {
+    /// For a while, one part of the address space grows or shrinks.
+    fn phase(&mut self) {
+        let dice = &mut self.world.dice;
+        let part = Prefix::of(&Address([dice.u8(..); 32]), dice.u8(0..=2));
+        let (grows, churn_chance) = (dice.bool(), 0.02 + dice.f64() * 0.1);
+        for _ in 0..dice.u32(100..400) {
+            if self.world.dice.f64() < churn_chance {
+                self.churn(part, grows);
+            }
+            if self.world.dice.f64() < self.fault_chance {
+                self.strike();
+            }
+            if self.world.dice.u8(..5) == 0 {
+                self.load.begin_one(&mut self.world);
+            }
+            self.tick();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.world.run_for(TICK);
+        let now = self.world.now();
+        for (_, undo) in self.undo.extract_if(.., |(at, _)| *at <= now) {
+            undo(&mut self.world);
+        }
+        let has_left = |node: &HostId| self.world.standing(*node) == Some(Standing::Left);
+        for node in self.leaving.extract_if(.., has_left).collect::<Vec<_>>() {
+            self.world.kill(node);
+        }
+        self.reform_excess_liars();
+    }
+
+    fn churn(&mut self, part: Prefix, grows: bool) {
+        if grows {
+            self.world.add_node_under(part);
+        } else if self.has_nodes_to_spare() {
+            let mut nodes = self.world.nodes();
+            nodes.retain(|node| part.covers(&self.world.address(*node)));
+            if let Some(node) = self.world.dice.choice(nodes) {
+                self.leaving.insert(node);
+                self.world.leave(node);
+            }
+        }
+    }
+
+    /// Whether the network can lose a node, and still fill its seats after every liar is banned.
+    fn has_nodes_to_spare(&self) -> bool {
+        let stays = |node: &&HostId| !self.leaving.contains(node) && !self.world.is_faulty(**node);
+        self.world.nodes().iter().filter(stays).count() > self.world.setup.params.merge_at.into()
+    }
+
+    fn strike(&mut self) {
+        let (nodes, dice) = (self.world.nodes(), &mut self.world.dice);
+        let fault = self.mix[dice.usize(..self.mix.len())];
+        let prefers_elder = dice.bool();
+        let Some(mut node) = dice.choice(nodes) else { return };
+        if prefers_elder {
+            let elders = self.world.elders(self.world.section_of(node));
+            node = self.world.dice.choice(elders).unwrap_or(node);
+        }
+        let bearable = self.slack(self.world.section_of(node)) > 0 && self.has_nodes_to_spare();
+        if self.world.node(node).is_some() && (bearable || !fault.lasts()) {
+            self.tally.add(format!("fault: {fault:?}"), 1);
+            if fault.lasts() { self.strike_for_good(fault, node) } else { self.hit(fault, node) }
+        }
+    }
+
+    fn hit(&mut self, fault: Fault, node: HostId) {
+        let world = &mut self.world;
+        let mut neighbours = world.members(world.section_of(node));
+        let undo: Undo = match fault {
+            Fault::Crash => stop(world, vec![node], World::kill),
+            Fault::PowerCut => stop(world, vec![node], World::cut_power),
+            Fault::SectionPowerCut => stop(world, neighbours, World::cut_power),
+            Fault::ZoneOutage => {
+                let mut zone = world.nodes();
+                zone.retain(|other| world.zone(*other) == world.zone(node));
+                stop(world, zone, World::cut_power)
+            }
+            Fault::Pause => {
+                world.pause(node);
+                resume(node)
+            }
+            Fault::Overload => {
+                let stall = millis(world.dice.u64(100..5000));
+                world.overload(node, stall);
+                resume(node)
+            }
+            Fault::Partition => {
+                world.dice.shuffle(&mut neighbours);
+                neighbours.truncate(world.dice.usize(..=neighbours.len()));
+                let direction = pick(
+                    &mut world.dice,
+                    [Direction::Both, Direction::Inbound, Direction::Outbound],
+                );
+                world.partition(&neighbours, direction);
+                Box::new(World::heal)
+            }
+            Fault::SlowDisk => {
+                let delay = millis(world.dice.u64(100..3000));
+                world.slow_disk(node, Some(delay));
+                Box::new(move |world| world.slow_disk(node, None))
+            }
+            Fault::FullDisk => {
+                world.fill_disk(node, Some(0));
+                Box::new(move |world| world.fill_disk(node, None))
+            }
+            _ => return self.hit_once(fault, node),
+        };
+        let longest = pick(&mut world.dice, [500, 5000, 40_000]);
+        self.undo.push((world.now() + millis(world.dice.u64(..longest)), undo));
+    }
+
+    fn hit_once(&mut self, fault: Fault, node: HostId) {
+        let world = &mut self.world;
+        match fault {
+            Fault::ClockJump => {
+                let by = secs(pick(&mut world.dice, [1, 30, 100_000]));
+                world.jump_clock(node, by);
+            }
+            Fault::Move => world.move_home(node),
+            _ => {
+                let files: Vec<_> = world.disk(node).files().collect();
+                if let Some((chunk, _)) = world.dice.choice(files) {
+                    world.damage(node, chunk);
+                }
+            }
+        }
+    }
+
+    fn strike_for_good(&mut self, fault: Fault, node: HostId) {
+        let (world, key) = (&mut self.world, self.world.key(node));
+        match fault {
+            Fault::Vanish => world.kill(node),
+            Fault::EmptyDisk => world.restart_empty(node),
+            Fault::Lie => return liar::corrupt_at_random(world, node),
+            _ => match self.backups.iter().position(|(of, _)| *of == node) {
+                Some(at) if self.backups[at].1.identity.key.public() == key => {
+                    world.restart_from(node, self.backups.swap_remove(at).1);
+                }
+                _ => {
+                    let nodes = world.members(world.section_of(node)).into_iter();
+                    return self.backups.extend(nodes.map(|n| (n, world.disk(n).clone())));
+                }
+            },
+        }
+        self.spent.insert(key);
+    }
+
+    /// How many more lasting faults `section` can bear, together with all that it is to merge with.
+    fn slack(&self, section: &Section) -> isize {
+        let seats = section.authority.seats.len().min(section.adults().count());
+        let keys = self.merging_with(section).flat_map(|section| section.keys());
+        let burden = keys.filter(|key| self.spent.contains(key) || self.lies_with(key));
+        (seats as isize - 1) / 3 - burden.count() as isize
+    }
+
+    fn lies_with(&self, key: &PublicKey) -> bool {
+        self.world.is_liar(self.world.host_with(key))
+    }
+
+    fn merging_with(&self, section: &Section) -> impl Iterator<Item = &Section> {
+        let whole = section.prefix().truncate(section.pledge.unwrap_or(Prefix::MAX_DEPTH));
+        self.world.history().sections().filter(move |other| whole.contains(other.prefix()))
+    }
+
+    /// A merge, or a section's shrinking, could seat more than f liars. The excess turn honest.
+    fn reform_excess_liars(&mut self) {
+        for section in self.world.sections() {
+            while self.slack(&section) < 0 {
+                let keys: Vec<_> = self.merging_with(&section).flat_map(|s| s.keys()).collect();
+                let Some(key) = keys.iter().find(|key| self.lies_with(key)) else { break };
+                self.world.reform(self.world.host_with(key));
+            }
+        }
+    }
+
+    fn finish(mut self) -> Tally {
+        for (_, undo) in self.undo.drain(..) {
+            undo(&mut self.world);
+        }
+        self.expose_damage();
+        self.world.tell(format_args!("the faults have stopped"));
+        let start = self.world.now();
+        let mut repaired = false;
+        while let Some(unrest) = self.world.unrest() {
+            let waited = self.world.now() - start;
+            assert!(waited < World::CALM_TIME, "the network does not calm down: {unrest}");
+            repaired = repaired || self.world.is_repaired_since(start);
+            (0..5).for_each(|_| self.tick());
+        }
+        while !(repaired || self.world.is_repaired_since(start)) {
+            self.tick();
+        }
+        self.world.await_repair();
+        self.load.demand_service(&mut self.world);
+        self.tally.add_world(&self.world);
+        self.tally
+    }
+
+    /// Rot is no churn, and nothing promises that a node finds it within minutes. A reader does.
+    fn expose_damage(&mut self) {
+        let reader = self.world.add_client();
+        for node in self.world.nodes() {
+            let disk = self.world.disk(node);
+            let damaged: Vec<_> = disk.files().filter(|(a, _)| disk.has_damaged(a)).collect();
+            for (address, _) in damaged.repeat(4) {
+                let (known, request) = (Default::default(), Request::Read { address, range: None });
+                self.world.inject(reader, node, Message::Call(Call { known, request }));
+            }
+        }
+    }
+}
+
+/// Stops those of `nodes` that run, and gives what starts them again.
+fn stop(world: &mut World, mut nodes: Vec<HostId>, how: fn(&mut World, HostId)) -> Undo {
+    nodes.retain(|node| world.node(*node).is_some());
+    nodes.iter().for_each(|node| how(world, *node));
+    Box::new(move |world| nodes.into_iter().for_each(|node| world.restart(node)))
+}
+
+fn resume(node: HostId) -> Undo {
+    Box::new(move |world| {
+        if world.node(node).is_some() {
+            world.resume(node);
+        }
+    })
+}

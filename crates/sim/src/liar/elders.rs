@@ -1,0 +1,128 @@
+//! Liars about the history.
+
+use std::collections::BTreeSet;
+
+use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::history::{Finding, Report, Section};
+use sectionstore_protocol::wire::{Confirmation, Note, Notice, Receipt, Reply, Request, Response};
+
+use super::{Liar, Lies};
+use crate::Message;
+
+/// Answers probes and says "ready", but never votes, reports or confirms.
+#[derive(Debug)]
+pub struct Silent;
+
+impl Liar for Silent {
+    fn note(&mut self, _: &mut Lies, _: PublicKey, note: Note) -> Option<Note> {
+        Some(note).filter(|note| !matches!(note.notice, Notice::Consensus(_) | Notice::Report(_)))
+    }
+
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        Some(reply).filter(|_| !matches!(request, Request::Confirm { .. } | Request::Recall))
+    }
+}
+
+/// Never says "ready".
+#[derive(Debug)]
+pub struct NeverReady;
+
+impl Liar for NeverReady {
+    fn note(&mut self, _: &mut Lies, _: PublicKey, note: Note) -> Option<Note> {
+        Some(note).filter(|note| !matches!(note.notice, Notice::Ready(_)))
+    }
+}
+
+/// Every so often, tells the elders that it suspects everyone and finds everyone unreachable.
+#[derive(Debug)]
+pub struct Slanderer;
+
+impl Liar for Slanderer {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let section = cx.section.filter(|_| message.request() == Some(&Request::Ping))?;
+        let everyone = || section.members.keys().copied().take(Report::MAX_FINDINGS);
+        let findings: BTreeSet<_> = everyone().map(Finding::Unreachable).collect();
+        cx.notify_elders(&Notice::Suspect(everyone().collect()));
+        cx.notify_elders(&Notice::Report(Report::new(
+            cx.network,
+            cx.key,
+            section.slot(),
+            findings,
+        )));
+        None
+    }
+}
+
+/// Keeps the notes and joins that it hears, and sends them on much later as its own: some as they
+/// were, and some marked as current.
+#[derive(Default)]
+pub struct Replayer {
+    heard: Vec<Message>,
+}
+
+impl Replayer {
+    /// When it has this many, a new one takes the place of a random one.
+    const MEMORY: usize = 512;
+    /// For each probe that it answers. It does not replay on notes, or two would feed each other.
+    const REPLAYS: usize = 4;
+
+    fn replay(&self, cx: &mut Lies) -> Option<()> {
+        let mut message = cx.rng.choice(&self.heard)?.clone();
+        if let (Message::Note(note), true) = (&mut message, cx.rng.bool()) {
+            note.mark = cx.mark();
+        }
+        let seats = cx.section?.authority.seats.iter();
+        seats.for_each(|seat| cx.send(seat.key, message.clone()));
+        Some(())
+    }
+}
+
+impl std::fmt::Debug for Replayer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Replayer")
+    }
+}
+
+impl Liar for Replayer {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        if message.request() == Some(&Request::Ping) {
+            (0..Self::REPLAYS).try_for_each(|_| self.replay(cx))?;
+        } else if message.note().is_some() || matches!(message.request(), Some(Request::Join(_))) {
+            if self.heard.len() == Self::MEMORY {
+                self.heard.swap_remove(cx.rng.usize(..Self::MEMORY));
+            }
+            self.heard.push(message.clone());
+        }
+        None
+    }
+}
+
+/// To clients it stays at the generation at which it was first asked, however old that gets. It
+/// confirms that generation, gives a receipt for anything, and denies every chunk.
+#[derive(Debug, Default)]
+pub struct Willing {
+    stuck_at: Option<Section>,
+}
+
+impl Liar for Willing {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let current = cx.section?;
+        let section = self.stuck_at.get_or_insert_with(|| current.clone());
+        let response = match *message.request()? {
+            Request::Confirm { nonce } => {
+                let confirmation = Confirmation { slot: section.slot(), nonce };
+                Response::Confirmed(cx.network.sign(cx.key, &confirmation))
+            }
+            Request::Write { address, nonce, .. } => {
+                Response::Receipt(cx.network.sign(cx.key, &Receipt { address, nonce }))
+            }
+            Request::Read { .. } => Response::Absent { denies: true },
+            _ => return None,
+        };
+        Some(Reply { mark: section.mark(), response })
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}

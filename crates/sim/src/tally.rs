@@ -1,0 +1,92 @@
+//! How often things happened, to show which paths a set of runs has reached.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use sectionstore_protocol::client::Outcome;
+use sectionstore_protocol::history::{Change, Finding, Wish};
+
+use crate::{Decision, World};
+
+/// Counts by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally(BTreeMap<String, u64>);
+
+impl Tally {
+    /// The count of this name.
+    pub fn get(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or_default()
+    }
+
+    /// Adds to a count.
+    pub fn add(&mut self, name: impl Into<String>, count: u64) {
+        *self.0.entry(name.into()).or_default() += count;
+    }
+
+    /// Adds all of another's counts.
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(name, count)| self.add(name, count));
+    }
+
+    /// Adds a world's whole life.
+    pub fn add_world(&mut self, world: &World) {
+        self.add_entries(world.history().decisions());
+        self.add_operations(world);
+        self.add("simulated: seconds", world.now().0.as_secs());
+        self.add("simulated: events", world.events());
+    }
+
+    /// Adds the ends of a world's operations.
+    pub fn add_operations(&mut self, world: &World) {
+        for outcome in world.outcomes() {
+            let end = match outcome {
+                Outcome::Read(result) => format!("read: {:?}", result.as_ref().map(drop)),
+                Outcome::Written(result) => format!("write: {:?}", result.as_ref().map(drop)),
+                Outcome::Located(result) => format!("lookup: {:?}", result.as_ref().map(drop)),
+            };
+            self.add(end.replace("Ok(())", "ok"), 1);
+        }
+    }
+
+    /// Adds entries by their kind, and the changes to members in them.
+    pub fn add_entries(&mut self, decisions: &[Decision]) {
+        for decision in decisions {
+            let kind = match decision.change() {
+                Change::Batch(batch) if batch.changes() == 0 => "empty",
+                Change::Batch(_) => "batch",
+                Change::Handover { .. } => "handover",
+                Change::Split { .. } => "split",
+                Change::Pledge { reports, .. } if reports.is_empty() => "pledge, when too small",
+                Change::Pledge { .. } => "pledge, when asked",
+                Change::Seal { .. } => "seal",
+                Change::Absorb { .. } => "absorb",
+            };
+            self.add(format!("entry: {kind}"), 1);
+            let is_late = decision.entry.certified.certificate.round > 0;
+            self.add("entry: any, after the first round", is_late.into());
+            self.add_members(decision.change());
+        }
+    }
+
+    fn add_members(&mut self, change: &Change) {
+        let Change::Batch(batch) = change else { return };
+        self.add("member: admitted", batch.joins.len() as u64);
+        self.add("member: banned", batch.bans.len() as u64);
+        let granted = batch.petitions.iter().map(|petition| match petition.wish {
+            Wish::Promote => "member: promoted",
+            Wish::Leave => "member: let go",
+        });
+        let found = batch.findings.iter().map(|finding| match finding {
+            Finding::Refuses(_) => "member: demoted",
+            Finding::Unfit(_) => "member: ranked last",
+            _ => "member: removed",
+        });
+        granted.chain(found).for_each(|name| self.add(name, 1));
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, count)| writeln!(f, "{count:>12}  {name}"))
+    }
+}
