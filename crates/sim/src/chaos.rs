@@ -262,7 +262,7 @@ impl Chaos {
     }
 
     fn strike_for_good(&mut self, fault: Fault, node: HostId) {
-        let (world, key) = (&mut self.world, self.world.key(node));
+        let (key, world) = (self.world.key(node), &mut self.world);
         match fault {
             Fault::Vanish => world.kill(node),
             Fault::EmptyDisk => world.restart_empty(node),

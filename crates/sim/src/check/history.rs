@@ -4,9 +4,10 @@
 //! address that it covers. Whatever anyone accepts afterwards must be one of those entries.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use sectionstore_protocol::history::{Change, Draft, Entry, Section, Slot};
-use sectionstore_protocol::{Address, Hash, Network, Prefix, Time};
+use sectionstore_protocol::history::{Authority, Change, Draft, Entry, Section, Slot};
+use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Time};
 
 use super::{Verdict, Violation, ensure};
 
@@ -36,6 +37,8 @@ pub struct History {
     sections: BTreeMap<Prefix, Section>,
     decisions: Vec<Decision>,
     entries: BTreeSet<Hash>,
+    /// Every term but the founder's, who needs nobody's vote.
+    terms: BTreeMap<Hash, Arc<Authority>>,
     /// The value of each slot, and the first moment at which it had a quorum of precommits.
     certified: BTreeMap<Slot, (Hash, Time)>,
 }
@@ -47,6 +50,7 @@ impl History {
             sections: [(Prefix::ROOT, Section::genesis(network))].into(),
             decisions: Vec::new(),
             entries: [network.id()].into(),
+            terms: BTreeMap::new(),
             certified: BTreeMap::new(),
         }
     }
@@ -85,6 +89,13 @@ impl History {
         })
     }
 
+    /// Whether `voters` are a quorum of the elders who decide `slot`.
+    pub(crate) fn is_quorum(&self, slot: &Slot, voters: &[PublicKey]) -> bool {
+        self.terms.get(&slot.authority).is_some_and(|term| {
+            voters.iter().filter_map(|voter| term.index_of(voter)).count() >= term.quorum()
+        })
+    }
+
     /// A quorum has precommitted `value`, whether or not anybody knows it.
     pub(crate) fn certify(&mut self, now: Time, slot: Slot, value: Hash) -> Verdict {
         let (first, _) = *self.certified.entry(slot).or_insert((value, now));
@@ -112,6 +123,7 @@ impl History {
             .and_then(|()| before.advance(&self.network, entry))
             .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))?;
         self.sections.extend(after.iter().map(|section| (section.prefix(), section.clone())));
+        self.terms.extend(after.iter().map(|s| (s.authority.id(), s.authority.clone())));
         self.decisions.push(Decision { at: now, before, entry: entry.clone(), after });
         Ok(true)
     }

@@ -32,13 +32,14 @@ impl Votes {
         ensure(consistent, Violation::HonestEquivocation(host, vote.vote))
     }
 
-    /// Anybody sends `vote`. Gives how many elders have now cast the same.
-    pub fn sent(&mut self, vote: &SignedVote) -> usize {
+    /// Anybody sends `vote`. The first time, it gives all who have now cast the same.
+    pub fn sent(&mut self, vote: &SignedVote) -> Option<Vec<PublicKey>> {
         let (step, cast) = (self.step(vote), (vote.voter, vote.vote.value));
-        if !step.sent.contains(&cast) {
-            step.sent.push(cast);
+        if step.sent.contains(&cast) {
+            return None;
         }
-        step.sent.iter().filter(|(_, value)| *value == vote.vote.value).count()
+        step.sent.push(cast);
+        Some(step.sent.iter().filter(|sent| sent.1 == cast.1).map(|(voter, _)| *voter).collect())
     }
 
     fn step(&mut self, SignedVote { vote, .. }: &SignedVote) -> &mut Step {

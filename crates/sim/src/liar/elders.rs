@@ -2,12 +2,49 @@
 
 use std::collections::BTreeSet;
 
-use sectionstore_protocol::PublicKey;
-use sectionstore_protocol::history::{Finding, Report, Section};
+use sectionstore_protocol::history::{
+    Change, Finding, Report, Section, SignedVote, Vote, VoteKind,
+};
 use sectionstore_protocol::wire::{Confirmation, Note, Notice, Receipt, Reply, Request, Response};
+use sectionstore_protocol::{PublicKey, elder};
 
 use super::{Liar, Lies};
 use crate::Message;
+
+/// Tells the `misled` elders another story than the rest: it proposes the empty entry to them and
+/// votes for that. It precommits as soon as it prevotes. Several with the same victims collude.
+#[derive(Debug)]
+pub struct Equivocator {
+    /// Who hears the second story.
+    pub misled: BTreeSet<PublicKey>,
+}
+
+impl Liar for Equivocator {
+    fn note(&mut self, cx: &mut Lies, to: PublicKey, note: Note) -> Option<Note> {
+        let (section, misled) = (cx.section?, self.misled.contains(&to));
+        let Notice::Consensus(message) = note.notice else {
+            return Some(note).filter(|n| !misled || !matches!(n.notice, Notice::Decided { .. }));
+        };
+        let empty = section.draft(cx.network, Change::empty().into()).ok()?;
+        let message = match message {
+            elder::Message::Proposal(mut proposal) if misled => {
+                (proposal.draft, proposal.valid_round) = (empty, None);
+                proposal.signature = cx.network.sign(cx.key, &proposal.statement());
+                elder::Message::Proposal(proposal)
+            }
+            elder::Message::Votes(votes) => {
+                let mut vote = votes.iter().find(|signed| signed.voter == cx.key.public())?.vote;
+                if misled {
+                    vote.value = Some(empty.header.hash()).filter(|hash| Some(*hash) != vote.value);
+                }
+                let sign = |kind| SignedVote::new(cx.network, cx.key, Vote { kind, ..vote });
+                elder::Message::Votes([VoteKind::Prevote, VoteKind::Precommit].map(sign).into())
+            }
+            other => other,
+        };
+        Some(Note { notice: Notice::Consensus(message), ..note })
+    }
+}
 
 /// Answers probes and says "ready", but never votes, reports or confirms.
 #[derive(Debug)]

@@ -5,7 +5,7 @@ mod holders;
 
 use std::time::Duration;
 
-pub use elders::{NeverReady, Replayer, Silent, Slanderer, Willing};
+pub use elders::{Equivocator, NeverReady, Replayer, Silent, Slanderer, Willing};
 pub use holders::{Corrupter, Pretender, Refuser, Trickler};
 use sectionstore_protocol::history::{Mark, Section};
 use sectionstore_protocol::wire::{Note, Notice, Reply, Request};
@@ -74,7 +74,7 @@ impl Lies<'_> {
 
 /// Turns the node into a liar of any kind.
 pub fn corrupt_at_random(world: &mut World, node: HostId) {
-    match world.dice.u8(..9) {
+    match world.dice.u8(..12) {
         0 => world.corrupt(node, Silent),
         1 => world.corrupt(node, NeverReady),
         2 => world.corrupt(node, Slanderer),
@@ -83,6 +83,11 @@ pub fn corrupt_at_random(world: &mut World, node: HostId) {
         5 => world.corrupt(node, Corrupter),
         6 => world.corrupt(node, Trickler(secs(20))),
         7 => world.corrupt(node, Pretender),
-        _ => world.corrupt(node, Refuser),
+        8 => world.corrupt(node, Refuser),
+        _ => {
+            let mut misled = world.section_of(node).keys();
+            misled.retain(|_| world.dice.bool());
+            world.corrupt(node, Equivocator { misled });
+        }
     }
 }

@@ -164,7 +164,7 @@ impl World {
     pub(super) fn apply(&mut self, host: HostId, op: DiskOp) -> DiskResult {
         let changed = match &op {
             DiskOp::Append(records) => {
-                self.watch_durable(host, records);
+                self.watch_durable(records);
                 None
             }
             DiskOp::Put { address, .. } | DiskOp::Delete(address) => {

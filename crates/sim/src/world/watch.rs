@@ -2,9 +2,10 @@
 
 use sectionstore_protocol::Address;
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::elder::{self, Logged};
+use sectionstore_protocol::history::{Entry, Vote, VoteKind};
 use sectionstore_protocol::node::Event;
-use sectionstore_protocol::wire::{Note, Request, Response};
+use sectionstore_protocol::wire::{Note, Notice, Request, Response};
 
 use super::{World, require};
 use crate::check::{Witnesses, ensure};
@@ -53,8 +54,14 @@ impl World {
         require(Witnesses { now: self.now, hosts, by_key, cuts }.check(decision));
     }
 
-    /// The host's disk has made `records` durable.
-    pub(super) fn watch_durable(&mut self, host: HostId, records: &[Record]) {}
+    /// A disk has made `records` durable.
+    pub(super) fn watch_durable(&mut self, records: &[Record]) {
+        for record in records {
+            if let Record::Vote(Logged::Cast(vote)) = record {
+                self.votes.logged(vote);
+            }
+        }
+    }
 
     /// The host's file of `chunk` has been written or deleted.
     pub(super) fn watch_file(&mut self, id: HostId, chunk: Address) {
@@ -93,7 +100,22 @@ impl World {
         }
     }
 
-    pub(super) fn watch_note(&mut self, from: HostId, note: &Note) {}
+    pub(super) fn watch_note(&mut self, from: HostId, note: &Note) {
+        let Notice::Consensus(elder::Message::Votes(votes)) = &note.notice else { return };
+        let host = &self.hosts[from.index()];
+        for signed in votes.iter().filter(|signed| signed.voter == host.key) {
+            if !host.may_equivocate() {
+                require(self.votes.check(from, signed));
+            }
+            let Vote { slot, kind, value, .. } = signed.vote;
+            if let (Some(voters), VoteKind::Precommit, Some(value)) =
+                (self.votes.sent(signed), kind, value)
+                && self.history.is_quorum(&slot, &voters)
+            {
+                require(self.history.certify(self.now, slot, value));
+            }
+        }
+    }
 
     pub(super) fn watch_reply(&mut self, from: HostId, asked: &Asked, response: &Response) {
         if let (&Request::Write { address, .. }, Response::Receipt(_)) = (&asked.request, response)
