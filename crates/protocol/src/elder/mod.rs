@@ -95,6 +95,11 @@ impl Elder {
     /// The seat has ended. Evidence against liars goes to the new elders.
     pub fn retire(mut self, cx: &mut Context) {
         self.agenda.handle_section(cx.network, cx.section);
+        while let Some(event) = self.voter.poll_event() {
+            if let VoterEvent::Equivocation(evidence) = event {
+                cx.notify_elders(&Notice::Equivocation(evidence));
+            }
+        }
         self.pass_on_bans(cx);
         self.voter.retire(cx);
     }

@@ -42,15 +42,13 @@ impl Chain {
             book.learn(&network, contact.clone());
         }
         let stored = journal.leads.iter().map(|lead| &lead.peer);
-        let leads = (identity.invite.ticket.peers.iter().chain(stored))
-            .filter(|peer| peer.key != identity.key.public())
-            .cloned()
-            .collect();
+        let leads = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
+        let navigator = Navigator::new(network.clone(), map, book, leads, rng);
         let mut out = Outbox::default();
         out.mark = section.mark();
         Self {
             address: identity.invite.invitation().address(&network),
-            navigator: Navigator::new(network.clone(), map, book, leads, rng),
+            navigator: navigator.owned_by(identity.key.public()),
             network,
             identity,
             section,

@@ -201,7 +201,7 @@ impl Node {
             Notice::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.
-                if is_later(own, mark) && !matches!(note.notice, Notice::Merge) {
+                if own.is_ahead_of(mark) && !matches!(note.notice, Notice::Merge) {
                     self.chain.cx(now).notify(from, Notice::Ahead);
                 }
                 if let Some(elder) = &mut self.elder {
@@ -395,7 +395,7 @@ impl Node {
     }
 
     fn notice_mark(&mut self, now: Time, from: PublicKey, mark: Mark) {
-        if is_later(mark, self.chain.section.mark()) {
+        if mark.is_ahead_of(self.chain.section.mark()) {
             self.follower.behind(now, from);
         }
     }
@@ -564,9 +564,4 @@ impl Node {
             self.events.extend(rivals().cloned().map(Event::Rivals));
         }
     }
-}
-
-/// Whether `mark` claims a later entry of a chain that `other` is on.
-fn is_later(mark: Mark, other: Mark) -> bool {
-    mark.generation > other.generation && mark.prefix.overlaps(other.prefix)
 }
