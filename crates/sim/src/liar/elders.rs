@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use sectionstore_protocol::elder::Proposal;
 use sectionstore_protocol::history::{
     Change, Finding, Report, Section, SignedVote, Vote, VoteKind,
 };
@@ -27,10 +28,8 @@ impl Liar for Equivocator {
         };
         let empty = section.draft(cx.network, Change::empty().into()).ok()?;
         let message = match message {
-            elder::Message::Proposal(mut proposal) if misled => {
-                (proposal.draft, proposal.valid_round) = (empty, None);
-                proposal.signature = cx.network.sign(cx.key, &proposal.statement());
-                elder::Message::Proposal(proposal)
+            elder::Message::Proposal(Proposal { round, .. }) if misled => {
+                elder::Message::Proposal(Proposal::new(cx.network, cx.key, round, empty))
             }
             elder::Message::Votes(votes) => {
                 let mut vote = votes.iter().find(|signed| signed.voter == cx.key.public())?.vote;
@@ -134,17 +133,26 @@ impl Liar for Replayer {
     }
 }
 
-/// To clients it stays at the generation at which it was first asked, however old that gets. It
-/// confirms that generation, gives a receipt for anything, and denies every chunk.
-#[derive(Debug, Default)]
-pub struct Willing {
-    stuck_at: Option<Section>,
+/// To clients it stays at one generation, however old that gets. It confirms that generation,
+/// gives a receipt for anything, and denies every chunk.
+pub struct Willing(Section);
+
+impl Willing {
+    /// One that stays at `section`.
+    pub fn at(section: Section) -> Self {
+        Self(section)
+    }
+}
+
+impl std::fmt::Debug for Willing {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Willing at {:?}", self.0.mark())
+    }
 }
 
 impl Liar for Willing {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
-        let current = cx.section?;
-        let section = self.stuck_at.get_or_insert_with(|| current.clone());
+        let section = &self.0;
         let response = match *message.request()? {
             Request::Confirm { nonce } => {
                 let confirmation = Confirmation { slot: section.slot(), nonce };

@@ -79,7 +79,7 @@ pub fn corrupt_at_random(world: &mut World, node: HostId) {
         1 => world.corrupt(node, NeverReady),
         2 => world.corrupt(node, Slanderer),
         3 => world.corrupt(node, Replayer::default()),
-        4 => world.corrupt(node, Willing::default()),
+        4 => world.corrupt(node, Willing::at(world.section_of(node).clone())),
         5 => world.corrupt(node, Corrupter),
         6 => world.corrupt(node, Trickler(secs(20))),
         7 => world.corrupt(node, Pretender),

@@ -20,6 +20,7 @@ pub use clients::Op;
 pub use faults::Recording;
 pub(crate) use net::Cut;
 pub use net::{Direction, Fate, FilterId};
+use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::io::{CallError, CallId, DiskId};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Grant, Network, PublicKey, Time};
@@ -76,12 +77,14 @@ enum Event {
 }
 
 impl World {
+    /// How everything in a world is signed.
+    pub const SCHEME: &dyn Scheme = &Transparent;
     /// How often [`Self::run_until`] looks.
     const GLANCE: Duration = millis(50);
 
     /// A network whose founder has just started.
     pub fn new(setup: Setup) -> Self {
-        let cast = Cast::with_scheme(setup.params, setup.seed, &Transparent);
+        let cast = Cast::with_scheme(setup.params, setup.seed, Self::SCHEME);
         let mut rng = fastrand::Rng::with_seed(setup.seed.into());
         let mut world = Self {
             setup,

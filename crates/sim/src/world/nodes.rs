@@ -46,6 +46,12 @@ impl World {
         self.install(Identity { key, invite }, zone.map(|zone| zone as u16))
     }
 
+    /// Starts a node with this invite, which may be forged or in use.
+    pub fn add_node_with(&mut self, invite: Invite) -> HostId {
+        let key = self.secret().into();
+        self.install(Identity { key, invite }, None)
+    }
+
     /// Starts so many new nodes, and waits until the network is calm.
     #[track_caller]
     pub fn grow(&mut self, count: usize) -> Vec<HostId> {
@@ -57,7 +63,7 @@ impl World {
     fn install(&mut self, identity: Identity, zone: Option<u16>) -> HostId {
         let address = identity.invite.invitation().address(self.network());
         let id = self.add_host(identity.key.public(), zone);
-        self.by_address.insert(address, id);
+        self.by_address.entry(address).or_insert(id);
         self.host_mut(id).volunteer = Some(Box::new(Volunteer {
             address,
             disk: Disk::new(identity),
