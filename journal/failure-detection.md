@@ -1,0 +1,28 @@
+# Failure detection that does not feed on load
+
+## The problem
+
+A detector that takes slowness for death removes healthy nodes under load, which causes repair, which causes load. And
+heartbeats are dear: in trials before the code, one a second on each of 15 connections cost 0.38% of a core for each
+node, more than the whole idle budget of 0.3%, and would take 19 cores for 5,000 nodes.
+
+## Choices
+
+These are by reasoning. The simulator's checker for "no healthy node is removed" and scenarios 35 and 36 test them.
+
+**A ring, and elders on suspicion.** Each member probes two successors every 3 s, and each elder two elders every second.
+SWIM's random targets were rejected: each would need a new QUIC connection (4 to 6 ms of CPU). Ring neighbours stay the
+same, and are the XOR neighbours that repair talks to anyway. Each silent successor brings in two more, so a run of dead
+members is found in a logarithmic number of steps.
+
+**Count probes, not seconds.** The first sketch had a timeout for each probe, lengthened when the observer is slow, as in
+Lifeguard. But then a member that always answers after 3 s is as dead as one that never does. Now a probe stays open for
+8 s, a new one goes out each second, and any answer clears the count. A paused observer sends no probes and so counts
+nothing, without any code for it.
+
+**No verdicts without a quorum in sight.** Take an outage that cuts every elder off. Each finds all members unreachable.
+When it heals, their reports meet before their probes return, a quorum agrees, and the whole section is removed. So an
+elder that suspects more than f seats starts all counts again. It could not have decided anything meanwhile.
+
+**Wait for the stragglers** (from Rapid). A verdict on an adult waits up to four more probes while others are suspected
+but not yet due, so that a neighbourhood leaves in one entry. Verdicts on elders never wait.
