@@ -1,0 +1,94 @@
+//! The dead are removed, and the living are not.
+
+use std::collections::BTreeSet;
+
+use sectionstore_protocol::Zone;
+use sectionstore_protocol::history::{Section, State};
+use sectionstore_protocol::wire::Notice;
+use sectionstore_sim::liar::Slanderer;
+use sectionstore_sim::{Direction, Fate, HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+/// Lets two minutes pass with one elder in `trouble`. Asserts that it suspects healthy members,
+/// and that none of them is removed.
+fn survives_a_suspicious_elder(trouble: impl Fn(&mut World, HostId)) {
+    let mut world = one_section(35, 7, 20);
+    let (start, elder) = (world.now(), elders(&world)[0]);
+    let suspicions = world.record(move |e| e.from == elder && e.kind == Kind::Suspect);
+    trouble(&mut world, elder);
+    world.run_for(secs(120));
+
+    let mut suspected = BTreeSet::new();
+    for envelope in suspicions.take() {
+        let Some(Notice::Suspect(addresses)) = notice(&envelope) else { unreachable!() };
+        suspected.extend(addresses.iter().copied());
+    }
+    assert!(suspected.len() >= 3, "{suspected:?}");
+    for removal in entries(&world, start, is_removal) {
+        let mut removed = world.members(&removal.before);
+        removed.retain(|node| !removal.after[0].members.contains_key(&world.address(*node)));
+        assert_eq!(removed, [elder]);
+    }
+}
+
+#[test]
+fn s35_an_overloaded_elder_gets_nobody_removed() {
+    // It stalls, and what it is sent waits in its sockets for longer than a probe stays open.
+    survives_a_suspicious_elder(|world, elder| {
+        world.overload(elder, secs(2));
+        let backlog =
+            move |e: &sectionstore_sim::Envelope| e.to == elder && e.message.response().is_some();
+        world.filter(move |e| if backlog(e) { Fate::Delay(secs(10)) } else { Fate::Deliver });
+    });
+}
+
+#[test]
+fn s35_an_elder_behind_a_one_way_partition_gets_nobody_removed() {
+    survives_a_suspicious_elder(|world, elder| world.partition(&[elder], Direction::Inbound));
+}
+
+#[test]
+fn s35_elders_that_accuse_everyone_get_nobody_removed() {
+    survives_a_suspicious_elder(|world, _| {
+        elders(world)[..2].iter().for_each(|elder| world.corrupt(*elder, Slanderer));
+    });
+}
+
+#[test]
+fn s36_a_third_of_the_adults_are_removed_in_a_few_entries() {
+    let mut world = one_section(36, 13, 60);
+    let (start, mut plain) = (world.now(), adults(&world));
+    world.dice.shuffle(&mut plain);
+    let dead = [&elders(&world)[..4], &plain[..16]].concat();
+    dead.iter().for_each(|node| world.kill(*node));
+    await_removal(&mut world, &dead);
+    assert!(entries(&world, start, is_removal).len() <= 4);
+    assert_eq!(root(&world).adults().count(), 40);
+    assert_works(&mut world);
+}
+
+#[test]
+fn s38_no_section_loses_its_quorum_with_a_zone() {
+    let mut world = World::grown(Setup { zones: 5, ..Setup::new(38).sections(13, 24, 16) }, 260);
+    let params = world.setup.params;
+    // The zone to drop is one that would cost some section its quorum, if seats went by rank alone.
+    let too_many_by_rank = |zone: u16, section: &Section| {
+        let mut state = State::clone(section);
+        state.members.values_mut().for_each(|member| member.zone = Zone::Unknown);
+        let seats = state.preferred(&params, state.prefix()).into_iter();
+        seats.filter(|seat| world.zone(world.node_at(&seat.address)) == Some(zone)).count() > 4
+    };
+    let zone = (0..5).find(|zone| world.sections().iter().any(|s| too_many_by_rank(*zone, s)));
+    let mut dead = world.nodes();
+    dead.retain(|node| world.zone(*node) == Some(zone.unwrap()));
+    assert!(dead.len() >= 51 && world.sections().len() >= 4);
+
+    dead.iter().for_each(|node| world.cut_power(*node));
+    for section in world.sections() {
+        let living = world.elders(&section).into_iter().filter(|e| world.node(*e).is_some());
+        assert!(living.count() >= section.authority.quorum());
+    }
+    await_removal(&mut world, &dead);
+    assert_works(&mut world);
+}

@@ -1,0 +1,194 @@
+//! Seats change hands while members come and go.
+
+use std::collections::BTreeSet;
+
+use sectionstore_protocol::Prefix;
+use sectionstore_protocol::history::Change;
+use sectionstore_protocol::node::Standing;
+use sectionstore_sim::liar::{NeverReady, Silent};
+use sectionstore_sim::{Direction, Fate, Kind, World, millis, secs};
+
+use crate::words::*;
+
+#[test]
+fn s01_of_two_successor_sets_only_one_is_certified() {
+    let mut world = one_section(1, 7, 16);
+    let (start, term, sitting) = (world.now(), root(&world).authority.clone(), elders(&world));
+    let offers = world.record(|e| proposed(e).is_some_and(|change| is_handover(change)));
+
+    // Only one elder hears that the first set is ready, and its offer of that set is held up.
+    let informed = sitting[0];
+    let muddle = world.filter(move |e| match proposed(e) {
+        Some(change) if is_handover(change) => Fate::Delay(secs(3)),
+        _ if e.kind == Kind::Ready && e.to != informed => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let candidate = add_ranked(&mut world, Prefix::ROOT, true);
+    world.run_until("the first set is offered", secs(10), |_| offers.count() > 0);
+    world.leave(candidate);
+    world.leave(sitting[1]);
+    world.run_until("the candidate has left", secs(10), |w| !w.is_member(candidate));
+    world.unfilter(muddle);
+    world.run_for(secs(10));
+
+    let seats = |change: &Change| match change {
+        Change::Handover { ready } => ready.keys().copied().collect::<Vec<_>>(),
+        _ => unreachable!(),
+    };
+    let offered: BTreeSet<_> = offers.take().iter().map(|e| seats(proposed(e).unwrap())).collect();
+    assert!(offered.len() >= 2);
+    let handovers = entries(&world, start, is_handover);
+    assert_eq!(handovers.iter().filter(|d| d.before.authority == term).count(), 1);
+    assert!(!world.is_elder(candidate) && !world.is_elder(sitting[1]));
+    assert_works(&mut world);
+}
+
+#[test]
+fn s02_a_join_and_a_leave_survive_a_handover() {
+    let mut world = one_section(2, 7, 16);
+    let (start, retiring, plain) = (world.now(), elders(&world)[0], adults(&world));
+    let params = world.setup.params;
+
+    // One pair is decided before the handover, and one is asked for while it is being decided.
+    let offers = world.record(|e| proposed(e).is_some_and(|change| is_handover(change)));
+    let early = add_ranked(&mut world, Prefix::ROOT, false);
+    world.leave(plain[0]);
+    world.run_until("the first pair is in", secs(10), |w| {
+        w.is_member(early) && !w.is_member(plain[0])
+    });
+    world.leave(retiring);
+    world.step_until("a handover is proposed", secs(10), |_| offers.count() > 0);
+    let held = world.drop_messages(|e| !votes(e).is_empty());
+    let requests = world.record(|e| matches!(e.kind, Kind::Join | Kind::Petition));
+    let successors = root(&world).due_handover(&params).unwrap();
+    let is_plain = |node: &&_| successors.iter().all(|seat| seat.key != world.key(**node));
+    let leaver = *plain[1..].iter().find(is_plain).unwrap();
+    let late = add_ranked(&mut world, Prefix::ROOT, false);
+    world.leave(leaver);
+    world.run_for(secs(1));
+    let asked: BTreeSet<_> = requests.take().iter().map(|e| e.from).collect();
+    assert!(asked.contains(&late) && asked.contains(&leaver));
+    world.unfilter(held);
+    world.calm_down();
+
+    let after_handover = &entries(&world, start, is_handover)[0].after[0];
+    let was_member = |node| after_handover.members.contains_key(&world.address(node));
+    assert_eq!([early, plain[0], late, leaver].map(was_member), [true, false, false, true]);
+    assert_eq!(
+        [early, plain[0], late, leaver].map(|n| world.is_adult(n)),
+        [true, false, true, false]
+    );
+}
+
+#[test]
+fn s05_an_elder_to_be_that_dies_before_ready_is_passed_over() {
+    let mut world = one_section(5, 7, 16);
+    let (retiring, candidate) = (elders(&world)[0], add_ranked(&mut world, Prefix::ROOT, true));
+    world.step_until("it is promoted", secs(10), |w| w.is_adult(candidate));
+    world.kill(candidate);
+    assert!(root(&world).due_handover(&world.setup.params).is_some());
+    assert_eq!(world.sent_by(candidate).of(Kind::Ready).messages, 0);
+
+    let joiner = world.add_node();
+    world.run_until("the section carries on", secs(10), |w| w.is_member(joiner));
+    see_off(&mut world, &[retiring]);
+    assert!(!world.is_member(candidate) && elders(&world).len() == 7);
+    assert_works(&mut world);
+}
+
+#[test]
+fn s05_an_elder_to_be_that_stays_silent_is_passed_over() {
+    let mut world = one_section(5, 7, 16);
+    let (retiring, candidate) = (elders(&world)[0], add_ranked(&mut world, Prefix::ROOT, true));
+    world.corrupt(candidate, NeverReady);
+    world.run_until("it is promoted", secs(10), |w| w.is_adult(candidate));
+    assert!(root(&world).due_handover(&world.setup.params).is_some());
+
+    see_off(&mut world, &[retiring]);
+    assert!(root(&world).unfit.contains_key(&world.address(candidate)));
+    assert!(world.is_adult(candidate) && !world.is_elder(candidate) && elders(&world).len() == 7);
+    assert_works(&mut world);
+}
+
+#[test]
+fn s06_a_new_elder_that_missed_its_promotion_catches_up() {
+    let mut world = one_section(6, 7, 20);
+    let elder = add_ranked(&mut world, Prefix::ROOT, true);
+    world.step_until("it is ready", secs(10), |w| w.sent_by(elder).of(Kind::Ready).messages > 0);
+    world.partition(&[elder], Direction::Both);
+    let known = root(&world).generation;
+    world.run_until("it is seated", secs(10), |w| w.is_elder(elder));
+    for leaver in adults(&world).into_iter().take(3) {
+        world.leave(leaver);
+        world.step_until("another entry is decided", secs(10), |w| !w.is_member(leaver));
+    }
+    assert!(root(&world).generation >= known + 4 && world.is_elder(elder));
+    assert_eq!(world.standing(elder), Some(Standing::Adult));
+
+    world.heal();
+    world.run_until("it has caught up", secs(10), |w| w.is_up_to_date(elder));
+    // With f others dead, nothing is decided without its vote.
+    let dead: Vec<_> = elders(&world).into_iter().filter(|other| *other != elder).take(2).collect();
+    dead.iter().for_each(|node| world.kill(*node));
+    await_removal(&mut world, &dead);
+    assert_eq!(world.standing(elder), Some(Standing::Elder));
+}
+
+#[test]
+fn s10_elders_that_die_one_by_one_are_each_replaced() {
+    let mut world = one_section(10, 13, 30);
+    for elder in elders(&world) {
+        assert!(world.is_elder(elder));
+        world.kill(elder);
+        assert!(await_removal(&mut world, &[elder]) <= secs(15));
+        assert_eq!(elders(&world).len(), 13);
+    }
+    assert_works(&mut world);
+}
+
+/// Asserts that the section has a full set of honest elders, and works.
+fn assert_sound_elders(world: &mut World) {
+    let sound = |w: &World| elders(w).iter().all(|e| w.is_member(*e) && !w.is_liar(*e));
+    world.run_until("every seat is an honest member's", secs(900), sound);
+    assert_eq!(elders(world).len(), usize::from(world.setup.params.elders));
+    assert_works(world);
+}
+
+#[test]
+fn s16_elders_that_never_vote_are_replaced_in_an_idle_section() {
+    let mut world = one_section(16, 7, 14);
+    let silent = &elders(&world)[..2];
+    silent.iter().for_each(|elder| world.corrupt(*elder, Silent));
+    assert_sound_elders(&mut world);
+    // They answered probes throughout, so they are ranked last and not removed.
+    let is_unfit = |node| root(&world).unfit.contains_key(&world.address(node));
+    assert!(silent.iter().all(|node| world.is_adult(*node) && is_unfit(*node)));
+}
+
+#[test]
+fn s16_the_best_candidates_never_say_ready() {
+    let mut world = one_section(16, 7, 20);
+    let dead = elders(&world)[0];
+    let candidates = [(); 3].map(|()| add_ranked(&mut world, Prefix::ROOT, true));
+    candidates.iter().for_each(|candidate| world.corrupt(*candidate, NeverReady));
+    world.kill(dead);
+    await_removal(&mut world, &[dead]);
+    assert_sound_elders(&mut world);
+    assert!(candidates.iter().any(|node| root(&world).unfit.contains_key(&world.address(*node))));
+}
+
+#[test]
+fn s16_five_elders_ask_to_leave_at_once() {
+    let mut world = one_section(16, 7, 16);
+    let leavers = &elders(&world)[..5];
+    leavers.iter().for_each(|elder| world.leave(*elder));
+    // Each is stopped at the first moment at which it says that it may be.
+    for _ in leavers {
+        let has_left =
+            |w: &World| leavers.iter().find(|e| w.standing(**e) == Some(Standing::Left)).copied();
+        world.step_until("one has left", secs(30), |w| has_left(w).is_some());
+        world.kill(has_left(&world).unwrap());
+    }
+    world.run_for(millis(100));
+    assert_sound_elders(&mut world);
+}

@@ -1,0 +1,14 @@
+//! The scenarios of docs/scenarios.md, under their numbers, and the simulator's own tests.
+//!
+//! The world checks the promises at every step, so a scenario asserts only what is particular to
+//! it: its outcome, and that the situation which it is about really arose.
+#![allow(clippy::unwrap_used)]
+
+mod checkers;
+mod detection;
+mod handovers;
+mod outages;
+mod replays;
+mod splits;
+mod sweeps;
+mod words;

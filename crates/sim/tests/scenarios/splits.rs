@@ -1,0 +1,185 @@
+//! Sections split and merge.
+
+use std::collections::BTreeMap;
+
+use sectionstore_protocol::Prefix;
+use sectionstore_protocol::history::{Change, Finding, Invalid, Report, Section};
+use sectionstore_protocol::wire::Notice;
+use sectionstore_sim::{Kind, Setup, World, secs};
+
+use crate::words::*;
+
+fn prefixes(world: &World) -> Vec<Prefix> {
+    world.history().sections().map(|section| section.prefix()).collect()
+}
+
+fn is_absorb(change: &Change) -> bool {
+    matches!(change, Change::Absorb { .. })
+}
+
+/// A calm network with so many nodes under each of these prefixes. Halves of 12 split.
+fn shaped(seed: u32, shape: &[(&str, usize)]) -> World {
+    let mut world = World::new(Setup::new(seed).sections(7, 12, 9));
+    shape.iter().for_each(|(bits, count)| fill(&mut world, prefix(bits), *count));
+    world.calm_down();
+    world
+}
+
+/// Lets all but 8 of the nodes under `prefix` leave, which is too few for a section.
+fn shrink(world: &mut World, prefix: Prefix) {
+    let leavers = nodes_under(world, prefix).split_off(8);
+    leavers.iter().for_each(|node| world.leave(*node));
+}
+
+#[test]
+fn s03_a_split_happens_amid_a_handover_and_removals() {
+    let mut world = shaped(3, &[("0", 11), ("10", 40), ("11", 0)]);
+    let (start, params) = (world.now(), world.setup.params);
+    let mut spare = nodes_under(&world, prefix("10"));
+    spare.sort_by_key(|node| !world.is_elder(*node));
+    let dead = [spare[0], spare.pop().unwrap()];
+
+    // The entry that makes the split due makes a handover due too. Deciding then stalls until
+    // the elders have also found the dead.
+    add_ranked(&mut world, prefix("0"), true);
+    world.step_until("a split is due", secs(10), |w| root(w).due_split(&params).is_some());
+    let stall = world.drop_messages(|e| e.kind == Kind::Consensus);
+    let reports = world.record(|e| e.kind == Kind::Report);
+    dead.iter().for_each(|node| world.kill(*node));
+    for second in 0..25 {
+        if second == 15 {
+            let finding = Finding::Unreachable(world.address(dead[0]));
+            let finds =
+                |e| matches!(notice(e), Some(Notice::Report(r)) if r.findings.contains(&finding));
+            assert!(reports.take().iter().any(finds));
+            assert!(root(&world).due_handover(&params).is_some() && world.is_member(dead[0]));
+            world.unfilter(stall);
+        }
+        world.leave(spare.pop().unwrap());
+        world.run_for(secs(1));
+    }
+    assert_eq!(entries(&world, start, is_split).len(), 1);
+    assert_works(&mut world);
+    assert_eq!(prefixes(&world), [prefix("0"), prefix("1")]);
+    assert!(dead.iter().all(|node| !world.is_member(*node)));
+}
+
+#[test]
+fn s04_a_child_with_none_of_the_old_elders_learns_its_authority() {
+    let mut world = World::new(Setup::new(4).sections(7, 12, 9));
+    let old_side = Prefix::of(&world.network().founder(), 1);
+    let new_side = old_side.sibling().unwrap();
+    fill(&mut world, old_side, 14);
+    world.calm_down();
+    let start = world.now();
+    (0..12).for_each(|_| _ = add_ranked(&mut world, new_side, false));
+    world.calm_down();
+
+    let [split] = &entries(&world, start, is_split)[..] else { panic!("there is no one split") };
+    assert!(split.before.authority.seats.iter().all(|seat| old_side.covers(&seat.address)));
+    for side in [old_side, new_side] {
+        let joiner = world.add_node_under(side);
+        world.run_until("each child admits a node", secs(10), |w| w.is_adult(joiner));
+    }
+    assert_works(&mut world);
+}
+
+#[test]
+fn s14_a_section_shrinks_while_its_sibling_has_split() {
+    for (small, large) in [("0", ["10", "11"]), ("1", ["00", "01"])] {
+        let mut world = shaped(14, &[(small, 13), (large[0], 13), (large[1], 13)]);
+        let (start, client) = (world.now(), world.add_client());
+        let chunks = world.save(client, 40);
+        assert_eq!(prefixes(&world).len(), 3);
+
+        shrink(&mut world, prefix(small));
+        world.run_until("all have merged", secs(120), |w| prefixes(w) == [Prefix::ROOT]);
+        assert_eq!(entries(&world, start, is_absorb).len(), 2);
+        assert_works(&mut world);
+        world.save(client, 16);
+        assert!(chunks.into_iter().all(|chunk| world.read(client, chunk).is_ok()));
+    }
+}
+
+#[test]
+fn s14_a_section_shrinks_while_its_sibling_is_splitting() {
+    for (small, large) in [("0", ["10", "11"]), ("1", ["00", "01"])] {
+        let mut world = shaped(14, &[(small, 13), (large[0], 13), (large[1], 11)]);
+        let (start, client, sibling) = (world.now(), world.add_client(), prefix(large[0]).first());
+        let chunks = world.save(client, 40);
+
+        // The sibling's split is proposed, and stays undecided until it has been asked to merge.
+        let splitting = world.record(|e| proposed(e).is_some_and(|change| is_split(change)));
+        fill(&mut world, prefix(large[1]), 12);
+        world.step_until("the split is proposed", secs(30), |_| splitting.count() > 0);
+        let deciding = world.history().section(&sibling).slot();
+        let stall = world.drop_messages(move |e| votes(e).iter().any(|v| v.vote.slot == deciding));
+        let asks = world.record(|e| e.kind == Kind::Merge);
+        shrink(&mut world, prefix(small));
+        world.run_until("the sibling is asked", secs(30), |_| asks.count() > 0);
+        world.run_for(secs(1));
+        assert_eq!(prefixes(&world).len(), 2);
+        world.unfilter(stall);
+
+        world.run_until("all have merged", secs(120), |w| prefixes(w) == [Prefix::ROOT]);
+        assert_eq!(entries(&world, start, is_split).len(), 1);
+        assert_works(&mut world);
+        world.save(client, 16);
+        assert!(chunks.into_iter().all(|chunk| world.read(client, chunk).is_ok()));
+    }
+}
+
+/// An absorb of `sealed` that every elder of `section` vouches for.
+fn absorb_vouched_for(world: &World, section: &Section, sealed: Section) -> Change {
+    let findings = [Finding::SiblingSealed(sealed.head())];
+    let reports: BTreeMap<_, _> = (0..)
+        .zip(world.elders(section))
+        .map(|(seat, elder)| {
+            let key = world.secret_key(elder);
+            (seat, Report::new(world.network(), key, section.slot(), findings.into()))
+        })
+        .collect();
+    Change::Absorb { sealed, reports }
+}
+
+#[test]
+fn s15_seals_and_requests_from_an_earlier_life_are_rejected() {
+    let (zero, one) = (prefix("0"), prefix("1"));
+    let mut world = shaped(15, &[("0", 12), ("1", 12)]);
+    let start = world.now();
+    let first_life = world.record(|e| matches!(e.kind, Kind::Merge | Kind::Report | Kind::Decided));
+    shrink(&mut world, one);
+    world.run_until("they merge", secs(60), |w| prefixes(w) == [Prefix::ROOT]);
+    let mut first_life = first_life.take();
+    first_life.dedup_by(|a, b| a.message.note() == b.message.note());
+    assert!(first_life.iter().any(|envelope| envelope.kind == Kind::Merge));
+    let Change::Absorb { sealed, .. } = entries(&world, start, is_absorb)[0].change().clone()
+    else {
+        unreachable!()
+    };
+    (0..4).for_each(|_| _ = world.add_node_under(one));
+    world.calm_down();
+
+    let (second_life, everyone) = (world.sections(), world.nodes());
+    assert_eq!(prefixes(&world), [zero, one]);
+    replay(&mut world, &first_life, &everyone);
+    world.run_for(secs(20));
+    assert_eq!(world.sections(), second_life);
+
+    // Now the 0-child does wait for a seal, while its sibling lives on and has not been asked.
+    let unasked = world.drop_messages(move |e| {
+        e.kind == Kind::Merge && e.message.note().is_some_and(|n| n.mark.prefix == zero)
+    });
+    shrink(&mut world, zero);
+    world.run_until("it pledges", secs(30), |w| w.sections()[0].pledge.is_some());
+    replay(&mut world, &first_life, &everyone);
+    world.run_for(secs(20));
+    let waiting = world.sections()[0].clone();
+    assert_eq!(entries(&world, start, is_absorb).len(), 1);
+    let absorb = absorb_vouched_for(&world, &waiting, sealed);
+    assert_eq!(waiting.draft(world.network(), absorb.into()), Err(Invalid::Stale));
+
+    world.unfilter(unasked);
+    assert_works(&mut world);
+    assert_eq!(prefixes(&world), [Prefix::ROOT]);
+}

@@ -1,0 +1,53 @@
+//! Random runs. `sim sweep` runs many more.
+
+use sectionstore_sim::{Churn, Detail, Load, Setup, Tally, World, chaos, millis};
+
+/// Runs the seeds side by side, each in a thread that is named after the command that replays it.
+fn sweep(seeds: impl IntoIterator<Item = u32>) -> Tally {
+    let run = |seed| {
+        let name = format!("cargo run --profile sim --bin sim -- sweep --seed {seed}");
+        std::thread::Builder::new().name(name).spawn(move || chaos::run(seed, Detail::Nothing))
+    };
+    let runs: Vec<_> = seeds.into_iter().map(|seed| run(seed).unwrap()).collect();
+    let mut tally = Tally::default();
+    runs.into_iter().for_each(|run| tally.merge(run.join().unwrap()));
+    tally
+}
+
+#[test]
+fn random_faults_break_no_promise_and_reach_the_rare_paths() {
+    let tally = sweep(0..24);
+    for path in ["entry: split", "entry: absorb", "member: removed", "member: ranked last"] {
+        assert!(tally.get(path) > 0, "no run reached {path}");
+    }
+}
+
+#[test]
+fn a_growing_network_under_churn_breaks_no_promise() {
+    let (elders, split_at, merge_at) = (13, 20, 16);
+    let churn =
+        Churn { sections: 8, minutes: 1, joins: 4, operations: 4, elders, split_at, merge_at };
+    assert!(churn.run(0, Detail::Nothing).get("split: overlapping a handover") > 0);
+}
+
+#[test]
+fn one_seed_gives_one_trace() {
+    let trace = |seed| {
+        let mut world = World::grown(Setup { seed, ..Setup::new(0) }, 30);
+        world.setup.conditions.loss = 0.02;
+        let mut load = Load::new(&mut world, 2);
+        for tick in 0..200 {
+            if tick % 50 == 0 {
+                let node = world.dice.choice(world.nodes()).unwrap();
+                world.kill(node);
+                world.add_node();
+            }
+            load.begin_one(&mut world);
+            world.run_for(millis(200));
+        }
+        world.trace_hash()
+    };
+    assert_eq!(trace(1), trace(1));
+    assert_ne!(trace(1), trace(2));
+    assert_eq!(sweep([3]), sweep([3]));
+}

@@ -1,0 +1,142 @@
+//! Words that several scenarios use.
+
+use std::sync::Arc;
+
+use sectionstore_protocol::elder::Message as Consensus;
+use sectionstore_protocol::history::{
+    Change, Draft, Finding, Member, Role, Section, SignedVote, State,
+};
+use sectionstore_protocol::wire::Notice;
+use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time, Zone};
+use sectionstore_sim::{Decision, Envelope, HostId, Message, Setup, World, secs};
+
+/// A calm network of one section that never splits.
+pub fn one_section(seed: u32, elders: u8, nodes: usize) -> World {
+    World::grown(Setup::new(seed).one_section(elders), nodes)
+}
+
+/// The only section.
+pub fn root(world: &World) -> Section {
+    let [root] = &world.sections()[..] else { panic!("there are several sections") };
+    root.clone()
+}
+
+/// The sitting elders of the only section.
+pub fn elders(world: &World) -> Vec<HostId> {
+    world.elders(&root(world))
+}
+
+/// The other adults of the only section.
+pub fn adults(world: &World) -> Vec<HostId> {
+    world.plain_adults(&root(world))
+}
+
+/// The prefix with these bits.
+pub fn prefix(bits: &str) -> Prefix {
+    let child = |prefix: Prefix, bit| prefix.children().unwrap()[usize::from(bit == '1')];
+    bits.chars().fold(Prefix::ROOT, child)
+}
+
+/// Adds nodes under `prefix` until `count` of them run there, and waits for nothing.
+pub fn fill(world: &mut World, prefix: Prefix, count: usize) {
+    for _ in nodes_under(world, prefix).len()..count {
+        world.add_node_under(prefix);
+    }
+}
+
+/// The running nodes under `prefix`.
+pub fn nodes_under(world: &World, prefix: Prefix) -> Vec<HostId> {
+    world.nodes().into_iter().filter(|node| prefix.covers(&world.address(*node))).collect()
+}
+
+/// Whether an adult at `address` would be preferred for a seat in `section`.
+pub fn would_sit(section: &Section, params: &Params, address: &Address) -> bool {
+    let mut state = State::clone(section);
+    let member =
+        Member { key: PublicKey([0; 32]), role: Role::Adult, since: 0, zone: Zone::Unknown };
+    state.members.insert(*address, member);
+    state.preferred(params, state.prefix()).iter().any(|seat| seat.address == *address)
+}
+
+/// Starts a node under `prefix` that will be preferred for a seat in the only section, or will not.
+pub fn add_ranked(world: &mut World, prefix: Prefix, preferred: bool) -> HostId {
+    let (section, params) = (root(world), world.setup.params);
+    world.add_node_where(|a| prefix.covers(a) && would_sit(&section, &params, a) == preferred)
+}
+
+/// Lets the nodes leave, and stops them once they have.
+pub fn see_off(world: &mut World, nodes: &[HostId]) {
+    nodes.iter().for_each(|node| world.leave(*node));
+    let gone = |w: &World| nodes.iter().all(|node| !w.is_member(*node) && !w.is_elder(*node));
+    world.run_until("those who leave are gone", secs(60), gone);
+    world.run_for(secs(1));
+    nodes.iter().for_each(|node| world.kill(*node));
+}
+
+/// Waits until none of the nodes is a member or has a seat.
+pub fn await_removal(world: &mut World, nodes: &[HostId]) -> std::time::Duration {
+    let gone = |w: &World| nodes.iter().all(|node| !w.is_member(*node) && !w.is_elder(*node));
+    world.run_until("they are removed and replaced", secs(120), gone)
+}
+
+/// The entries from `start` on whose change is `wanted`.
+pub fn entries(world: &World, start: Time, wanted: fn(&Change) -> bool) -> Vec<Decision> {
+    world.history().since(start).iter().filter(|d| wanted(d.change())).cloned().collect()
+}
+
+pub fn is_handover(change: &Change) -> bool {
+    matches!(change, Change::Handover { .. })
+}
+
+pub fn is_split(change: &Change) -> bool {
+    matches!(change, Change::Split { .. })
+}
+
+pub fn is_removal(change: &Change) -> bool {
+    let removes = |finding| matches!(finding, &Finding::Unreachable(_));
+    matches!(change, Change::Batch(batch) if batch.findings.iter().any(removes))
+}
+
+pub fn notice(envelope: &Envelope) -> Option<&Notice> {
+    envelope.message.note().map(|note| &note.notice)
+}
+
+/// The votes that a message carries.
+pub fn votes(envelope: &Envelope) -> &[SignedVote] {
+    match notice(envelope) {
+        Some(Notice::Consensus(Consensus::Votes(votes))) => votes,
+        _ => &[],
+    }
+}
+
+/// The change that a message proposes, or offers as work.
+pub fn proposed(envelope: &Envelope) -> Option<&Arc<Change>> {
+    let Notice::Consensus(message) = notice(envelope)? else { return None };
+    match message {
+        Consensus::Work(Draft { change, .. }) => Some(change),
+        Consensus::Proposal(proposal) => Some(&proposal.draft.change),
+        _ => None,
+    }
+}
+
+/// Sends recorded calls and notes to `receivers` again, in their senders' names. Each note goes
+/// as it was, and also marked as current.
+pub fn replay(world: &mut World, recorded: &[Envelope], receivers: &[HostId]) {
+    for (envelope, &to) in recorded.iter().flat_map(|e| receivers.iter().map(move |to| (e, to))) {
+        world.inject(envelope.from, to, envelope.message.clone());
+        if let Message::Note(mut note) = envelope.message.clone() {
+            note.mark = world.section_of(envelope.from).mark();
+            world.inject(envelope.from, to, Message::Note(note));
+        }
+    }
+}
+
+/// Shows that the network works: it calms down, admits a node, and saves and serves chunks.
+pub fn assert_works(world: &mut World) {
+    world.settle();
+    world.grow(1);
+    let client = world.add_client();
+    for chunk in world.save(client, 16) {
+        world.read(client, chunk).unwrap();
+    }
+}
