@@ -7,10 +7,9 @@ use std::time::Duration;
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{BindOpts, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets};
 use iroh::{Endpoint, RelayMode};
-use noq_proto::congestion::Bbr3Config;
 use sectionstore_protocol::{Network, wire};
 
-use crate::{Config, Role};
+use crate::{Config, Role, congestion};
 
 /// Calls that one peer may have open. Enough for a gateway to keep a node's disk busy.
 pub const CALL_STREAMS: u32 = 128;
@@ -89,7 +88,7 @@ fn quic(config: &Config) -> QuicTransportConfig {
     let limited = config.download.map(|rate| (rate / 8).max(MIN_STREAM_WINDOW));
     let limited = limited.and_then(|bytes| u32::try_from(bytes).ok());
     QuicTransportConfig::builder()
-        .congestion_controller_factory(Arc::new(Bbr3Config::default()))
+        .congestion_controller_factory(Arc::new(congestion::Factory))
         .initial_rtt(INITIAL_RTT)
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())

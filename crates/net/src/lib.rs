@@ -15,6 +15,7 @@
 //! - Only the sockets in a peer's `Reach` are ever dialled. No public service is contacted.
 
 mod config;
+mod congestion;
 mod endpoint;
 mod frame;
 mod hub;
