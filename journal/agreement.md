@@ -75,3 +75,9 @@ In the first test with two-faced elders it caught nobody. They had lied across a
 gone eight entries on before it healed. The other side held only *prevotes* for the rival, and a certificate has only precommits.
 So elders now keep the prevotes of 16 slots, and with the test unchanged both liars are caught in each of its 10 seeds. A liar
 still escapes if the witnesses stay apart for longer than that, or if all of them restart. That costs a ban, never a fork.
+
+## Trying to break it
+
+Malachite has assertions that a peer's input must never reach. One test has an elder sign votes and proposals at random,
+valid or not, and mix them with real votes, under 40% loss and power cuts. It was run once with 1,500 seeds, with no panic, fork
+or deadlock; the suite runs 40 of them.

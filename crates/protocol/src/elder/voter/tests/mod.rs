@@ -7,7 +7,7 @@ use council::Council;
 
 use super::{Input, Logged, Message, Proposal};
 use crate::Hash;
-use crate::history::{Change, Draft, VoteKind};
+use crate::history::{Change, Draft, SignedVote, Vote, VoteKind};
 use crate::wire::{Confirmation, Notice, Refusal, Response};
 
 const NONCE: Hash = Hash([7; 32]);
@@ -317,4 +317,54 @@ fn a_burst_of_heights_during_a_pause_makes_nobody_silent() {
     let accused =
         |c: &Council| c.elders.iter().flat_map(|e| &e.voter).any(|v| !v.silent().is_empty());
     assert!(!council.run_until(5 * MINUTE, accused));
+}
+
+/// Anything that elder 0 could sign about the slot of elder `to`, mixed with the others' real votes.
+fn mischief(council: &mut Council, to: usize) -> Message {
+    let (network, section) = (council.cast.network.clone(), council.elders[to].section.clone());
+    let key = council.cast.secret(&council.elders[0].key).clone();
+    let voter = council.elders[to].voter.as_mut().unwrap();
+    let mut votes: Vec<_> = voter.height.ballots().iter().copied().collect();
+    let rng = &mut council.rng;
+    let honest = votes.iter().filter(|signed| signed.voter != key.public());
+    let round = (honest.map(|signed| signed.vote.round).max().unwrap_or(0) + rng.u32(..3))
+        .saturating_sub(1);
+    let mut draft = section.draft(&network, Change::empty().into()).unwrap();
+    draft.header.generation += rng.u64(..2);
+    if rng.u8(..3) == 0 {
+        let mut proposal = Proposal::new(&network, &key, round, draft);
+        proposal.valid_round = rng.bool().then(|| rng.u32(..=round));
+        proposal.signature = network.sign(&key, &proposal.statement());
+        return Message::Proposal(proposal);
+    }
+    votes.retain(|signed| {
+        signed.vote.round == round && signed.voter != key.public() && rng.u8(..4) > 0
+    });
+    let values =
+        votes.iter().map(|signed| signed.vote.value).chain([None, Some(draft.header.hash())]);
+    let value = rng.choice(values.collect::<Vec<_>>()).unwrap();
+    let kind = if rng.bool() { VoteKind::Prevote } else { VoteKind::Precommit };
+    votes.push(SignedVote::new(&network, &key, Vote { slot: section.slot(), round, kind, value }));
+    Message::Votes(votes)
+}
+
+#[test]
+fn an_elder_who_signs_anything_causes_no_panic_fork_or_deadlock() {
+    for seed in 0..40 {
+        let mut council = Council::new(4, 0, seed);
+        council.crash(0);
+        council.loss_percent = 40;
+        let goal = council.give_work(1..4, 6);
+        for _ in 0..400 {
+            let (to, millis) = (council.rng.usize(1..4), council.rng.u64(..150));
+            let lie = mischief(&mut council, to);
+            council.inject(0, to, lie);
+            council.run(millis);
+            if millis < 3 {
+                council.start(to, true);
+            }
+        }
+        assert!(finishes(&mut council, goal, 20 * MINUTE), "seed {seed}");
+        assert!(!council.has_forked(), "seed {seed}");
+    }
 }
