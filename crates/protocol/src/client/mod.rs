@@ -11,6 +11,7 @@ mod op;
 mod outcome;
 mod proof;
 mod read;
+mod round;
 mod speeds;
 mod stragglers;
 mod write;

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::confirm::{Line, Rounds};
+use super::confirm::Rounds;
 use super::read::Read;
+use super::round::Line;
 use super::speeds::Speeds;
 use super::stragglers::Stragglers;
 use super::write::Write;

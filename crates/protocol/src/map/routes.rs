@@ -10,7 +10,8 @@
 //! whose lead is silent starts again from a member of the section or from another route. It keeps
 //! the silent lead until it has a better one, or a partition would leave nobody to call afterwards.
 //!
-//! Routes are checked in turn, at one rate however many there are. Leads are taken only from
+//! Routes are checked in turn, at one rate however many there are, and sooner when the node's own
+//! section shows that members come and go fast. Leads are taken only from
 //! nodes that were asked, so a stranger cannot plant one, and a lying lead can pass on only its
 //! own route or one that has no live lead.
 
@@ -29,6 +30,8 @@ use crate::{Address, Prefix, Time};
 const ROUTES_PER_BIT: usize = 3;
 /// The time between checks. Each may cost both ends a new connection, or 0.06% of a core in all.
 const CHECK_EVERY: Duration = Duration::from_secs(15);
+/// Under heavy churn, each route is checked at least this often in a node's lifetime.
+const CHECKS_PER_LIFETIME: u32 = 8;
 /// The first pause of a route without a live lead. It doubles, up to the route's usual turn.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -42,6 +45,8 @@ struct Route {
     live: bool,
     /// A node that is said to be closer to the aim, and is asked next.
     closer: Option<Lead>,
+    /// Another node of the bucket from the lead's last answer, asked first if the lead falls silent.
+    heir: Option<Lead>,
     /// Checks since the route last had a live lead.
     tries: u32,
     due: Time,
@@ -69,9 +74,20 @@ impl Routes {
     /// first leads into their side, so the book must still know them.
     pub fn handle_section(&mut self, cx: &mut Context, before: Option<&Section>) {
         let count = usize::from(cx.section.prefix().depth()) * ROUTES_PER_BIT;
-        if count == self.routes.len() {
-            return;
+        if count != self.routes.len() {
+            self.resize(cx, count, before);
+        } else if let Some(before) = before {
+            let gone = before.members.keys().filter(|at| !cx.section.members.contains_key(at));
+            let lifetimes = gone.count() as f32 / before.members.len().max(1) as f32;
+            let aged = (self.turn() * CHECKS_PER_LIFETIME).mul_f32(lifetimes);
+            for route in self.routes.iter_mut().filter(|route| route.live) {
+                route.due = cx.now + (route.due - cx.now).saturating_sub(aged);
+            }
         }
+        self.schedule();
+    }
+
+    fn resize(&mut self, cx: &mut Context, count: usize, before: Option<&Section>) {
         self.routes.truncate(count);
         let mut known = std::mem::take(&mut self.saved);
         let parted = before.into_iter().flat_map(|section| section.adults());
@@ -87,11 +103,10 @@ impl Routes {
                 None => 2 * RETRY_AFTER * (index % ROUTES_PER_BIT) as u32,
             };
             let (aim, live, due) = (self.address_in(bucket), lead.is_some(), cx.now + pause);
-            let route = Route { bucket, aim, lead, live, closer: None, tries: 0, due, call: None };
-            self.routes.push(route);
+            let (closer, heir, call) = (None, None, None);
+            self.routes.push(Route { bucket, aim, lead, live, closer, heir, tries: 0, due, call });
         }
         self.save(cx);
-        self.schedule();
     }
 
     /// The closest nodes to `target` that this node knows, its section's adults included.
@@ -168,6 +183,9 @@ impl Routes {
         if route.closer.is_some() || route.live {
             return route.closer.take().or_else(|| route.lead.clone());
         }
+        if route.heir.is_some() {
+            return route.heir.take();
+        }
         // Mostly a member. But they may all have lost the bucket, or it may have come back.
         let stranger = match self.rng.u8(..4) {
             _ if route.tries < 2 => None,
@@ -198,6 +216,7 @@ impl Routes {
         leads.sort_by_key(|lead| !bucket.covers(&lead.address));
         let closer = |lead: &mut Lead| lead.address.distance(&aim) < asked.address.distance(&aim);
         route.closer = leads.extract_if(.., closer).next();
+        route.heir = leads.first().filter(|lead| bucket.covers(&lead.address)).cloned();
 
         // A node that has just joined takes a member's leads on trust, and checks them in turn.
         let (turn, mut spare) = (self.turn(), leads.into_iter());

@@ -1,0 +1,203 @@
+//! Confirming a generation, without clocks.
+//!
+//! A *round* sends one nonce straight to a section's elders, and succeeds when a quorum of one
+//! generation's elders has signed a [`Confirmation`] of it. That generation was then current at
+//! some moment after the nonce was made. The nonce covers a hash from each operation that waits.
+//!
+//! Elders sign for the generation that *they* are at, and a busy section moves on while the client
+//! fetches it. So a round keeps every signature and every generation that it sees, in whichever
+//! order they come. Each time that it learns of a new generation, it asks all elders and looks the
+//! section up in the same instant, so that the answers meet even if a round trip takes longer than
+//! an entry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Confirmed;
+use crate::history::{Generation, Mark, SeatIndex, Section};
+use crate::io::{CallId, CallResult, Outbox};
+use crate::map::Navigator;
+use crate::wire::{Confirmation, Reply, Request, Response};
+use crate::{Address, Hash, Network, PublicKey, Signature, Time};
+
+/// An elder that has precommitted answers after the decision, which may take a failed round.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this the section is taken to have no quorum. Operations may ask again.
+const MAX_TIME: Duration = Duration::from_secs(5);
+/// An elder that was one entry behind has caught up by then. The pause doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// From this pause on, the elders may be gone for good, and the section is looked up again.
+const LOOKUP_PAUSE: Duration = Duration::from_millis(400);
+
+/// What a round borrows from the client.
+pub(super) struct Line<'a> {
+    pub now: Time,
+    pub network: &'a Network,
+    pub out: &'a mut Outbox,
+    pub navigator: &'a mut Navigator,
+}
+
+/// A generation, and the verified signatures on it.
+#[derive(Debug)]
+struct Tally {
+    section: Section,
+    statement: Confirmation,
+    signatures: BTreeMap<SeatIndex, Signature>,
+}
+
+impl Tally {
+    fn new(section: Section, nonce: Hash) -> Self {
+        let statement = Confirmation { slot: section.slot(), nonce };
+        Self { section, statement, signatures: BTreeMap::new() }
+    }
+
+    fn add(&mut self, network: &Network, key: &PublicKey, signature: Signature) {
+        if let Some(index) = self.section.authority.index_of(key)
+            && network.verify(key, &self.statement, &signature)
+        {
+            self.signatures.insert(index, signature);
+        }
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.signatures.len() >= self.section.authority.quorum()
+    }
+}
+
+/// One attempt to confirm the section of an address.
+#[derive(Debug)]
+pub(super) struct Round {
+    address: Address,
+    covers: Vec<Hash>,
+    /// The latest generation that the round has seen in full.
+    latest: Tally,
+    earlier: Vec<Tally>,
+    /// Answers from beyond the latest generation, which cannot be checked yet.
+    ahead: BTreeMap<(PublicKey, Generation), (Mark, Option<Signature>)>,
+    calls: BTreeMap<CallId, PublicKey>,
+    pause: Duration,
+    due: Time,
+    deadline: Time,
+}
+
+impl Round {
+    /// `section` must be the latest in the map: a retired quorum gets no say.
+    pub fn new(now: Time, address: Address, section: Section, covers: Vec<Hash>) -> Self {
+        Self {
+            address,
+            latest: Tally::new(section, Confirmed::nonce(&covers)),
+            covers,
+            earlier: Vec::new(),
+            ahead: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            pause: FIRST_PAUSE,
+            due: now + FIRST_PAUSE,
+            deadline: now + MAX_TIME,
+        }
+    }
+
+    /// The elders that have not signed the latest generation.
+    pub fn elders(&self) -> Vec<PublicKey> {
+        let Tally { section, signatures, .. } = &self.latest;
+        let open = section.authority.indexed().filter(|(index, _)| !signatures.contains_key(index));
+        open.map(|(_, seat)| seat.key).collect()
+    }
+
+    pub fn ask(&mut self, line: &mut Line, elder: PublicKey) -> CallId {
+        let (peer, known) = (line.navigator.book().peer(elder), self.latest.section.mark());
+        let request = Request::Confirm { nonce: self.latest.statement.nonce };
+        let id = line.out.call(peer, known, request, CALL_TIMEOUT);
+        self.calls.insert(id, elder);
+        id
+    }
+
+    pub fn handle_reply(&mut self, line: &mut Line, id: CallId, result: CallResult) {
+        let elder = self.calls.remove(&id).expect("a call belongs to its round");
+        let Ok(Reply { mark, response }) = result else { return };
+        let signature = match response {
+            Response::Confirmed(signature) => Some(signature),
+            _ => None,
+        };
+        self.file(line.network, elder, mark, signature);
+        // Only more than f make sure of an honest one, so liars cause no lookups here.
+        if self.elders_ahead().len() > self.latest.section.authority.tolerated() {
+            self.look_up(line);
+        }
+    }
+
+    /// When it is [`Self::due`]. Gives the elders to ask again.
+    pub fn retry(&mut self, line: &mut Line) -> Vec<PublicKey> {
+        if self.pause >= LOOKUP_PAUSE || !self.ahead.is_empty() {
+            self.look_up(line);
+        }
+        self.pause *= 2;
+        self.due = (line.now + self.pause).min(self.deadline);
+        let mut elders = self.elders();
+        elders.retain(|elder| !self.calls.values().any(|asked| asked == elder));
+        elders
+    }
+
+    /// Moves on to the map's section if that is later, and says whether it was.
+    pub fn follow(&mut self, line: &mut Line) -> bool {
+        let known = line.navigator.map().section(&self.address);
+        let Some(section) = known.filter(|s| s.generation > self.latest.section.generation) else {
+            return false;
+        };
+        let next = Tally::new(section.clone(), self.latest.statement.nonce);
+        self.earlier.push(std::mem::replace(&mut self.latest, next));
+        for ((elder, _), (mark, signature)) in std::mem::take(&mut self.ahead) {
+            self.file(line.network, elder, mark, signature);
+        }
+        if !self.is_over(line.now) {
+            self.look_up(line);
+        }
+        true
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        now >= self.deadline || self.earlier.iter().chain([&self.latest]).any(Tally::has_quorum)
+    }
+
+    /// The calls that have no result yet.
+    pub fn calls(&self) -> impl Iterator<Item = CallId> {
+        self.calls.keys().copied()
+    }
+
+    /// The confirmed generation, if there is one.
+    pub fn finish(self) -> Option<Confirmed> {
+        let tally = self.earlier.into_iter().chain([self.latest]).rfind(Tally::has_quorum)?;
+        Some(Confirmed {
+            section: tally.section,
+            covers: self.covers,
+            signatures: tally.signatures,
+        })
+    }
+
+    fn file(&mut self, network: &Network, elder: PublicKey, mark: Mark, said: Option<Signature>) {
+        if mark.is_ahead_of(self.latest.section.mark()) {
+            self.ahead.insert((elder, mark.generation), (mark, said));
+            return;
+        }
+        let mut tallies = self.earlier.iter_mut().chain([&mut self.latest]);
+        if let Some((tally, signature)) = tallies.find(|t| t.section.mark() == mark).zip(said) {
+            tally.add(network, &elder, signature);
+        }
+    }
+
+    fn elders_ahead(&self) -> Vec<PublicKey> {
+        let mut elders: Vec<_> = self.ahead.keys().map(|(elder, _)| *elder).collect();
+        elders.dedup();
+        elders
+    }
+
+    fn look_up(&self, line: &mut Line) {
+        let (ahead, known) = (self.elders_ahead(), self.latest.section.generation);
+        let at_least = known.saturating_add((!ahead.is_empty()).into());
+        let first = ahead.last().map(|elder| line.navigator.book().peer(*elder));
+        line.navigator.refresh(line.now, line.out, self.address, at_least, Vec::from_iter(first));
+    }
+}
