@@ -178,6 +178,25 @@ impl World {
         chunks.into_iter().map(|(address, _)| address).collect()
     }
 
+    /// Saves a checkpoint of all sections, and gives a fresh ticket that names it.
+    #[track_caller]
+    pub fn checkpoint(&mut self) -> Ticket {
+        let client = self.add_client();
+        let firsts: Vec<_> = self.history.sections().map(|s| s.prefix().first()).collect();
+        let lookups: Vec<_> = firsts.into_iter().map(|at| self.begin_locate(client, at)).collect();
+        for op in lookups {
+            let outcome = self.finish(op);
+            assert!(self.succeeded(op), "a lookup failed: {outcome:?}");
+        }
+        let mut ticket = self.ticket();
+        for bytes in self.client(client).map().checkpoint(self.network()) {
+            let chunk = self.chunk_of(bytes);
+            ticket.checkpoint.push(chunk.0);
+            self.write(client, chunk).expect("the checkpoint is saved");
+        }
+        ticket
+    }
+
     /// Has a stranger ask `node` something, and waits for the end.
     #[track_caller]
     pub fn ask(&mut self, node: HostId, request: Request) -> CallResult {

@@ -5,8 +5,10 @@
 #![allow(clippy::unwrap_used)]
 
 mod checkers;
+mod client;
 mod detection;
 mod handovers;
+mod maps;
 mod outages;
 mod replays;
 mod splits;
