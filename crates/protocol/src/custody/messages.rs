@@ -4,14 +4,18 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chunk::Slice;
-use crate::wire::Priority;
-use crate::{Address, Prefix};
+use super::Share;
+use crate::chunk::{Chunk, Slice};
+use crate::io::{CallError, CallResult};
+use crate::wire::{self, Priority, Reply};
+use crate::{Address, Hash, Prefix};
 
-/// The most addresses in one reply: 70 KB, which takes a slow link a few seconds.
+/// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
+/// The longest range that a node proves.
+pub const MAX_PROOF_BYTES: u32 = 16 * 1024;
 
-/// A question about chunks. Anyone may ask [`Request::List`] and [`Request::Prove`].
+/// A question about chunks. Offers and complaints are heard only from members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Request {
@@ -20,15 +24,39 @@ pub enum Request {
     List { prefix: Prefix, after: Option<Address> },
     /// A range of a chunk, as proof of a copy. Gives [`Response::Proof`] or [`Response::Missing`].
     Prove { address: Address, range: Range<u32> },
+    /// Digests of the node's chunks in `share` under `prefix`, and the caller's doubts about
+    /// other members. Gives [`Response::Digests`].
+    Compare { share: Share, prefix: Prefix, salt: Hash, doubts: Vec<Doubt> },
+    /// Like [`Request::List`], within `share`.
+    ListShare { share: Share, prefix: Prefix, after: Option<Address> },
+    /// A chunk with its stamp. Gives [`Response::Chunk`] or [`Response::Missing`].
+    Fetch { address: Address, urgent: bool },
+    /// The caller has just stored these chunks, which are `fresh` if a writer brought them.
+    /// Gives [`Response::Noted`].
+    Offer { chunks: Vec<(Address, u32)>, fresh: bool },
+    /// To an elder: this holder will not store this chunk. Gives [`Response::Noted`].
+    Complain { holder: Address, chunk: Address },
+    /// Is the node full? Gives [`Response::Noted`].
+    Room,
 }
 
 impl Request {
     /// Where this request and its reply stand on the link.
     pub fn priority(&self) -> Priority {
         match self {
-            Self::List { .. } => Priority::Spare,
+            // These are tiny, and "not found" waits for them.
+            Self::Compare { .. } | Self::Complain { .. } | Self::Room => Priority::Reader,
+            Self::ListShare { .. } | Self::Offer { .. } => Priority::Urgent,
+            Self::Fetch { urgent: true, .. } => Priority::Urgent,
+            Self::Fetch { urgent: false, .. } | Self::List { .. } => Priority::Spare,
             Self::Prove { .. } => Priority::Scrub,
         }
+    }
+}
+
+impl From<Request> for wire::Request {
+    fn from(request: Request) -> Self {
+        Self::Custody(request)
     }
 }
 
@@ -38,9 +66,63 @@ impl Request {
 pub enum Response {
     /// Up to [`PAGE`] addresses in rising order, each with its chunk's length. If there are
     /// `more`, ask again after the last.
-    List { chunks: Vec<(Address, u32)>, more: bool },
+    List {
+        chunks: Vec<(Address, u32)>,
+        more: bool,
+    },
     /// Check it with [`Slice::verify`].
     Proof(Slice),
     /// The node has no sound copy.
     Missing,
+    /// One for each sixteenth of the prefix, in order; none where the node has nothing.
+    Digests {
+        parts: Vec<Option<Digest>>,
+        full: bool,
+    },
+    Chunk(Box<Chunk>),
+    Noted {
+        full: bool,
+    },
+}
+
+impl From<Response> for wire::Response {
+    fn from(response: Response) -> Self {
+        Self::Custody(response)
+    }
+}
+
+/// Stands for a set of addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    count: u32,
+    hash: [u8; 16],
+}
+
+impl Digest {
+    /// The asker draws the salt, so nobody can prepare chunks whose digests collide.
+    pub(super) fn of(salt: &Hash, sorted: impl Iterator<Item = Address>) -> Option<Self> {
+        let addresses: Vec<_> = sorted.map(|address| address.0).collect();
+        (!addresses.is_empty()).then(|| Self {
+            count: addresses.len() as u32,
+            hash: blake3::keyed_hash(&salt.0, addresses.as_flattened()).as_bytes().as_chunks().0[0],
+        })
+    }
+
+    pub(super) fn count(digest: Option<Self>) -> u32 {
+        digest.map_or(0, |digest| digest.count)
+    }
+}
+
+/// A member that the sender finds unusable. It is only a reason to look for oneself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// Who.
+    pub member: Address,
+    /// A chunk that it claims and cannot prove, if that is the reason.
+    pub chunk: Option<Address>,
+}
+
+/// What the callee said, without its mark.
+pub fn said(result: CallResult) -> Result<wire::Response, CallError> {
+    result.map(|Reply { response, .. }| response)
 }

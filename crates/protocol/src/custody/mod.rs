@@ -1,18 +1,85 @@
-//! What to keep, fetch, offer and delete.
-#![allow(unused)]
+//! What a node keeps, fetches, offers and deletes, and when it may say that a chunk does not exist.
+//!
+//! The *keepers* of a chunk are its holders and spares. A node's *share* is the set of addresses
+//! of which it is a keeper, and its *neighbours* are the adults whose shares overlap its own.
+//!
+//! - **Keeping.** A node wants a chunk if fewer *usable* adults than there are keepers are closer
+//!   to it. An adult is not usable if it is unreachable, fails challenges, or is full and lacks
+//!   the chunk. An extra copy is always safe, so this needs no agreement and no quorum.
+//! - **Deleting.** Only an unwanted copy, and only once the five holders have proved theirs. They
+//!   are all closer, and XOR order has no cycles, so nodes cannot delete on each other's word.
+//! - **Repair is level-triggered.** A node compares what it wants with what its neighbours have,
+//!   and pulls the difference. Events only make it look sooner.
+//!
+//! | part | owns |
+//! |---|---|
+//! | `catalog`, `shelf` | what the node has and has heard of; work on the disk, and room on it |
+//! | `serve` | reads, writes, proofs and fetches that others ask for |
+//! | `share`, `neighbours` | the rule for keeping, and who is usable |
+//! | `survey`, `watch`, `scrub` | what neighbours have; whether that is true; whether it is here |
+//! | `fetch`, `spread`, `sweep` | pulling; offering; the rule for deleting |
+//! | `repair` | when each of those runs |
+//! | `inquiry` | an elder's test of an adult that is said not to store |
+//!
+//! # A saved chunk is never "not found"
+//!
+//! A reader believes that only if every keeper of a confirmed generation *denies* the chunk. A
+//! keeper denies a chunk only if it has never heard of it, and has *reconciled* since it last
+//! started, was promoted or saw its share grow: every *witness* has told it all that it has in the
+//! share, at a generation no earlier than that event. The witnesses are all adults that can ever
+//! have been keepers there. An adult can have been one unless enough adults are closer that have
+//! been adults at least as long, and the state says since when each is.
+//!
+//! Call a chunk *anchored* at X in generation g if X is an honest holder of g, and had the chunk
+//! before it knew of any later generation.
+//!
+//! 1. Saving anchors a chunk at four holders, since their receipts come before the confirmation.
+//!    Within the promise one of them survives until repair has anchored the chunk at five.
+//! 2. A node deletes its copy only on proofs that all five holders gave in one generation. That
+//!    anchors the chunk at closer nodes. So there is always an anchor X that still has its copy.
+//! 3. If X is a keeper when the reader asks, X does not deny. If not, closer adults have pushed
+//!    it out, and one of them, A, was promoted after g. Before A denies, it has heard X at a
+//!    generation after g. By then X had the chunk, so A has heard of it.
+//!
+//! None of this reads a clock or asks that A has fetched anything, and it holds however often the
+//! holders change. A merge only adds adults. A split can put a witness in the other section; a node
+//! that has not reconciled by then keeps asking it. A copy that is found damaged stays known.
 
+mod catalog;
+mod fetch;
+mod inquiry;
 mod messages;
+mod neighbours;
+mod repair;
+mod scrub;
+mod serve;
+mod share;
+mod shelf;
+mod spread;
+mod survey;
+mod sweep;
+mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-pub use messages::{PAGE, Request, Response};
+use inquiry::Inquiries;
+pub use messages::{Digest, Doubt, MAX_PROOF_BYTES, PAGE, Request, Response};
+use repair::{Repair, Report};
 use serde::{Deserialize, Serialize};
+use serve::{Ask, Question, Server};
+pub use share::Share;
+use shelf::{Job, Purpose, Shelf, Work};
 
 use crate::crypto::Nonces;
-use crate::disk::{DiskError, DiskOp, DiskResult, Done};
-use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
-use crate::wire::{self, Receipt, Refusal};
-use crate::{Address, Hash, PublicKey, Time};
+use crate::disk::{DiskResult, Done};
+use crate::history::Section;
+use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
+use crate::wire::{self, Refusal};
+use crate::{Address, PublicKey, Time};
+
+/// Nobody waits for the answer to a complaint. It is repeated for as long as it matters.
+const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a node's owner allows it to use. None is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,29 +113,50 @@ pub struct Stats {
     pub damaged: u64,
 }
 
-enum Job {
-    Read,
-    Prove,
-    Put(Address, Hash, u32),
-    Check(Address, Hash),
-}
-
-/// A node's chunks.
+/// A node's chunks. Until the first [`Custody::handle_section`] it only serves their bytes.
 pub struct Custody {
-    chunks: BTreeMap<Address, u32>,
-    jobs: BTreeMap<DiskId, (RequestId, Job)>,
+    limits: Limits,
+    nonces: Nonces,
+    shelf: Shelf,
+    server: Server,
+    /// While the node is a member.
+    repair: Option<Box<Repair>>,
+    inquiries: Inquiries,
+    totals: Stats,
+    wake: Option<Time>,
 }
 
 impl Custody {
-    /// Takes over the `chunks` on disk.
+    /// Takes over the `chunks` on disk, each with its length.
     pub fn new(limits: Limits, chunks: Vec<(Address, u32)>, nonces: Nonces) -> Self {
-        Self { chunks: chunks.into_iter().collect(), jobs: BTreeMap::new() }
+        Self {
+            limits,
+            nonces,
+            shelf: Shelf::new(limits.capacity, chunks),
+            server: Server::new(limits.upload),
+            repair: None,
+            inquiries: Inquiries::default(),
+            totals: Stats::default(),
+            wake: None,
+        }
     }
 
-    /// The section has changed, or the node has caught up.
-    pub fn handle_section(&mut self, cx: &mut Context) {}
+    /// The node has caught up after its start, or its section has changed since.
+    pub fn handle_section(&mut self, cx: &mut Context) {
+        if cx.member().is_none() {
+            self.repair = None;
+        } else {
+            let Self { shelf, limits, nonces, .. } = self;
+            let repair = self.repair.get_or_insert_with(|| {
+                Repair::new(cx, shelf, *limits, Nonces::new(nonces.draw().0)).into()
+            });
+            repair.handle_section(cx, shelf);
+        }
+        self.inquiries.handle_section(cx);
+        self.drive(cx);
+    }
 
-    /// Answers a read, a write or a [`Request`].
+    /// Answers a read, a write or a [`Request`], now or later.
     pub fn handle_request(
         &mut self,
         cx: &mut Context,
@@ -76,97 +164,197 @@ impl Custody {
         from: PublicKey,
         request: wire::Request,
     ) {
-        let (op, job) = match request {
-            wire::Request::Read { address, range: None } => (DiskOp::Get(address), Job::Read),
-            wire::Request::Read { address, range: Some(range) } => {
-                (DiskOp::GetSlice { address, range }, Job::Read)
-            }
-            wire::Request::Write { address, nonce, chunk: None } => {
-                (DiskOp::Get(address), Job::Check(address, nonce))
-            }
-            wire::Request::Write { address, nonce, chunk: Some(chunk) } => {
-                if let Err(bad) = chunk.verify(cx.network, address) {
-                    return cx.out.reply(id, wire::Response::Refused(Refusal::Chunk(bad)));
-                }
-                let job = Job::Put(address, nonce, chunk.bytes.len() as u32);
-                (DiskOp::Put { address, chunk }, job)
+        let (address, asks) = match request {
+            wire::Request::Read { address, range } => (address, Ask::Read(range)),
+            wire::Request::Write { address, nonce, chunk } => {
+                (address, Ask::Receipt { nonce, chunk: chunk.map(Box::new) })
             }
             wire::Request::Custody(Request::Prove { address, range }) => {
-                (DiskOp::GetSlice { address, range }, Job::Prove)
+                (address, Ask::Proof(range))
             }
-            wire::Request::Custody(Request::List { prefix, after }) => {
-                let mut all = (self.chunks.range(prefix.first()..=prefix.last()))
-                    .filter(|(address, _)| Some(**address) > after);
-                let chunks = all.by_ref().take(PAGE).map(|(a, len)| (*a, *len)).collect();
-                let list = Response::List { chunks, more: all.next().is_some() };
-                return cx.out.reply(id, wire::Response::Custody(list));
+            wire::Request::Custody(Request::Fetch { address, urgent }) => {
+                (address, Ask::Copy { urgent })
             }
-            _ => return cx.out.reply(id, wire::Response::Refused(Refusal::Nonsense)),
+            other => {
+                let response = self.respond(cx, from, other);
+                cx.out.reply(id, response.map_or_else(wire::Response::Refused, Into::into));
+                return self.drive(cx);
+            }
         };
-        self.jobs.insert(cx.out.disk(op), (id, job));
+        let place = self.repair.as_ref().map(|repair| &repair.neighbours);
+        self.server.ask(cx, &mut self.shelf, place, Question { id, from, address, asks });
+    }
+
+    /// Answers what needs no disk.
+    fn respond(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        request: wire::Request,
+    ) -> Result<Response, Refusal> {
+        let wire::Request::Custody(request) = request else { return Err(Refusal::Nonsense) };
+        let (catalog, full) = (&self.shelf.catalog, self.shelf.is_full());
+        self.repair.iter_mut().for_each(|repair| repair.heard_from(&from));
+        match request {
+            Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
+            Request::ListShare { share, prefix, after } if share.is_modest() => {
+                return Ok(catalog.list(prefix, after, |chunk| share.covers(chunk)));
+            }
+            Request::Compare { share, prefix, salt, doubts } if share.is_modest() => {
+                if let Some(repair) = self.repair.as_mut().filter(|_| cx.section.knows(&from)) {
+                    repair.handle_doubts(cx, doubts);
+                }
+                let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
+                let parts = catalog::parts(prefix).into_iter().map(digest).collect();
+                return Ok(Response::Digests { parts, full });
+            }
+            Request::Offer { chunks, fresh } => {
+                let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
+                let chunks = chunks.into_iter().take(PAGE);
+                repair.handle_offer(cx.now, &mut self.shelf, &from, chunks, fresh);
+            }
+            Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
+            Request::Complain { holder, chunk } => self.hear(cx, from, holder, chunk)?,
+            Request::Room => {}
+            _ => return Err(Refusal::Nonsense),
+        }
+        Ok(Response::Noted { full })
+    }
+
+    fn hear(
+        &mut self,
+        cx: &Context,
+        from: PublicKey,
+        holder: Address,
+        chunk: Address,
+    ) -> Result<(), Refusal> {
+        cx.section.authority.index_of(&cx.key.public()).ok_or(Refusal::NotResponsible)?;
+        self.inquiries.complaint(cx, from, holder, chunk);
+        Ok(())
     }
 
     /// Whether this call is custody's.
     pub fn awaits(&self, id: CallId) -> bool {
-        false
+        self.inquiries.awaits(id) || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
 
     /// A call has ended.
-    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {}
-
-    /// Whether this disk work is custody's.
-    pub fn awaits_disk(&self, id: DiskId) -> bool {
-        self.jobs.contains_key(&id)
-    }
-
-    /// Disk work has ended.
-    pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
-        let Some((request, job)) = self.jobs.remove(&id) else { return };
-        let receipt = |address, nonce| {
-            wire::Response::Receipt(cx.network.sign(cx.key, &Receipt { address, nonce }))
-        };
-        let response = match (job, result) {
-            (Job::Read, Ok(Done::Chunk(chunk))) => wire::Response::Whole(chunk.bytes),
-            (Job::Read, Ok(Done::Slice(slice))) => wire::Response::Slice(slice),
-            (Job::Prove, Ok(Done::Slice(slice))) => wire::Response::Custody(Response::Proof(slice)),
-            (Job::Prove, _) => wire::Response::Custody(Response::Missing),
-            (Job::Check(address, nonce), Ok(_)) => receipt(address, nonce),
-            (Job::Put(address, nonce, len), Ok(_)) => {
-                self.chunks.insert(address, len);
-                receipt(address, nonce)
+    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
+        if self.inquiries.awaits(id) {
+            self.inquiries.handle_reply(cx, id, result);
+        } else if let Some(repair) = &mut self.repair {
+            match repair.handle_reply(cx, &mut self.shelf, id, result) {
+                Some(Report::Refuses { holder, chunk }) => self.complain(cx, holder, chunk),
+                Some(Report::Deleted) => self.totals.deleted += 1,
+                None => {}
             }
-            (_, Err(DiskError::Missing)) => wire::Response::Absent { denies: true },
-            (_, Err(DiskError::Corrupt)) => wire::Response::Absent { denies: false },
-            (_, Err(DiskError::Full)) => wire::Response::Refused(Refusal::Full),
-            _ => wire::Response::Refused(Refusal::DiskFailed),
-        };
-        cx.out.reply(request, response);
+        }
+        self.drive(cx);
     }
 
-    /// The time of [`Self::poll_timeout`] has come.
-    pub fn handle_timeout(&mut self, cx: &mut Context) {}
+    fn complain(&mut self, cx: &mut Context, holder: Address, chunk: Address) {
+        let (own, section) = (cx.key.public(), cx.section);
+        for seat in &section.authority.seats {
+            if seat.key == own {
+                self.inquiries.complaint(cx, own, holder, chunk);
+            } else {
+                cx.call(seat.key, Request::Complain { holder, chunk }.into(), COMPLAINT_TIMEOUT);
+            }
+        }
+    }
+
+    /// Whether this work on the disk is custody's.
+    pub fn awaits_disk(&self, id: DiskId) -> bool {
+        self.shelf.awaits(id)
+    }
+
+    /// Work on the disk has ended.
+    pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
+        let damaged = self.shelf.damaged;
+        let Some((job, result)) = self.shelf.finish(cx, id, result) else { return };
+        if let (Purpose::Fetch, Work::Store(chunk), Ok(_)) = (&job.purpose, &job.work, &result) {
+            self.totals.fetched_chunks += 1;
+            self.totals.fetched_bytes += chunk.bytes.len() as u64;
+        }
+        if let Some(repair) = &mut self.repair {
+            let Job { address, work, purpose } = &job;
+            match (purpose, work, &result) {
+                (Purpose::Answer(_), Work::Store(_), Ok(_)) => repair.written(cx.now, *address),
+                (Purpose::Fetch, ..) => repair.fetched(cx.now, *address, result.is_ok()),
+                (Purpose::Scrub, ..) => repair.scrubber.finished(),
+                (Purpose::HandOver, _, Ok(Done::Chunk(chunk))) => {
+                    repair.sweeper.hand_over(cx, *address, Some(chunk.clone()));
+                }
+                (Purpose::HandOver, ..) => repair.sweeper.hand_over(cx, *address, None),
+                (_, Work::Delete(_), _) => repair.stir(cx.now),
+                _ => {}
+            }
+            if self.shelf.damaged > damaged {
+                repair.scrubber.allow(&self.shelf, true);
+            }
+        }
+        if let Purpose::Answer(question) = &job.purpose {
+            serve::answer(cx, question, result);
+        }
+        self.drive(cx);
+    }
+
+    /// Does what is due.
+    pub fn handle_timeout(&mut self, cx: &mut Context) {
+        self.drive(cx);
+    }
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        self.wake
     }
 
-    /// The failure detector's view of the few members that this node watches.
-    pub fn set_unreachable(&mut self, cx: &mut Context, members: BTreeSet<Address>) {}
+    /// The failure detector's view of the few members that this node watches. It is a hint.
+    pub fn set_unreachable(&mut self, cx: &mut Context, members: BTreeSet<Address>) {
+        if let Some(repair) = &mut self.repair {
+            members.into_iter().for_each(|member| repair.suspect(cx, member));
+        }
+        self.drive(cx);
+    }
+
+    /// An address outside the node's section whose section custody needs: it has chunks that
+    /// belong there. Answer with [`Self::handle_located`].
+    pub fn poll_lookup(&mut self) -> Option<Address> {
+        self.repair.as_mut()?.sweeper.poll_lookup()
+    }
+
+    /// A lookup has ended, with the verified section of `address` if it succeeded. `cx.book`
+    /// must know that section's members.
+    pub fn handle_located(&mut self, cx: &mut Context, address: Address, found: Option<&Section>) {
+        if let Some(repair) = &mut self.repair {
+            repair.sweeper.handle_located(cx.section.prefix(), cx.book, address, found);
+        }
+        self.drive(cx);
+    }
 
     /// Whether a newcomer may ask for promotion.
     pub fn has_share(&self) -> bool {
-        true
+        self.repair
+            .as_ref()
+            .is_some_and(|repair| repair.neighbours.is_adult() || repair.has_share())
     }
 
     /// The adults that this elder has itself found to answer but not store.
     pub fn refusers(&self) -> Vec<Address> {
-        Vec::new()
+        self.inquiries.refusers().collect()
     }
 
     /// The counters.
     pub fn stats(&self) -> Stats {
-        let bytes = self.chunks.values().map(|len| u64::from(*len)).sum();
-        Stats { chunks: self.chunks.len() as u64, bytes, ..Stats::default() }
+        let (chunks, bytes) = self.shelf.catalog.usage();
+        let needs = self.repair.as_ref().map(|repair| repair.needs()).unwrap_or_default();
+        let (wanted, short, damaged) = (needs.wanted, needs.short, self.shelf.damaged);
+        Stats { chunks, bytes, wanted, short, damaged, ..self.totals }
+    }
+
+    fn drive(&mut self, cx: &mut Context) {
+        self.inquiries.send_due(cx, &mut self.nonces);
+        let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
+        self.wake = earliest([repair, self.inquiries.poll_timeout()]);
     }
 }

@@ -505,6 +505,10 @@ impl Node {
                 self.located(now, address, result.is_ok());
                 continue;
             }
+            if let Some(address) = self.custody.poll_lookup() {
+                self.chain.locate(now, &self.routes, address, None);
+                continue;
+            }
             self.finish_starting(now);
             if self.liveness.take_changed() {
                 let suspects = self.liveness.suspects().map(|(address, _)| address).collect();
@@ -540,8 +544,9 @@ impl Node {
         // A correction may bring contacts without bringing a later generation.
         self.publish_contacts(now);
         let (mut cx, map) = self.chain.cx_and_map(now);
-        if let (Some(elder), Some(section), true) = (&mut self.elder, map.section(&address), found)
-        {
+        let section = map.section(&address).filter(|_| found);
+        self.custody.handle_located(&mut cx, address, section);
+        if let (Some(elder), Some(section)) = (&mut self.elder, section) {
             elder.handle_located(&mut cx, address, section);
         }
     }

@@ -1,0 +1,162 @@
+//! The chunks that a node has or has heard of, and which neighbours claim them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use super::messages::{Digest, PAGE, Response};
+use super::share::Share;
+use crate::{Address, Hash, Prefix};
+
+/// Bounds what liars can make a node remember, to about 20 MB. It is 128 GiB of full chunks,
+/// and a larger share is fetched in instalments.
+const MAX_MISSING: usize = 1 << 17;
+/// A prefix is compared in 2^4 parts, so that one chunk in 30,000 is found in three steps.
+const PART_BITS: u8 = 4;
+
+/// A set of neighbours, one bit each.
+pub type Flags = u128;
+
+/// What is known of one chunk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Known {
+    /// Until the chunk is held, this is only a neighbour's word.
+    pub len: u32,
+    /// Whether it is on this node's disk, and not known to be damaged.
+    pub held: bool,
+    /// Whether it was missed when it was written, or has been damaged here. Then no absent
+    /// node has it in this node's place, and there is nobody to wait for.
+    pub fresh: bool,
+    /// The neighbours that are believed to have it.
+    pub claims: Flags,
+}
+
+/// A chunk that the node has heard of stays here for as long as it lies in the node's share,
+/// even if nobody is left who claims it. It must not be denied.
+#[derive(Debug, Default)]
+pub struct Catalog {
+    chunks: BTreeMap<Address, Known>,
+    missing: BTreeSet<Address>,
+    bytes: u64,
+}
+
+impl Catalog {
+    pub fn get(&self, address: &Address) -> Option<&Known> {
+        self.chunks.get(address)
+    }
+
+    pub fn holds(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(|known| known.held)
+    }
+
+    /// The number of chunks held, and their bytes.
+    pub fn usage(&self) -> (u64, u64) {
+        ((self.chunks.len() - self.missing.len()) as u64, self.bytes)
+    }
+
+    /// All that is known under `prefix` beyond `after`, in order.
+    pub fn under(
+        &self,
+        prefix: Prefix,
+        after: Option<Address>,
+    ) -> impl Iterator<Item = (&Address, &Known)> + Clone {
+        let after = after.filter(|after| *after >= prefix.first());
+        let start = after.map_or(Bound::Included(prefix.first()), Bound::Excluded);
+        let rest = self.chunks.range((start, Bound::Unbounded));
+        rest.take_while(move |(address, _)| prefix.covers(address))
+    }
+
+    /// The chunks that are known and not held.
+    pub fn missing(&self) -> impl Iterator<Item = (&Address, &Known)> {
+        self.missing.iter().map(|address| (address, &self.chunks[address]))
+    }
+
+    /// The chunk is durably on disk.
+    pub fn hold(&mut self, address: Address, len: u32) {
+        let known = self.chunks.entry(address).or_default();
+        self.bytes =
+            self.bytes + u64::from(len) - u64::from(if known.held { known.len } else { 0 });
+        *known = Known { len, held: true, fresh: false, claims: known.claims };
+        self.missing.remove(&address);
+    }
+
+    /// The copy is damaged, or about to be deleted. Gives its length, if it was held.
+    pub fn release(&mut self, address: Address) -> Option<u32> {
+        let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
+        (known.held, known.fresh) = (false, true);
+        self.bytes -= u64::from(known.len);
+        self.missing.insert(address);
+        Some(known.len)
+    }
+
+    /// Notes that a neighbour has a chunk. False if there is no room to remember that.
+    pub fn claim(&mut self, by: Flags, (address, len): (Address, u32), fresh: bool) -> bool {
+        if let Some(known) = self.chunks.get_mut(&address) {
+            known.claims |= by;
+            if !known.held {
+                // The least, so that a liar cannot make a chunk seem too large to fetch.
+                (known.len, known.fresh) = (known.len.min(len), known.fresh || fresh);
+            }
+        } else if self.missing.len() < MAX_MISSING {
+            self.chunks.insert(address, Known { len, held: false, fresh, claims: by });
+            self.missing.insert(address);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn disclaim(&mut self, by: Flags, address: &Address) {
+        self.chunks.entry(*address).and_modify(|known| known.claims &= !by);
+    }
+
+    /// Sets anew which chunks under `prefix` the neighbours `by` claim.
+    pub fn reclaim(&mut self, by: Flags, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
+        for (address, known) in self.chunks.range_mut(prefix.first()..=prefix.last()) {
+            known.claims = if has(address, known) { known.claims | by } else { known.claims & !by };
+        }
+    }
+
+    /// Forgets the missing chunks outside `share`; and, if half the room is used up, those that
+    /// none of `trusted` claims.
+    pub fn prune(&mut self, share: &Share, trusted: Flags) {
+        let crowded = self.missing.len() > MAX_MISSING / 2;
+        self.missing.retain(|address| {
+            let keep =
+                share.covers(address) && (!crowded || self.chunks[address].claims & trusted != 0);
+            if !keep {
+                self.chunks.remove(address);
+            }
+            keep
+        });
+    }
+
+    /// A page of the held chunks that are `wanted`.
+    pub fn list(
+        &self,
+        prefix: Prefix,
+        after: Option<Address>,
+        wanted: impl Fn(&Address) -> bool,
+    ) -> Response {
+        let mut held = self.under(prefix, after).filter(|(a, known)| known.held && wanted(a));
+        let chunks = held.by_ref().take(PAGE).map(|(address, known)| (*address, known.len));
+        Response::List { chunks: chunks.collect(), more: held.next().is_some() }
+    }
+
+    /// The digest of the chunks under `prefix` that are `included`.
+    pub fn digest(
+        &self,
+        salt: &Hash,
+        prefix: Prefix,
+        included: impl Fn(&Address, &Known) -> bool,
+    ) -> Option<Digest> {
+        let chunks = self.under(prefix, None).filter(|(address, known)| included(address, known));
+        Digest::of(salt, chunks.map(|(address, _)| *address))
+    }
+}
+
+/// The parts in which `prefix` is compared, in order; none if it is too long to divide.
+pub fn parts(prefix: Prefix) -> Vec<Prefix> {
+    (0..PART_BITS).fold(vec![prefix], |parts, _| {
+        parts.into_iter().filter_map(Prefix::children).flatten().collect()
+    })
+}

@@ -1,0 +1,243 @@
+//! Pulls the chunks that the node wants and lacks: fewest copies first, from the least busy source.
+//!
+//! Each source has a small window. A fast source frees its window sooner and so gets more of the
+//! work, and a slow or lying one holds up only what is in its window. A chunk is asked of one
+//! source at a time, so no byte is fetched twice unless a transfer fails.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Limits;
+use super::catalog::Flags;
+use super::messages::{Request, Response, said};
+use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
+use super::shelf::{Purpose, Shelf, Work};
+use crate::io::{CallId, CallResult, Context};
+use crate::network::HOLDERS;
+use crate::wire::{self, Refusal};
+use crate::{Address, Params, Time};
+
+/// Transfers of one urgency from one source: one on the link, and one to cover the round trip.
+const WINDOW: usize = 2;
+/// Bytes on their way from the sources to the disk, and the fewest and most transfers.
+const IN_FLIGHT: (usize, usize, usize) = (12 << 20, 4, 16);
+/// A transfer is given up when it has taken this many times as long as is usual. That wastes its
+/// bytes, so it is meant only for a source that trickles.
+const PATIENCE: u32 = 8;
+const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(600));
+/// How long a source is left alone after it was busy, and after it failed.
+const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
+/// How long fetching pauses after the disk has failed to store.
+const DISK_REST: Duration = Duration::from_secs(30);
+
+/// Chunks that are equally pressing and have the same sources. The most pressing sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Lot {
+    spare: bool,
+    /// Sound neighbours that have these chunks. If there are none, the sources are failing ones.
+    copies: u32,
+    sources: Flags,
+}
+
+#[derive(Debug)]
+struct Transfer {
+    chunk: Address,
+    lot: Lot,
+    source: Address,
+    began: Time,
+}
+
+/// What is left to fetch, as of the last plan.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Needs {
+    /// Chunks that the node wants and lacks.
+    pub wanted: u64,
+    /// Those of which it knows fewer than five copies.
+    pub short: u64,
+    /// Whether some cannot be stored.
+    pub cramped: bool,
+}
+
+#[derive(Debug)]
+pub struct Fetcher {
+    pub needs: Needs,
+    queue: BTreeMap<Lot, Vec<Address>>,
+    transfers: BTreeMap<CallId, Transfer>,
+    storing: BTreeSet<Address>,
+    max_transfers: usize,
+    /// How long a transfer takes, smoothed.
+    usual: Duration,
+    resting: BTreeMap<Address, Time>,
+    paused_until: Option<Time>,
+}
+
+impl Fetcher {
+    pub fn new(params: &Params, limits: Limits) -> Self {
+        // Until there is a measurement, take the sources to be as slow as this node.
+        let rate = limits.upload.into_iter().chain(limits.download).min().unwrap_or(u64::MAX);
+        Self {
+            needs: Needs::default(),
+            queue: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            storing: BTreeSet::new(),
+            max_transfers: (IN_FLIGHT.0 / params.chunk_bytes()).clamp(IN_FLIGHT.1, IN_FLIGHT.2),
+            usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
+            resting: BTreeMap::new(),
+            paused_until: None,
+        }
+    }
+
+    /// Whether all that sound neighbours can give has been fetched.
+    pub fn is_done(&self) -> bool {
+        let lots = self.queue.keys().chain(self.transfers.values().map(|transfer| &transfer.lot));
+        self.storing.is_empty() && lots.into_iter().all(|lot| lot.copies == 0)
+    }
+
+    /// Sorts the missing chunks anew. While `unhurried`, even a holder's copy waits for those who
+    /// are away, unless the chunk is short of copies.
+    pub fn plan(
+        &mut self,
+        shelf: &mut Shelf,
+        neighbours: &Neighbours,
+        unhurried: bool,
+        rng: &mut fastrand::Rng,
+    ) {
+        let (sound, answering) =
+            (neighbours.flags(Neighbour::is_sound), neighbours.flags(Neighbour::answers));
+        let (wants, room) = (neighbours.wants(), [shelf.room(false), shelf.room(true)]);
+        let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
+        self.queue.clear();
+        self.needs = Needs::default();
+        for (chunk, known) in shelf.catalog.missing() {
+            let Some(rank) = wants(chunk, known) else { continue };
+            let (spare, copies) = (!acts_as_holder(rank), (known.claims & sound).count_ones());
+            let short = (copies as usize) < HOLDERS;
+            self.needs.wanted += 1;
+            self.needs.short += u64::from(short);
+            let sources = known.claims & if copies > 0 { sound } else { answering };
+            let can_wait = !known.fresh && (spare || unhurried && !short);
+            if sources == 0 || can_wait && neighbours.is_reserved(chunk) {
+                continue;
+            } else if u64::from(known.len) > room[usize::from(spare)] {
+                self.needs.cramped |= copies > 0;
+            } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
+                self.queue.entry(Lot { spare, copies, sources }).or_default().push(*chunk);
+            }
+        }
+        // Nodes that lack the same chunks start on different ones, and then serve each other.
+        self.queue.values_mut().for_each(|chunks| rng.shuffle(chunks));
+        if self.needs.cramped {
+            shelf.turned_away();
+        }
+    }
+
+    /// Gives up the transfers from sources that are gone or silent. A plan must follow.
+    pub fn prune(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+        let lost = |t: &Transfer| neighbours.get(&t.source).is_none_or(|source| !source.answers());
+        self.transfers.extract_if(.., |_, t| lost(t)).for_each(|(id, _)| cx.out.cancel(id));
+        self.queue.clear();
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.resting.values().copied().chain(self.paused_until).min()
+    }
+
+    /// Starts as many transfers as the limits allow.
+    pub fn pump(&mut self, cx: &mut Context, shelf: &Shelf, neighbours: &Neighbours) {
+        self.resting.retain(|_, until| *until > cx.now);
+        self.paused_until.take_if(|until| *until <= cx.now);
+        while self.paused_until.is_none()
+            && let Some((lot, source, neighbour)) = self.next(neighbours)
+        {
+            let chunks = self.queue.get_mut(&lot).expect("it was just found");
+            let address = chunks.pop().expect("no lot is empty");
+            if chunks.is_empty() {
+                self.queue.remove(&lot);
+            }
+            let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| u64::from(known.len));
+            let coming: u64 = self.transfers.values().map(|transfer| len(&transfer.chunk)).sum();
+            if shelf.expects(&address) || coming + len(&address) > shelf.room(lot.spare) {
+                continue;
+            }
+            let fetch = Request::Fetch { address, urgent: !lot.spare && neighbours.is_adult() };
+            let timeout = self.usual.saturating_mul(PATIENCE).clamp(TIMEOUT.0, TIMEOUT.1);
+            let transfer = Transfer { chunk: address, lot, source, began: cx.now };
+            self.transfers.insert(neighbour.call(cx, fetch, timeout), transfer);
+        }
+    }
+
+    /// The most pressing lot that has a source with time to spare, and the least busy such source.
+    fn next<'a>(&self, neighbours: &'a Neighbours) -> Option<(Lot, Address, &'a Neighbour)> {
+        // Spares may wait long on a busy link, so they never take a place that a holder's copy needs.
+        let pressed = self.queue.keys().any(|lot| !lot.spare && lot.copies > 0);
+        let lots = self.queue.keys().filter(|lot| !(lot.spare && pressed));
+        let in_flight = self.transfers.len() + self.storing.len();
+        let affordable = |lot: &&Lot| {
+            in_flight < if lot.spare { self.max_transfers * 2 / 3 } else { self.max_transfers }
+        };
+        lots.filter(affordable).find_map(|lot| {
+            let load = |source: &Address| {
+                let from = self.transfers.values().filter(|transfer| transfer.source == *source);
+                from.filter(|transfer| transfer.lot.spare <= lot.spare).count()
+            };
+            let sources = neighbours.iter().filter(|(address, neighbour)| {
+                lot.sources & neighbour.flag != 0 && !self.resting.contains_key(address)
+            });
+            let (source, neighbour) = sources.min_by_key(|(address, _)| load(address))?;
+            (load(source) < WINDOW).then_some((*lot, *source, neighbour))
+        })
+    }
+
+    pub fn callee(&self, id: CallId) -> Option<Address> {
+        self.transfers.get(&id).map(|transfer| transfer.source)
+    }
+
+    /// Gives the chunk as an error if the source should have produced it and did not.
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        shelf: &mut Shelf,
+        neighbours: &Neighbours,
+        (id, result): (CallId, CallResult),
+    ) -> Result<(), Address> {
+        let Some(Transfer { chunk: address, lot, source, began }) = self.transfers.remove(&id)
+        else {
+            return Ok(());
+        };
+        let took = cx.now - began;
+        let (rest, outcome) = match said(result) {
+            Ok(wire::Response::Custody(Response::Chunk(chunk)))
+                if chunk.verify(cx.network, address).is_ok() =>
+            {
+                self.usual = (self.usual * 7 + took) / 8;
+                if shelf.fits(&address, &chunk) && !shelf.expects(&address) {
+                    self.storing.insert(address);
+                    shelf.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);
+                }
+                return Ok(());
+            }
+            Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0, Ok(())),
+            Ok(wire::Response::Custody(Response::Missing)) => {
+                shelf.catalog.disclaim(neighbours.get(&source).map_or(0, |n| n.flag), &address);
+                return Err(address);
+            }
+            Ok(_) => (REST.1, Err(address)),
+            Err(_) => {
+                // Every source may have slowed down, and then only more patience helps.
+                self.usual = self.usual.max(took / PATIENCE * 5 / 4);
+                (REST.1.max(took), Err(address))
+            }
+        };
+        self.resting.insert(source, cx.now + rest);
+        self.queue.entry(lot).or_default().push(address);
+        outcome
+    }
+
+    /// The disk has ended a store that [`Self::handle_reply`] gave it.
+    pub fn stored(&mut self, now: Time, chunk: &Address, durable: bool) {
+        self.storing.remove(chunk);
+        if !durable {
+            self.paused_until = Some(now + DISK_REST);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! How an elder finds out for itself that an adult answers but will not store.
+//!
+//! A member's complaint names a holder and a chunk, and proves nothing. The elder asks the holder
+//! for a receipt. If the holder lacks the chunk, the elder gets it from another holder and writes
+//! it as a publisher would. Any receipt ends the inquiry. So all that a liar can do to an honest
+//! holder is to have it given a chunk that it should have.
+//!
+//! A full disk is no fault, but two of them block writes as surely as two liars. So it counts as
+//! a refusal only if it lasts, and only while two thirds of the adults have room to take over.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::messages::{Request, Response, said};
+use crate::chunk::Chunk;
+use crate::crypto::Nonces;
+use crate::history::{Member, Role};
+use crate::io::{CallId, CallResult, Context};
+use crate::wire::{self, Receipt, Refusal};
+use crate::{Address, Hash, PublicKey, Time};
+
+/// Open inquiries, each of which may hold a chunk: in all, and on one member's word.
+const MAX_OPEN: (usize, usize) = (8, 2);
+/// The time between attempts.
+const PAUSE: Duration = Duration::from_secs(8);
+/// Long enough for a chunk on a slow, busy link.
+const TIMEOUT: Duration = Duration::from_secs(45);
+/// The strikes that convict. A full disk gets one for an attempt, so it takes over a minute.
+const STRIKES: u32 = 9;
+/// Any other failure gets this many.
+const STRIKES_FOR_REFUSAL: u32 = 3;
+/// How long a verdict stands. A quorum must hold it at once, and while a holder is cleared
+/// complaints about it cost nothing.
+const VERDICT_LASTS: Duration = Duration::from_secs(60);
+const CENSUS_LASTS: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+enum Stage {
+    Pause(Time),
+    Write(CallId, Hash),
+    Fetch(CallId),
+}
+
+#[derive(Debug)]
+struct Inquiry {
+    accused: Member,
+    complainant: PublicKey,
+    address: Address,
+    chunk: Option<Chunk>,
+    /// Who has not yet been asked for the chunk.
+    sources: Vec<PublicKey>,
+    strikes: u32,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+struct Verdict {
+    accused: Member,
+    refuses: bool,
+    until: Time,
+}
+
+/// How many adults say that they have room.
+#[derive(Debug)]
+struct Census {
+    began: Time,
+    calls: Vec<CallId>,
+    asked: usize,
+    roomy: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Inquiries {
+    open: BTreeMap<Address, Inquiry>,
+    verdicts: BTreeMap<Address, Verdict>,
+    census: Option<Census>,
+}
+
+impl Inquiries {
+    pub fn complaint(&mut self, cx: &Context, from: PublicKey, holder: Address, chunk: Address) {
+        let theirs = self.open.values().filter(|inquiry| inquiry.complainant == from).count();
+        let known = self.open.contains_key(&holder) || self.verdicts.contains_key(&holder);
+        if known || self.open.len() >= MAX_OPEN.0 || theirs >= MAX_OPEN.1 || holder == cx.address {
+            return;
+        }
+        let Some(&accused) = cx.section.members.get(&holder) else { return };
+        let others = cx.section.holders(&chunk).into_iter().map(|(_, key)| key).chain([from]);
+        let inquiry = Inquiry {
+            accused,
+            complainant: from,
+            address: chunk,
+            chunk: None,
+            sources: others.filter(|key| ![accused.key, cx.key.public()].contains(key)).collect(),
+            strikes: 0,
+            stage: Stage::Pause(cx.now),
+        };
+        self.open.insert(holder, inquiry);
+    }
+
+    pub fn refusers(&self) -> impl Iterator<Item = Address> {
+        self.verdicts.iter().filter(|(_, verdict)| verdict.refuses).map(|(address, _)| *address)
+    }
+
+    /// Drops whatever concerns a member that has gone or changed its role.
+    pub fn handle_section(&mut self, cx: &Context) {
+        let stands = |address: &Address, accused: &Member| {
+            accused.role == Role::Adult && cx.section.members.get(address) == Some(accused)
+        };
+        self.open.retain(|address, inquiry| stands(address, &inquiry.accused));
+        self.verdicts.retain(|address, verdict| stands(address, &verdict.accused));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let pause =
+            |i: &Inquiry| if let Stage::Pause(until) = i.stage { Some(until) } else { None };
+        self.open.values().filter_map(pause).chain(self.verdicts.values().map(|v| v.until)).min()
+    }
+
+    pub fn send_due(&mut self, cx: &mut Context, nonces: &mut Nonces) {
+        self.verdicts.retain(|_, verdict| verdict.until > cx.now);
+        self.open.retain(|holder, inquiry| {
+            if !matches!(inquiry.stage, Stage::Pause(until) if until <= cx.now) {
+                return true;
+            }
+            let (address, nonce) = (inquiry.address, nonces.draw());
+            let responsible = cx.section.prefix().covers(&address)
+                && cx.section.holders(&address).contains(&(*holder, inquiry.accused.key));
+            if responsible {
+                let write = wire::Request::Write { address, nonce, chunk: inquiry.chunk.clone() };
+                inquiry.stage = Stage::Write(cx.call(inquiry.accused.key, write, TIMEOUT), nonce);
+            }
+            responsible
+        });
+    }
+
+    fn accused(&self, id: CallId) -> Option<Address> {
+        let waits =
+            |i: &Inquiry| matches!(i.stage, Stage::Write(c, _) | Stage::Fetch(c) if c == id);
+        self.open.iter().find(|(_, inquiry)| waits(inquiry)).map(|(address, _)| *address)
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.accused(id).is_some() || self.census.as_ref().is_some_and(|c| c.calls.contains(&id))
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
+        use wire::Response::{Absent, Custody, Refused};
+        let Some((holder, mut inquiry)) = self.accused(id).and_then(|a| self.open.remove_entry(&a))
+        else {
+            if let Some(census) = &mut self.census {
+                census.calls.retain(|call| *call != id);
+                census.roomy +=
+                    usize::from(said(result) == Ok(Response::Noted { full: false }.into()));
+            }
+            return;
+        };
+        let (address, key) = (inquiry.address, inquiry.accused.key);
+        let strikes = match (&inquiry.stage, said(result)) {
+            (&Stage::Write(_, nonce), Ok(wire::Response::Receipt(signature)))
+                if cx.network.verify(&key, &Receipt { address, nonce }, &signature) =>
+            {
+                return self.conclude(cx.now, holder, &inquiry, false);
+            }
+            (Stage::Fetch(_), Ok(Custody(Response::Chunk(chunk))))
+                if chunk.verify(cx.network, address).is_ok() =>
+            {
+                (inquiry.chunk, inquiry.stage) = (Some(*chunk), Stage::Pause(cx.now));
+                self.open.insert(holder, inquiry);
+                return;
+            }
+            (Stage::Fetch(_), _) => return self.fetch(cx, holder, inquiry),
+            (_, Ok(Absent { .. })) if inquiry.chunk.is_none() => {
+                return self.fetch(cx, holder, inquiry);
+            }
+            (_, Ok(Refused(Refusal::Full))) => match self.others_have_room(cx) {
+                Some(false) => return self.conclude(cx.now, holder, &inquiry, false),
+                Some(true) => 1,
+                None => 0,
+            },
+            _ => STRIKES_FOR_REFUSAL,
+        };
+        inquiry.strikes += strikes;
+        if inquiry.strikes >= STRIKES {
+            return self.conclude(cx.now, holder, &inquiry, true);
+        }
+        inquiry.stage = Stage::Pause(cx.now + PAUSE);
+        self.open.insert(holder, inquiry);
+    }
+
+    /// Asks the next source. If nobody has the chunk, there is nothing to find out.
+    fn fetch(&mut self, cx: &mut Context, holder: Address, mut inquiry: Inquiry) {
+        if let Some(source) = inquiry.sources.pop() {
+            let fetch = Request::Fetch { address: inquiry.address, urgent: true };
+            inquiry.stage = Stage::Fetch(cx.call(source, fetch.into(), TIMEOUT));
+            self.open.insert(holder, inquiry);
+        }
+    }
+
+    fn conclude(&mut self, now: Time, holder: Address, inquiry: &Inquiry, refuses: bool) {
+        let verdict = Verdict { accused: inquiry.accused, refuses, until: now + VERDICT_LASTS };
+        self.verdicts.insert(holder, verdict);
+    }
+
+    /// None while the adults are being asked.
+    fn others_have_room(&mut self, cx: &mut Context) -> Option<bool> {
+        if let Some(census) = self.census.as_ref().filter(|c| cx.now - c.began < CENSUS_LASTS) {
+            return census.calls.is_empty().then_some(3 * census.roomy >= 2 * census.asked);
+        }
+        let others = cx.section.adults().filter(|(address, _)| **address != cx.address);
+        let keys: Vec<_> = others.map(|(_, adult)| adult.key).collect();
+        let calls: Vec<_> =
+            keys.iter().map(|key| cx.call(*key, Request::Room.into(), PAUSE / 2)).collect();
+        self.census = Some(Census { began: cx.now, asked: calls.len(), calls, roomy: 0 });
+        None
+    }
+}

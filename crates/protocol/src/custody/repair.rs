@@ -1,0 +1,321 @@
+//! All that a member does about its chunks unasked. This ties the parts together, and decides
+//! when each of them runs.
+
+use std::time::Duration;
+
+use super::Limits;
+use super::fetch::{Fetcher, Needs};
+use super::messages::Doubt;
+use super::neighbours::{MAX_DOUBTS, Neighbours};
+use super::scrub::Scrubber;
+use super::shelf::Shelf;
+use super::spread::Spreader;
+use super::survey::{Progress, Surveys};
+use super::sweep::Sweeper;
+use super::watch::{Challenges, Probes};
+use crate::crypto::Nonces;
+use crate::history::Role;
+use crate::io::{CallId, CallResult, Context, earliest};
+use crate::{Address, Prefix, PublicKey, Time};
+
+/// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
+/// a new connection, and that is nearly all that an idle node's custody costs.
+const VISIT_EVERY: Duration = Duration::from_secs(20);
+/// A plan looks at every missing chunk, so news is gathered for this long; and for the second
+/// time while surveys are running, so that copies are counted before the fewest are chosen.
+const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// How long a newcomer waits for a neighbour that has not begun to answer.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
+/// Nodes that return together are promoted one by one. For this long the first does not take it
+/// that it must hold all that the others have.
+const REUNION: Duration = Duration::from_secs(20);
+
+/// What the owner of a [`Repair`] must act on.
+pub enum Report {
+    /// This holder will not store this chunk.
+    Refuses { holder: Address, chunk: Address },
+    /// A copy has been deleted.
+    Deleted,
+}
+
+pub struct Repair {
+    pub neighbours: Neighbours,
+    pub sweeper: Sweeper,
+    pub scrubber: Scrubber,
+    surveys: Surveys,
+    probes: Probes,
+    challenges: Challenges,
+    fetcher: Fetcher,
+    spreader: Spreader,
+    nonces: Nonces,
+    /// When the next routine visit is, and whom the last was to.
+    visit: (Time, Option<Address>),
+    /// Since when the fetcher's plan has been out of date.
+    stale_since: Option<Time>,
+    /// Until when every neighbour's first answer is waited for.
+    patience: Option<Time>,
+    reunion: Option<Time>,
+    was_adult: bool,
+}
+
+impl Repair {
+    pub fn new(cx: &Context, shelf: &mut Shelf, limits: Limits, mut nonces: Nonces) -> Self {
+        // The flags of an earlier membership mean nothing now.
+        shelf.catalog.reclaim(!0, Prefix::ROOT, |_, _| false);
+        let returned = shelf.catalog.usage().0 > 0;
+        Self {
+            neighbours: Neighbours::new(cx, returned),
+            sweeper: Sweeper::default(),
+            scrubber: Scrubber::new(Address(nonces.draw().0)),
+            surveys: Surveys::default(),
+            probes: Probes::default(),
+            challenges: Challenges::default(),
+            fetcher: Fetcher::new(cx.network.params(), limits),
+            spreader: Spreader::default(),
+            visit: (cx.now + VISIT_EVERY * nonces.rng().u32(50..100) / 100, None),
+            nonces,
+            stale_since: None,
+            patience: None,
+            reunion: returned.then_some(cx.now + REUNION),
+            was_adult: false,
+        }
+    }
+
+    pub fn needs(&self) -> Needs {
+        self.fetcher.needs
+    }
+
+    /// Whether the node has all of its share that it can get. One that has no room for the rest may
+    /// still be of use to a section that is full; but not if it has been demoted.
+    pub fn has_share(&self) -> bool {
+        let close = self.neighbours.iter().filter(|(_, neighbour)| neighbour.close);
+        let awaited = |address| self.patience.is_some() || self.surveys.is_advancing(address);
+        self.stale_since.is_none()
+            && self.fetcher.is_done()
+            && !(self.was_adult && self.needs().cramped)
+            && close.clone().any(|(_, neighbour)| neighbour.heard)
+            && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
+    }
+
+    pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
+        self.was_adult |= cx.member().is_some_and(|member| member.role == Role::Adult);
+        self.sweeper.hurry();
+        self.review(cx, shelf);
+    }
+
+    fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
+        let ask_all = self.neighbours.review(cx, &mut shelf.catalog);
+        self.request_surveys(cx.now, ask_all);
+        self.surveys.prune(cx, &self.neighbours);
+        self.fetcher.prune(cx, &self.neighbours);
+        self.plan(shelf);
+    }
+
+    fn request_surveys(&mut self, now: Time, all: bool) {
+        for (address, neighbour) in self.neighbours.iter().filter(|(_, n)| n.answers()) {
+            let unheard = !neighbour.heard && !self.surveys.is_pending(address);
+            let matters = neighbour.close || neighbour.witness;
+            if all && (matters || self.surveys.is_pending(address)) || unheard && matters {
+                self.surveys.request(now, *address);
+            }
+        }
+        if all && !self.neighbours.is_adult() {
+            self.patience = Some(now + SURVEY_PATIENCE);
+        }
+    }
+
+    /// Some chunk has come or gone, here or at a neighbour.
+    pub fn stir(&mut self, now: Time) {
+        self.stale_since.get_or_insert(now);
+    }
+
+    fn plan(&mut self, shelf: &mut Shelf) {
+        self.stale_since = None;
+        self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
+    }
+
+    fn plan_at(&self) -> Option<Time> {
+        let wait = if self.surveys.any_running() { PLAN_AFTER.1 } else { PLAN_AFTER.0 };
+        self.stale_since.map(|since| since + wait)
+    }
+
+    /// A request has come from `key`.
+    pub fn heard_from(&mut self, key: &PublicKey) {
+        if let Some((&address, _)) = self.neighbours.with_key(key) {
+            self.probes.answered(&mut self.neighbours, address);
+        }
+    }
+
+    /// The failure detector cannot reach this member.
+    pub fn suspect(&mut self, cx: &Context, member: Address) {
+        if self.neighbours.doubt(cx, member) {
+            self.probes.request(cx.now, member);
+        }
+    }
+
+    /// Looks into what another member has found.
+    pub fn handle_doubts(&mut self, cx: &mut Context, doubts: Vec<Doubt>) {
+        for Doubt { member, chunk } in doubts.into_iter().take(MAX_DOUBTS) {
+            if self.neighbours.doubt(cx, member) {
+                self.probes.request(cx.now, member);
+                self.surveys.request(cx.now, member);
+                chunk.inspect(|chunk| self.challenges.doubt(cx, &self.neighbours, member, *chunk));
+            }
+        }
+    }
+
+    pub fn handle_offer(
+        &mut self,
+        now: Time,
+        shelf: &mut Shelf,
+        from: &PublicKey,
+        chunks: impl Iterator<Item = (Address, u32)>,
+        fresh: bool,
+    ) {
+        let Some((_, neighbour)) = self.neighbours.with_key(from) else { return };
+        let mut chunks = chunks.filter(|(chunk, _)| self.neighbours.share().covers(chunk));
+        // What there is no room to remember now, a later survey brings.
+        chunks.all(|chunk| shelf.catalog.claim(neighbour.flag, chunk, fresh));
+        self.stir(now);
+    }
+
+    /// A writer's chunk is on disk.
+    pub fn written(&mut self, now: Time, chunk: Address) {
+        self.spreader.stored(now, chunk, true);
+    }
+
+    /// The disk has stored a fetched chunk, or failed to.
+    pub fn fetched(&mut self, now: Time, chunk: Address, durable: bool) {
+        self.fetcher.stored(now, &chunk, durable);
+        if durable && self.neighbours.is_adult() {
+            self.spreader.stored(now, chunk, false);
+        }
+        if !durable || self.fetcher.is_done() {
+            self.stir(now);
+        }
+    }
+
+    fn callee(&self, id: CallId) -> Option<Address> {
+        (self.fetcher.callee(id))
+            .or_else(|| self.spreader.callee(id))
+            .or_else(|| self.surveys.callee(id))
+            .or_else(|| self.probes.callee(id))
+            .or_else(|| self.challenges.callee(id))
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.sweeper.awaits(id) || self.callee(id).is_some()
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        shelf: &mut Shelf,
+        id: CallId,
+        result: CallResult,
+    ) -> Option<Report> {
+        let Some(callee) = self.callee(id) else {
+            let deleted = self.sweeper.handle_reply(cx, shelf, &self.neighbours, (id, result));
+            return deleted.then_some(Report::Deleted);
+        };
+        match result {
+            Ok(_) => self.probes.answered(&mut self.neighbours, callee),
+            Err(_) if self.probes.callee(id).is_some() => {
+                self.probes.missed(cx.now, &mut self.neighbours, callee);
+            }
+            Err(_) => self.probes.request(cx.now, callee),
+        }
+        let Self { neighbours, nonces, .. } = self;
+        if self.fetcher.callee(id).is_some() {
+            if let Err(chunk) = self.fetcher.handle_reply(cx, shelf, neighbours, (id, result)) {
+                self.challenges.doubt(cx, neighbours, callee, chunk);
+                self.stir(cx.now);
+            }
+        } else if self.spreader.callee(id).is_some() {
+            let refused = self.spreader.handle_reply(cx.now, neighbours, (id, result)).err();
+            return refused.map(|chunk| Report::Refuses { holder: callee, chunk });
+        } else if self.surveys.callee(id).is_some() {
+            let progress =
+                self.surveys.handle_reply(cx, &mut shelf.catalog, neighbours, callee, result);
+            // What one neighbour alone has brought to light, the others have a word on too.
+            if progress == (Progress::Ended { news: true }) && self.visit.1 == Some(callee) {
+                self.ask_around(cx.now, callee);
+            }
+            self.stir(cx.now);
+        } else {
+            self.challenges.handle_reply(cx, &mut shelf.catalog, neighbours, nonces, (id, result));
+        }
+        None
+    }
+
+    fn ask_around(&mut self, now: Time, except: Address) {
+        for (address, neighbour) in self.neighbours.iter() {
+            if neighbour.close
+                && neighbour.answers()
+                && *address != except
+                && !self.surveys.is_pending(address)
+            {
+                self.surveys.request(now, *address);
+            }
+        }
+    }
+
+    /// Does all that is due, and says when to come back.
+    pub fn drive(&mut self, cx: &mut Context, shelf: &mut Shelf) -> Option<Time> {
+        let now = cx.now;
+        self.patience.take_if(|until| *until <= now);
+        if self.reunion.take_if(|until| *until <= now).is_some() {
+            self.stir(now);
+        }
+        if self.visit.0 <= now {
+            self.visit(cx, shelf);
+        } else if now.reached(self.neighbours.review_at()) {
+            self.review(cx, shelf);
+        } else if now.reached(self.plan_at()) {
+            self.plan(shelf);
+        }
+        self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
+        self.probes.send_due(cx, &self.neighbours);
+        self.spreader.send_due(cx, &shelf.catalog, &self.neighbours);
+        self.fetcher.pump(cx, shelf, &self.neighbours);
+        self.sweeper.pump(cx, shelf, &mut self.nonces);
+        self.scrubber.pump(cx, shelf);
+        earliest([
+            Some(self.visit.0),
+            self.patience,
+            self.reunion,
+            self.plan_at(),
+            self.neighbours.review_at(),
+            self.surveys.poll_timeout(),
+            self.probes.poll_timeout(),
+            self.spreader.poll_timeout(),
+            self.fetcher.poll_timeout(),
+        ])
+    }
+
+    /// The routine that makes repair level-triggered: whatever has been missed, this finds.
+    fn visit(&mut self, cx: &mut Context, shelf: &mut Shelf) {
+        self.review(cx, shelf);
+        // In the order of their last bytes, so that successive visits cover different ranges.
+        let turn = |address: &Address| (address.0[31], *address);
+        let close = self.neighbours.iter().filter(|(_, n)| n.close && n.answers());
+        let last = self.visit.1.as_ref().map(turn);
+        let next = close.clone().map(|(a, _)| *a).min_by_key(|a| (Some(turn(a)) <= last, turn(a)));
+        self.visit = (cx.now + VISIT_EVERY, next);
+        if let Some(address) = next.filter(|address| !self.surveys.is_pending(address)) {
+            self.surveys.request(cx.now, address);
+        }
+        let failing = close.filter(|(_, neighbour)| neighbour.failing).map(|(address, _)| *address);
+        for address in next.into_iter().chain(failing) {
+            self.challenges.routine(
+                cx,
+                &shelf.catalog,
+                &self.neighbours,
+                &mut self.nonces,
+                address,
+            );
+        }
+        self.sweeper.begin(shelf, &self.neighbours, &mut self.nonces.rng());
+        self.scrubber.allow(shelf, false);
+    }
+}

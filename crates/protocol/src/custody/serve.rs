@@ -1,0 +1,166 @@
+//! Answers the requests that need the disk: reads, writes, proofs and fetches.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::messages::{self, MAX_PROOF_BYTES};
+use super::neighbours::Neighbours;
+use super::shelf::{Job, Purpose, Shelf, Work};
+use crate::chunk::Chunk;
+use crate::disk::{DiskError, DiskResult, Done};
+use crate::io::{Context, RequestId};
+use crate::wire::{Receipt, Refusal, Response};
+use crate::{Address, Hash, PublicKey, Time};
+
+/// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
+const MAX_JOBS: usize = 128;
+/// Bytes of chunks that wait to be written.
+const MAX_STORING_BYTES: usize = 16 << 20;
+/// What each member may have waiting beyond those bounds. Members judge each other by their
+/// answers, so a flood from strangers must not make a node look as if it refused.
+const JOBS_FOR_A_MEMBER: usize = 1;
+/// How much of its upload limit a node promises to repair in advance. Each promised chunk waits
+/// in memory, and the puller may have an idler source. Spares get half, so urgent chunks go first.
+const MAX_BACKLOG: Duration = Duration::from_secs(2);
+
+/// A request that waits for the disk.
+#[derive(Debug)]
+pub struct Question {
+    pub id: RequestId,
+    pub from: PublicKey,
+    pub address: Address,
+    pub asks: Ask,
+}
+
+#[derive(Debug)]
+pub enum Ask {
+    Read(Option<Range<u32>>),
+    Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
+    Proof(Range<u32>),
+    Copy { urgent: bool },
+}
+
+#[derive(Debug)]
+pub struct Server {
+    upload: Option<u64>,
+    /// When the upload limit will have let through the copies promised so far.
+    backlog_ends: Time,
+}
+
+impl Server {
+    pub fn new(upload: Option<u64>) -> Self {
+        Self { upload, backlog_ends: Time::default() }
+    }
+
+    /// Answers at once, or gives the disk work. `place` is none while the node is no member.
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        shelf: &mut Shelf,
+        place: Option<&Neighbours>,
+        question: Question,
+    ) {
+        match self.work_for(cx, shelf, place, &question) {
+            Ok(Some(work)) => shelf.submit(cx, question.address, work, Purpose::Answer(question)),
+            Ok(None) => {
+                let known = shelf.catalog.get(&question.address).is_some();
+                let denies = !known && place.is_some_and(|p| p.may_deny(&question.address));
+                cx.out.reply(question.id, absent(&question.asks, denies));
+            }
+            Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
+        }
+    }
+
+    /// None if the chunk is needed and not here.
+    fn work_for(
+        &mut self,
+        cx: &Context,
+        shelf: &mut Shelf,
+        place: Option<&Neighbours>,
+        Question { from, address, asks, .. }: &Question,
+    ) -> Result<Option<Work>, Refusal> {
+        if let Ask::Receipt { .. } = asks {
+            // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
+            let place = place.ok_or(Refusal::Starting)?;
+            ensure(place.is_keeper(address), Refusal::NotResponsible)?;
+        }
+        let brings = matches!(asks, Ask::Receipt { chunk: Some(_), .. });
+        if !brings && !shelf.expects(address) {
+            return Ok(None);
+        }
+        ensure(has_time(cx, shelf, from, brings), Refusal::Busy)?;
+        Ok(Some(match asks {
+            Ask::Read(None) => Work::Load,
+            Ask::Read(Some(range)) if !range.is_empty() => Work::Cut(range.clone()),
+            Ask::Proof(range) if (1..=MAX_PROOF_BYTES as usize).contains(&range.len()) => {
+                Work::Cut(range.clone())
+            }
+            Ask::Read(_) | Ask::Proof(_) => return Err(Refusal::Nonsense),
+            Ask::Receipt { chunk: None, .. } => Work::Check,
+            Ask::Receipt { chunk: Some(chunk), .. } => {
+                chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
+                if !shelf.fits(address, chunk) {
+                    shelf.turned_away();
+                    return Err(Refusal::Full);
+                }
+                Work::Store(Chunk::clone(chunk))
+            }
+            Ask::Copy { urgent } => {
+                let len = shelf.catalog.get(address).map_or(0, |known| known.len);
+                ensure(self.promise(cx.now, len, *urgent), Refusal::Busy)?;
+                Work::Check
+            }
+        }))
+    }
+
+    fn promise(&mut self, now: Time, len: u32, urgent: bool) -> bool {
+        let Some(upload) = self.upload else { return true };
+        let allowed = if urgent { MAX_BACKLOG } else { MAX_BACKLOG / 2 };
+        let affordable = self.backlog_ends - now <= allowed;
+        if affordable {
+            let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
+            self.backlog_ends = self.backlog_ends.max(now) + sending;
+        }
+        affordable
+    }
+}
+
+/// Answers a question from what the disk has done for it.
+pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
+    let response = match (&question.asks, result) {
+        (Ask::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
+        (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
+        (Ask::Proof(_), Ok(Done::Slice(slice))) => messages::Response::Proof(slice).into(),
+        (Ask::Copy { .. }, Ok(Done::Chunk(chunk))) => {
+            messages::Response::Chunk(chunk.into()).into()
+        }
+        (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
+            cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
+        ),
+        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(asks, false),
+        (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
+        (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
+        (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
+    };
+    cx.out.reply(question.id, response);
+}
+
+fn absent(asks: &Ask, denies: bool) -> Response {
+    match asks {
+        Ask::Read(_) | Ask::Receipt { .. } => Response::Absent { denies },
+        Ask::Proof(_) | Ask::Copy { .. } => messages::Response::Missing.into(),
+    }
+}
+
+fn has_time(cx: &Context, shelf: &Shelf, from: &PublicKey, brings_chunk: bool) -> bool {
+    let storing =
+        |job: &Job| if let Work::Store(chunk) = &job.work { chunk.bytes.len() } else { 0 };
+    let is_theirs = |job: &&Job| matches!(&job.purpose, Purpose::Answer(q) if q.from == *from);
+    let swamped = shelf.jobs().count() >= MAX_JOBS
+        || brings_chunk && shelf.jobs().map(storing).sum::<usize>() >= MAX_STORING_BYTES;
+    !swamped || cx.section.knows(from) && shelf.jobs().filter(is_theirs).count() < JOBS_FOR_A_MEMBER
+}
+
+fn ensure(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}

@@ -1,0 +1,189 @@
+//! The chunks on disk: the work on them, and the room for them.
+//!
+//! The disk ends work in any order. So a store or a deletion has its address to itself, and work
+//! on one address starts in the order in which it was asked for. A receipt therefore always
+//! speaks of a file that no earlier deletion can still remove.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use super::catalog::Catalog;
+use super::serve::Question;
+use crate::Address;
+use crate::chunk::Chunk;
+use crate::disk::{DiskError, DiskOp, DiskResult, Done};
+use crate::io::{Context, DiskId};
+
+/// The last tenth of a node's capacity is for the chunks of which it is a holder. Spare copies
+/// would otherwise take up every byte that is freed, and writes would never come back.
+const HEADROOM: u64 = 10;
+
+/// What to do with a chunk.
+#[derive(Debug)]
+pub enum Work {
+    /// Reads it whole.
+    Load,
+    /// Reads it whole, and checks its stamp too.
+    Check,
+    Cut(Range<u32>),
+    /// The caller has verified the chunk, and asked [`Shelf::fits`].
+    Store(Chunk),
+    /// Frees this many bytes, which have already left the catalog.
+    Delete(u32),
+}
+
+impl Work {
+    fn changes(&self) -> bool {
+        matches!(self, Self::Store(_) | Self::Delete(_))
+    }
+}
+
+/// Who waits for the result.
+#[derive(Debug)]
+pub enum Purpose {
+    Answer(Question),
+    Fetch,
+    Scrub,
+    HandOver,
+    Nobody,
+}
+
+/// Work that has not ended.
+#[derive(Debug)]
+pub struct Job {
+    pub address: Address,
+    pub work: Work,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Default)]
+pub struct Shelf {
+    /// What is on the shelf, and what should be. Only the shelf changes what is *held*.
+    pub catalog: Catalog,
+    /// Copies found damaged or gone.
+    pub damaged: u64,
+    capacity: Option<u64>,
+    /// Whether the last store failed, and no room has been made since.
+    stuck: bool,
+    /// Bytes in files that could not be deleted.
+    leaked: u64,
+    running: BTreeMap<DiskId, Job>,
+    waiting: VecDeque<Job>,
+}
+
+impl Shelf {
+    pub fn new(capacity: Option<u64>, chunks: Vec<(Address, u32)>) -> Self {
+        let mut shelf = Self { capacity, ..Self::default() };
+        chunks.into_iter().for_each(|(address, len)| shelf.catalog.hold(address, len));
+        shelf
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.running.values().chain(&self.waiting)
+    }
+
+    /// Whether the chunk is held, or about to be.
+    pub fn expects(&self, address: &Address) -> bool {
+        let stores = |job: &Job| job.address == *address && matches!(job.work, Work::Store(_));
+        self.catalog.holds(address) || self.jobs().any(stores)
+    }
+
+    /// The bytes that can still be stored: for a holder's copy, or for a spare one.
+    pub fn room(&self, spare: bool) -> u64 {
+        let Some(capacity) = self.capacity else { return u64::MAX };
+        let moving = self.jobs().map(|job| match &job.work {
+            Work::Store(chunk) => chunk.bytes.len() as u64,
+            Work::Delete(len) => u64::from(*len),
+            _ => 0,
+        });
+        let headroom = if spare { capacity / HEADROOM } else { 0 };
+        capacity
+            .saturating_sub(self.catalog.usage().1 + moving.sum::<u64>() + self.leaked + headroom)
+    }
+
+    /// Whether storing this chunk keeps to the capacity.
+    pub fn fits(&self, address: &Address, chunk: &Chunk) -> bool {
+        chunk.bytes.len() as u64 <= self.room(false) || self.catalog.holds(address)
+    }
+
+    /// Whether others should stand in for the chunks that this node lacks.
+    pub fn is_full(&self) -> bool {
+        let used = self.catalog.usage().1;
+        self.stuck || self.capacity.is_some_and(|all| used >= all - all / HEADROOM)
+    }
+
+    /// A chunk that the node should have does not fit.
+    pub fn turned_away(&mut self) {
+        self.stuck = true;
+    }
+
+    pub fn submit(&mut self, cx: &mut Context, address: Address, work: Work, purpose: Purpose) {
+        self.waiting.push_back(Job { address, work, purpose });
+        self.start(cx, address);
+    }
+
+    /// Deletes a copy. From now on it is neither served nor claimed.
+    pub fn discard(&mut self, cx: &mut Context, address: Address) {
+        if let Some(len) = self.catalog.release(address) {
+            self.submit(cx, address, Work::Delete(len), Purpose::Nobody);
+        }
+    }
+
+    pub fn awaits(&self, id: DiskId) -> bool {
+        self.running.contains_key(&id)
+    }
+
+    /// Brings the catalog up to date with a result, and gives it back with its job.
+    pub fn finish(
+        &mut self,
+        cx: &mut Context,
+        id: DiskId,
+        mut result: DiskResult,
+    ) -> Option<(Job, DiskResult)> {
+        let job = self.running.remove(&id)?;
+        let address = job.address;
+        if let (Work::Check, Ok(Done::Chunk(chunk))) = (&job.work, &result)
+            && !chunk.stamp.verify(cx.network, address)
+        {
+            result = Err(DiskError::Corrupt);
+        }
+        match (&job.work, &result) {
+            (Work::Store(chunk), Ok(_)) => {
+                self.stuck &= self.catalog.holds(&address);
+                self.catalog.hold(address, chunk.bytes.len() as u32);
+            }
+            (Work::Store(_), Err(_)) => self.stuck = true,
+            (Work::Delete(_), Ok(_)) => self.stuck = false,
+            (Work::Delete(len), Err(_)) => self.leaked += u64::from(*len),
+            (_, Err(DiskError::Corrupt | DiskError::Missing)) => {
+                if let Some(len) = self.catalog.release(address) {
+                    self.damaged += 1;
+                    // Ahead of a store that may be waiting to replace the file.
+                    let (work, purpose) = (Work::Delete(len), Purpose::Nobody);
+                    self.waiting.push_front(Job { address, work, purpose });
+                }
+            }
+            _ => {}
+        }
+        self.start(cx, address);
+        Some((job, result))
+    }
+
+    fn start(&mut self, cx: &mut Context, address: Address) {
+        while let Some(at) = self.waiting.iter().position(|job| job.address == address) {
+            let changes = self.waiting[at].work.changes();
+            let clashes = |job: &Job| job.address == address && (changes || job.work.changes());
+            if self.running.values().any(clashes) {
+                return;
+            }
+            let job = self.waiting.remove(at).expect("it was just found");
+            let op = match &job.work {
+                Work::Load | Work::Check => DiskOp::Get(address),
+                Work::Cut(range) => DiskOp::GetSlice { address, range: range.clone() },
+                Work::Store(chunk) => DiskOp::Put { address, chunk: chunk.clone() },
+                Work::Delete(_) => DiskOp::Delete(address),
+            };
+            self.running.insert(cx.out.disk(op), job);
+        }
+    }
+}

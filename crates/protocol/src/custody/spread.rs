@@ -1,0 +1,126 @@
+//! Tells the other keepers of chunks that have just been stored here, and checks that the
+//! other holders take writes.
+//!
+//! Offers only make repair prompt. If one is lost, the next survey finds the same.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::catalog::Catalog;
+use super::messages::{PAGE, Request, Response, said};
+use super::neighbours::Neighbours;
+use crate::io::{CallId, CallResult, Context, earliest};
+use crate::network::HOLDERS;
+use crate::wire;
+use crate::{Address, Hash, Time};
+
+/// Gathers a burst of writes into one offer, and lets the writer reach the fifth holder first.
+const GATHER: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// The time between a write and the check of its other holders, and between a check and the next.
+const CHECK_AFTER: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug)]
+enum Errand {
+    Offer,
+    /// Asks a holder for a receipt for this chunk. It is the last chance if the flag is set.
+    Check(Address, bool),
+}
+
+#[derive(Debug, Default)]
+pub struct Spreader {
+    /// Each with whether a writer brought it.
+    stored: BTreeMap<Address, bool>,
+    offer_at: Option<Time>,
+    /// When to check which written chunk.
+    check: Option<(Time, Address)>,
+    /// Holders that have failed one check, with when to ask again about which chunk.
+    rechecks: BTreeMap<Address, (Time, Address)>,
+    calls: BTreeMap<CallId, (Address, Errand)>,
+}
+
+impl Spreader {
+    pub fn stored(&mut self, now: Time, chunk: Address, written: bool) {
+        if self.stored.len() < PAGE {
+            self.stored.insert(chunk, written);
+        }
+        let soonest = if self.stored.len() < PAGE { now + GATHER } else { now };
+        self.offer_at = earliest([self.offer_at, Some(soonest)]);
+        if written {
+            self.check.get_or_insert((now + CHECK_AFTER, chunk));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let checks = self.rechecks.values().chain(&self.check).map(|(at, _)| *at);
+        checks.chain(self.offer_at).min()
+    }
+
+    pub fn send_due(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
+        let now = cx.now;
+        if self.offer_at.take_if(|at| *at <= now).is_some() {
+            self.offer(cx, catalog, neighbours);
+        }
+        let again = self.rechecks.extract_if(.., |_, (at, _)| *at <= now);
+        let mut checks: Vec<_> = again.map(|(holder, (_, chunk))| (holder, chunk, true)).collect();
+        if let Some((_, chunk)) = self.check.take_if(|(at, _)| *at <= now) {
+            checks.extend(cx.section.holders(&chunk).iter().map(|h| (h.0, chunk, false)));
+        }
+        for (holder, address, last) in checks {
+            if let Some(neighbour) = neighbours.get(&holder).filter(|n| n.answers()) {
+                let ask = wire::Request::Write { address, nonce: Hash(address.0), chunk: None };
+                let errand = Errand::Check(address, last);
+                self.calls.insert(neighbour.call(cx, ask, TIMEOUT), (holder, errand));
+            }
+        }
+    }
+
+    /// A written chunk goes to all its keepers. A fetched one goes to the holders that lack it,
+    /// for which this node is now one more source.
+    fn offer(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
+        let mut sound: Vec<_> = neighbours.iter().filter(|(_, n)| n.is_sound()).collect();
+        let mut offers = BTreeMap::<_, Vec<_>>::new();
+        for (chunk, fresh) in std::mem::take(&mut self.stored) {
+            let Some(known) = catalog.get(&chunk).filter(|known| known.held) else { continue };
+            sound.sort_unstable_by_key(|(address, _)| address.distance(&chunk));
+            let mut others = if fresh { cx.network.params().copies() } else { HOLDERS } - 1;
+            for (address, neighbour) in &sound {
+                let has = known.claims & neighbour.flag != 0;
+                if others > 0 && !has {
+                    offers.entry((**address, fresh)).or_default().push((chunk, known.len));
+                }
+                others = others.saturating_sub(usize::from(has || !neighbour.full));
+            }
+        }
+        for ((address, fresh), chunks) in offers {
+            let neighbour = neighbours.get(&address).expect("it was just found");
+            let call = neighbour.call(cx, Request::Offer { chunks, fresh }, TIMEOUT);
+            self.calls.insert(call, (address, Errand::Offer));
+        }
+    }
+
+    pub fn callee(&self, id: CallId) -> Option<Address> {
+        self.calls.get(&id).map(|(address, _)| *address)
+    }
+
+    /// Gives the chunk as an error if the callee is its holder and will not store it.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        neighbours: &mut Neighbours,
+        (id, result): (CallId, CallResult),
+    ) -> Result<(), Address> {
+        let Some((callee, errand)) = self.calls.remove(&id) else { return Ok(()) };
+        match (errand, said(result)) {
+            (Errand::Offer, Ok(wire::Response::Custody(Response::Noted { full }))) => {
+                neighbours.note(&callee, |neighbour| neighbour.full = full);
+            }
+            (Errand::Offer, _) | (_, Ok(wire::Response::Receipt(_))) => {}
+            (Errand::Check(chunk, false), _) => {
+                self.rechecks.entry(callee).or_insert((now + CHECK_AFTER, chunk));
+            }
+            (Errand::Check(chunk, true), _) => return Err(chunk),
+        }
+        Ok(())
+    }
+}

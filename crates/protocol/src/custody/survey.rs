@@ -1,0 +1,254 @@
+//! Finds out which chunks in this node's share a neighbour has.
+//!
+//! The neighbour sends a digest for each sixteenth of a prefix. This node has two guesses for each:
+//! that the neighbour has every known chunk that it should, and that it has what it had before.
+//! Where neither is right, a large part is compared in turn and a small one is listed. So what
+//! travels depends on what is news, and not on how much there is.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::catalog::{Catalog, Flags, Known, parts};
+use super::messages::{Digest, PAGE, Request, Response};
+use super::neighbours::Neighbours;
+use super::share::Share;
+use crate::crypto::Nonces;
+use crate::history::Generation;
+use crate::io::{CallId, CallResult, Context};
+use crate::wire::{self, Reply};
+use crate::{Address, Hash, Prefix, Time};
+
+/// A list this long is 4 KB, which costs less than the round trips to narrow it down.
+const SHORT_LIST: u32 = 128;
+/// Enough for a million chunks. It ends the survey of a liar that always has more.
+const MAX_STEPS: u32 = 1024;
+const COMPARE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A page waits behind urgent chunks, on what may be a slow link.
+const LIST_TIMEOUT: Duration = Duration::from_secs(90);
+/// The first wait before another try, and the longest. Most failures are a neighbour that has
+/// not yet had the latest entry.
+const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Compare(Prefix),
+    List(Prefix, Option<Address>),
+}
+
+/// One pass over the share.
+#[derive(Debug)]
+struct Pass {
+    share: Share,
+    /// The neighbour must have reached this generation, or it might store more afterwards.
+    since: Generation,
+    salt: Hash,
+    /// The last is under way.
+    steps: Vec<Step>,
+    taken: u32,
+    /// Whether the share may have grown, or something else has happened, since the pass began.
+    outdated: bool,
+    news: bool,
+}
+
+#[derive(Debug)]
+enum Survey {
+    Due { at: Time, failures: u32 },
+    Running { call: CallId, pass: Box<Pass>, failures: u32 },
+}
+
+/// What a reply has led to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Going,
+    /// With `news` if the neighbour has chunks that this node had never heard of.
+    Ended {
+        news: bool,
+    },
+    Failed,
+}
+
+#[derive(Debug, Default)]
+pub struct Surveys(BTreeMap<Address, Survey>);
+
+impl Surveys {
+    /// Asks for a survey of `neighbour` that begins no sooner than now.
+    pub fn request(&mut self, now: Time, neighbour: Address) {
+        match self.0.entry(neighbour).or_insert(Survey::Due { at: now, failures: 0 }) {
+            Survey::Due { at, .. } => *at = now.min(*at),
+            Survey::Running { pass, .. } => pass.outdated = true,
+        }
+    }
+
+    pub fn is_pending(&self, neighbour: &Address) -> bool {
+        self.0.contains_key(neighbour)
+    }
+
+    /// Whether `neighbour` has begun to answer, and has not been failing.
+    pub fn is_advancing(&self, neighbour: &Address) -> bool {
+        matches!(self.0.get(neighbour),
+            Some(Survey::Running { pass, failures: 0, .. }) if pass.taken > 1)
+    }
+
+    pub fn any_running(&self) -> bool {
+        self.0.values().any(|survey| matches!(survey, Survey::Running { failures: 0, .. }))
+    }
+
+    /// Whom this call went to.
+    pub fn callee(&self, id: CallId) -> Option<Address> {
+        let waits = |survey: &Survey| matches!(survey, Survey::Running { call, .. } if *call == id);
+        self.0.iter().find(|(_, survey)| waits(survey)).map(|(address, _)| *address)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.0
+            .values()
+            .filter_map(|s| if let Survey::Due { at, .. } = s { Some(*at) } else { None })
+            .min()
+    }
+
+    /// Drops the surveys of those who are gone or silent.
+    pub fn prune(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+        self.0.retain(|address, survey| {
+            let keep = neighbours.get(address).is_some_and(|neighbour| neighbour.answers());
+            if let (Survey::Running { call, .. }, false) = (survey, keep) {
+                cx.out.cancel(*call);
+            }
+            keep
+        });
+    }
+
+    pub fn start_due(&mut self, cx: &mut Context, neighbours: &Neighbours, nonces: &mut Nonces) {
+        for (address, survey) in &mut self.0 {
+            if let Survey::Due { at, failures } = *survey
+                && at <= cx.now
+            {
+                let share = neighbours.share().clone();
+                let mut pass = Box::new(Pass {
+                    steps: vec![Step::Compare(share.prefix())],
+                    share,
+                    since: neighbours.grown_at(),
+                    salt: nonces.draw(),
+                    taken: 0,
+                    outdated: false,
+                    news: false,
+                });
+                *survey =
+                    Survey::Running { call: pass.ask(cx, neighbours, address), pass, failures };
+            }
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        catalog: &mut Catalog,
+        neighbours: &mut Neighbours,
+        from: Address,
+        result: CallResult,
+    ) -> Progress {
+        let Some(Survey::Running { mut pass, failures, .. }) = self.0.remove(&from) else {
+            return Progress::Going;
+        };
+        let taken = result.ok().and_then(|reply| pass.take(cx, catalog, neighbours, from, reply));
+        if taken.is_none() {
+            let wait = RETRY.0.saturating_mul(2u32.saturating_pow(failures)).min(RETRY.1);
+            let failures = failures.saturating_add(1);
+            self.0.insert(from, Survey::Due { at: cx.now + wait, failures });
+            return Progress::Failed;
+        } else if !pass.steps.is_empty() {
+            let call = pass.ask(cx, neighbours, &from);
+            self.0.insert(from, Survey::Running { call, pass, failures });
+            return Progress::Going;
+        } else if pass.outdated {
+            self.request(cx.now, from);
+        } else {
+            neighbours.note(&from, |neighbour| neighbour.heard = true);
+        }
+        Progress::Ended { news: pass.news }
+    }
+}
+
+impl Pass {
+    fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, whom: &Address) -> CallId {
+        let neighbour = neighbours.get(whom).expect("surveys are pruned with the neighbours");
+        let share = self.share.clone();
+        self.taken += 1;
+        match *self.steps.last().expect("the pass has not ended") {
+            Step::Compare(prefix) => {
+                let doubts = if self.taken == 1 { neighbours.doubts() } else { Vec::new() };
+                let compare = Request::Compare { share, prefix, salt: self.salt, doubts };
+                neighbour.call(cx, compare, COMPARE_TIMEOUT)
+            }
+            Step::List(prefix, after) => {
+                neighbour.call(cx, Request::ListShare { share, prefix, after }, LIST_TIMEOUT)
+            }
+        }
+    }
+
+    /// None if the reply will not do.
+    fn take(
+        &mut self,
+        cx: &Context,
+        catalog: &mut Catalog,
+        neighbours: &mut Neighbours,
+        from: Address,
+        Reply { mark, response }: Reply,
+    ) -> Option<()> {
+        let flag = neighbours.get(&from)?.flag;
+        let wire::Response::Custody(response) = response else { return None };
+        match (self.steps.pop()?, response) {
+            (Step::Compare(prefix), Response::Digests { parts: digests, full }) => {
+                neighbours.note(&from, |neighbour| neighbour.full = full);
+                let (parts, duty) = (parts(prefix), neighbours.duty_of(cx, from));
+                (digests.len() == parts.len()).then_some(())?;
+                for (part, digest) in parts.into_iter().zip(digests) {
+                    self.compare(catalog, (flag, &duty), part, digest);
+                }
+            }
+            (Step::List(prefix, after), Response::List { chunks, more }) => {
+                (chunks.len() <= PAGE).then_some(())?;
+                if more {
+                    self.steps.push(Step::List(prefix, Some(chunks.last()?.0)));
+                }
+                if after.is_none() {
+                    catalog.reclaim(flag, prefix, |_, _| false);
+                }
+                let sound = neighbours.get(&from)?.is_sound();
+                for chunk in chunks.into_iter().filter(|c| neighbours.share().covers(&c.0)) {
+                    let news = catalog.get(&chunk.0).is_none();
+                    self.news |= news && sound;
+                    catalog.claim(flag, chunk, false).then_some(())?;
+                }
+            }
+            _ => return None,
+        }
+        (mark.generation >= self.since && self.taken < MAX_STEPS).then_some(())
+    }
+
+    fn compare(
+        &mut self,
+        catalog: &mut Catalog,
+        (flag, duty): (Flags, &Share),
+        part: Prefix,
+        theirs: Option<Digest>,
+    ) {
+        let believed =
+            |a: &Address, known: &Known| known.claims & flag != 0 && self.share.covers(a);
+        let dutiful = |a: &Address, _: &Known| duty.covers(a) && self.share.covers(a);
+        let before = catalog.digest(&self.salt, part, believed);
+        if theirs == before {
+            return;
+        } else if theirs.is_none() {
+            return catalog.reclaim(flag, part, |_, _| false);
+        }
+        let expected = catalog.digest(&self.salt, part, dutiful);
+        if theirs == expected {
+            return catalog.reclaim(flag, part, dutiful);
+        }
+        let (count, guessed) =
+            (Digest::count(theirs), Digest::count(before).max(Digest::count(expected)));
+        let mostly_news = count / 2 > guessed;
+        let listed = count <= SHORT_LIST || mostly_news || parts(part).is_empty();
+        self.steps.push(if listed { Step::List(part, None) } else { Step::Compare(part) });
+    }
+}

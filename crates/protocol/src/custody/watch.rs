@@ -1,0 +1,206 @@
+//! Finds out whether a neighbour answers, and whether it has what it claims.
+//!
+//! Nothing here runs by itself while all is well. A *probe* follows a failed call or a doubt. It
+//! is a ping, which waits for no transfer, so a busy neighbour is not taken for a dead one.
+//!
+//! A *challenge* asks for a random range of a claimed chunk. An honest node may fail it: its copy
+//! has rotted, or has been deleted since. But then it stops claiming the chunk. So a neighbour is
+//! *failing* only if it goes on listing the chunk, and a reader cannot get the range from it either.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::catalog::Catalog;
+use super::messages::{Request, Response, said};
+use super::neighbours::Neighbours;
+use super::share::Share;
+use crate::crypto::Nonces;
+use crate::io::{CallId, CallResult, Context};
+use crate::wire;
+use crate::{Address, Prefix, Time};
+
+/// Time to open a connection over a poor link.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Missed probes that make a neighbour unreachable.
+const MISSES: u32 = 2;
+/// The wait after the nth missed probe is n times this, up to `LONGEST_PAUSES`.
+const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSES: u32 = 20;
+/// A challenge goes last on the link.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(45);
+/// One leaf of BLAKE3, the least that can be proved.
+const SAMPLE_BYTES: u32 = 1024;
+
+/// A range of a chunk of `len` bytes that its keeper could not have foreseen.
+pub fn sample(nonces: &mut Nonces, len: u32) -> Range<u32> {
+    let start = nonces.rng().u32(..len.div_ceil(SAMPLE_BYTES).max(1)) * SAMPLE_BYTES;
+    start..start.saturating_add(SAMPLE_BYTES)
+}
+
+#[derive(Debug)]
+enum Probe {
+    Sent(CallId),
+    Due(Time),
+}
+
+/// The neighbours that are being probed, each with its misses so far.
+#[derive(Debug, Default)]
+pub struct Probes(BTreeMap<Address, (Probe, u32)>);
+
+impl Probes {
+    pub fn request(&mut self, now: Time, neighbour: Address) {
+        self.0.entry(neighbour).or_insert((Probe::Due(now), 0));
+    }
+
+    /// The neighbour has been heard from.
+    pub fn answered(&mut self, neighbours: &mut Neighbours, neighbour: Address) {
+        if self.0.remove(&neighbour).is_some() {
+            neighbours.note(&neighbour, |neighbour| neighbour.silent_since = None);
+        }
+    }
+
+    pub fn callee(&self, id: CallId) -> Option<Address> {
+        let waits = |probe: &Probe| matches!(probe, Probe::Sent(call) if *call == id);
+        self.0.iter().find(|(_, (probe, _))| waits(probe)).map(|(address, _)| *address)
+    }
+
+    pub fn missed(&mut self, now: Time, neighbours: &mut Neighbours, neighbour: Address) {
+        let Some((probe, misses)) = self.0.get_mut(&neighbour) else { return };
+        *misses = LONGEST_PAUSES.min(*misses + 1);
+        *probe = Probe::Due(now + PAUSE * *misses);
+        if *misses == MISSES {
+            neighbours.note(&neighbour, |neighbour| neighbour.silent_since = Some(now));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.0
+            .values()
+            .filter_map(|(p, _)| if let Probe::Due(at) = p { Some(*at) } else { None })
+            .min()
+    }
+
+    pub fn send_due(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+        self.0.retain(|address, (probe, _)| {
+            let Some(neighbour) = neighbours.get(address) else { return false };
+            if matches!(*probe, Probe::Due(at) if at <= cx.now) {
+                *probe = Probe::Sent(neighbour.call(cx, wire::Request::Ping, PROBE_TIMEOUT));
+            }
+            true
+        });
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Prove(Range<u32>),
+    List,
+    Read(Range<u32>),
+}
+
+#[derive(Debug)]
+struct Challenge {
+    neighbour: Address,
+    chunk: Address,
+    stage: Stage,
+}
+
+/// At most one for each neighbour.
+#[derive(Debug, Default)]
+pub struct Challenges(BTreeMap<CallId, Challenge>);
+
+impl Challenges {
+    /// Challenges one of the neighbour's claims: the one that it could not prove, or any.
+    pub fn routine(
+        &mut self,
+        cx: &mut Context,
+        catalog: &Catalog,
+        neighbours: &Neighbours,
+        nonces: &mut Nonces,
+        address: Address,
+    ) {
+        let Some(neighbour) = neighbours.get(&address) else { return };
+        if let Some(chunk) = neighbour.unproved {
+            return self.doubt(cx, neighbours, address, chunk);
+        }
+        let known = catalog.under(neighbours.share().prefix(), None);
+        let mut claimed = known.filter(|(_, known)| known.claims & neighbour.flag != 0);
+        let count = claimed.clone().count();
+        if let Some((chunk, known)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
+            let stage = Stage::Prove(sample(nonces, known.len));
+            self.ask(cx, neighbours, Challenge { neighbour: address, chunk: *chunk, stage });
+        }
+    }
+
+    /// Looks into a chunk that the neighbour has not produced.
+    pub fn doubt(
+        &mut self,
+        cx: &mut Context,
+        all: &Neighbours,
+        neighbour: Address,
+        chunk: Address,
+    ) {
+        self.ask(cx, all, Challenge { neighbour, chunk, stage: Stage::List });
+    }
+
+    fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, challenge: Challenge) {
+        let under_way = self.0.values().any(|other| other.neighbour == challenge.neighbour);
+        let Some(neighbour) = neighbours.get(&challenge.neighbour).filter(|_| !under_way) else {
+            return;
+        };
+        let address = challenge.chunk;
+        let request = match challenge.stage.clone() {
+            Stage::Prove(range) => Request::Prove { address, range }.into(),
+            Stage::List => {
+                let prefix = Prefix::of(&address, Prefix::MAX_DEPTH);
+                let share = Share::new(address, prefix, [], 1);
+                Request::ListShare { share, prefix, after: None }.into()
+            }
+            Stage::Read(range) => wire::Request::Read { address, range: Some(range) },
+        };
+        self.0.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT), challenge);
+    }
+
+    pub fn callee(&self, id: CallId) -> Option<Address> {
+        self.0.get(&id).map(|challenge| challenge.neighbour)
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        catalog: &mut Catalog,
+        neighbours: &mut Neighbours,
+        nonces: &mut Nonces,
+        (id, result): (CallId, CallResult),
+    ) {
+        use wire::Response::{Custody, Slice};
+        let Some(Challenge { neighbour, chunk, stage }) = self.0.remove(&id) else { return };
+        let Some(flag) = neighbours.get(&neighbour).map(|neighbour| neighbour.flag) else { return };
+        let stage = match (stage, said(result)) {
+            (Stage::Prove(range), Ok(Custody(Response::Proof(slice))))
+            | (Stage::Read(range), Ok(Slice(slice)))
+                if slice.verify(chunk, &range).is_ok() =>
+            {
+                return neighbours.note(&neighbour, |n| (n.failing, n.unproved) = (false, None));
+            }
+            (Stage::Prove(_), _) => Stage::List,
+            (Stage::List, Ok(Custody(Response::List { chunks, .. }))) => {
+                let Some((_, claimed)) = chunks.into_iter().find(|listed| listed.0 == chunk) else {
+                    catalog.disclaim(flag, &chunk);
+                    return neighbours
+                        .note(&neighbour, |n| n.unproved = n.unproved.filter(|c| *c != chunk));
+                };
+                let held = catalog.get(&chunk).filter(|known| known.held);
+                Stage::Read(sample(nonces, held.map_or(claimed, |known| known.len)))
+            }
+            // Whether it is there at all is for a probe to say.
+            (Stage::List, Err(_)) => return,
+            (Stage::List | Stage::Read(_), _) => {
+                return neighbours
+                    .note(&neighbour, |n| (n.failing, n.unproved) = (true, Some(chunk)));
+            }
+        };
+        self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
+    }
+}
