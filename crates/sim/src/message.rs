@@ -6,7 +6,7 @@ use std::ops::{AddAssign, Sub};
 
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::wire::{Call, Note, Notice, Priority, Reply, Request, Response};
-use sectionstore_protocol::{PublicKey, codec};
+use sectionstore_protocol::{PublicKey, codec, custody};
 
 use crate::HostId;
 
@@ -50,6 +50,7 @@ impl Message {
             (Some(Request::Write { chunk: Some(chunk), .. }), _) => chunk.bytes.len(),
             (_, Some(Response::Whole(bytes))) => bytes.len(),
             (_, Some(Response::Slice(slice))) => slice.encoded.len(),
+            (_, Some(Response::Custody(custody::Response::Chunk(chunk)))) => chunk.bytes.len(),
             _ => 0,
         }
     }
