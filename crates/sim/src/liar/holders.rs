@@ -93,6 +93,7 @@ impl Liar for Refuser {
 fn content(response: &mut Response) -> Option<&mut Bytes> {
     match response {
         Response::Whole(bytes) => Some(bytes),
+        Response::Custody(custody::Response::Chunk(chunk)) => Some(&mut chunk.bytes),
         Response::Slice(slice) | Response::Custody(custody::Response::Proof(slice)) => {
             Some(&mut slice.encoded)
         }
