@@ -306,14 +306,9 @@ impl Repair {
             self.surveys.request(cx.now, address);
         }
         let failing = close.filter(|(_, neighbour)| neighbour.failing).map(|(address, _)| *address);
-        for address in next.into_iter().chain(failing) {
-            self.challenges.routine(
-                cx,
-                &shelf.catalog,
-                &self.neighbours,
-                &mut self.nonces,
-                address,
-            );
+        for address in next.into_iter().chain(failing).collect::<Vec<_>>() {
+            let Self { challenges, neighbours, nonces, .. } = self;
+            challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }
         self.sweeper.begin(shelf, &self.neighbours, &mut self.nonces.rng());
         self.scrubber.allow(shelf, false);

@@ -15,7 +15,7 @@ use super::share::Share;
 use crate::crypto::Nonces;
 use crate::history::Generation;
 use crate::io::{CallId, CallResult, Context};
-use crate::wire::{self, Reply};
+use crate::wire::{self, Refusal, Reply};
 use crate::{Address, Hash, Prefix, Time};
 
 /// A list this long is 4 KB, which costs less than the round trips to narrow it down.
@@ -149,6 +149,16 @@ impl Surveys {
         let Some(Survey::Running { mut pass, failures, .. }) = self.0.remove(&from) else {
             return Progress::Going;
         };
+        if let Ok(Reply { response: wire::Response::Refused(why), .. }) = result
+            && why != Refusal::Busy
+        {
+            // No honest node says this. A liar could as well say that it has nothing, so it is
+            // taken at that, and cannot hold every denial up. Nor can it prove the chunk named.
+            let flag = neighbours.get(&from).map_or(0, |neighbour| neighbour.flag);
+            catalog.reclaim(flag, Prefix::ROOT, |_, _| false);
+            neighbours.note(&from, |n| (n.heard, n.failing, n.unproved) = (true, true, Some(from)));
+            return Progress::Failed;
+        }
         let taken = result.ok().and_then(|reply| pass.take(cx, catalog, neighbours, from, reply));
         if taken.is_none() {
             let wait = RETRY.0.saturating_mul(2u32.saturating_pow(failures)).min(RETRY.1);

@@ -3,9 +3,9 @@
 //! Nothing here runs by itself while all is well. A *probe* follows a failed call or a doubt. It
 //! is a ping, which waits for no transfer, so a busy neighbour is not taken for a dead one.
 //!
-//! A *challenge* asks for a random range of a claimed chunk. An honest node may fail it: its copy
-//! has rotted, or has been deleted since. But then it stops claiming the chunk. So a neighbour is
-//! *failing* only if it goes on listing the chunk, and a reader cannot get the range from it either.
+//! A *challenge* reads a random range of a claimed chunk, as a reader would. An honest node may
+//! fail it: its copy has rotted, or has been deleted since. But then it stops claiming the chunk.
+//! So a neighbour is *failing* only if it goes on listing the chunk, and then fails again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,7 +17,7 @@ use super::neighbours::Neighbours;
 use super::share::Share;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
-use crate::wire;
+use crate::wire::{self, Refusal};
 use crate::{Address, Prefix, Time};
 
 /// Time to open a connection over a poor link.
@@ -27,8 +27,11 @@ const MISSES: u32 = 2;
 /// The wait after the nth missed probe is n times this, up to `LONGEST_PAUSES`.
 const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSES: u32 = 20;
-/// A challenge goes last on the link.
-const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(45);
+/// A challenge is a kilobyte. One that takes longer is of no use to a reader.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The last chance is longer by this many times what the list took, since a link or a machine
+/// that is merely overloaded is slow for both.
+const SLACK: u32 = 8;
 /// One leaf of BLAKE3, the least that can be proved.
 const SAMPLE_BYTES: u32 = 1024;
 
@@ -94,9 +97,10 @@ impl Probes {
 
 #[derive(Clone, Debug)]
 enum Stage {
-    Prove(Range<u32>),
-    List,
     Read(Range<u32>),
+    /// Since when.
+    List(Time),
+    LastChance(Range<u32>, Duration),
 }
 
 #[derive(Debug)]
@@ -116,7 +120,7 @@ impl Challenges {
         &mut self,
         cx: &mut Context,
         catalog: &Catalog,
-        neighbours: &Neighbours,
+        neighbours: &mut Neighbours,
         nonces: &mut Nonces,
         address: Address,
     ) {
@@ -128,8 +132,10 @@ impl Challenges {
         let mut claimed = known.filter(|(_, known)| known.claims & neighbour.flag != 0);
         let count = claimed.clone().count();
         if let Some((chunk, known)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
-            let stage = Stage::Prove(sample(nonces, known.len));
+            let stage = Stage::Read(sample(nonces, known.len));
             self.ask(cx, neighbours, Challenge { neighbour: address, chunk: *chunk, stage });
+        } else {
+            neighbours.note(&address, |neighbour| neighbour.failing = false);
         }
     }
 
@@ -141,7 +147,7 @@ impl Challenges {
         neighbour: Address,
         chunk: Address,
     ) {
-        self.ask(cx, all, Challenge { neighbour, chunk, stage: Stage::List });
+        self.ask(cx, all, Challenge { neighbour, chunk, stage: Stage::List(cx.now) });
     }
 
     fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, challenge: Challenge) {
@@ -150,16 +156,17 @@ impl Challenges {
             return;
         };
         let address = challenge.chunk;
-        let request = match challenge.stage.clone() {
-            Stage::Prove(range) => Request::Prove { address, range }.into(),
-            Stage::List => {
+        let read = |range| wire::Request::Read { address, range: Some(range) };
+        let (request, slack) = match challenge.stage.clone() {
+            Stage::Read(range) => (read(range), Duration::ZERO),
+            Stage::List(_) => {
                 let prefix = Prefix::of(&address, Prefix::MAX_DEPTH);
                 let share = Share::new(address, prefix, [], 1);
-                Request::ListShare { share, prefix, after: None }.into()
+                (Request::ListShare { share, prefix, after: None }.into(), Duration::ZERO)
             }
-            Stage::Read(range) => wire::Request::Read { address, range: Some(range) },
+            Stage::LastChance(range, slack) => (read(range), slack),
         };
-        self.0.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT), challenge);
+        self.0.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT + slack), challenge);
     }
 
     pub fn callee(&self, id: CallId) -> Option<Address> {
@@ -174,29 +181,29 @@ impl Challenges {
         nonces: &mut Nonces,
         (id, result): (CallId, CallResult),
     ) {
-        use wire::Response::{Custody, Slice};
+        use wire::Response::{Custody, Refused, Slice};
         let Some(Challenge { neighbour, chunk, stage }) = self.0.remove(&id) else { return };
         let Some(flag) = neighbours.get(&neighbour).map(|neighbour| neighbour.flag) else { return };
         let stage = match (stage, said(result)) {
-            (Stage::Prove(range), Ok(Custody(Response::Proof(slice))))
-            | (Stage::Read(range), Ok(Slice(slice)))
+            (Stage::Read(range) | Stage::LastChance(range, _), Ok(Slice(slice)))
                 if slice.verify(chunk, &range).is_ok() =>
             {
                 return neighbours.note(&neighbour, |n| (n.failing, n.unproved) = (false, None));
             }
-            (Stage::Prove(_), _) => Stage::List,
-            (Stage::List, Ok(Custody(Response::List { chunks, .. }))) => {
+            (Stage::Read(_), _) => Stage::List(cx.now),
+            (Stage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
                 let Some((_, claimed)) = chunks.into_iter().find(|listed| listed.0 == chunk) else {
                     catalog.disclaim(flag, &chunk);
                     return neighbours
                         .note(&neighbour, |n| n.unproved = n.unproved.filter(|c| *c != chunk));
                 };
                 let held = catalog.get(&chunk).filter(|known| known.held);
-                Stage::Read(sample(nonces, held.map_or(claimed, |known| known.len)))
+                let range = sample(nonces, held.map_or(claimed, |known| known.len));
+                Stage::LastChance(range, (cx.now - since) * SLACK)
             }
-            // Whether it is there at all is for a probe to say.
-            (Stage::List, Err(_)) => return,
-            (Stage::List | Stage::Read(_), _) => {
+            // It is gone or swamped. That is for a probe to say.
+            (Stage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => return,
+            (Stage::List(_) | Stage::LastChance(..), _) => {
                 return neighbours
                     .note(&neighbour, |n| (n.failing, n.unproved) = (true, Some(chunk)));
             }
