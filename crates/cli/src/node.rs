@@ -1,27 +1,37 @@
-//! The volunteer's command.
+//! The volunteer's commands.
+//!
+//! Ctrl-C and SIGTERM only stop a node, as a reboot is no reason to give up its place. Leaving is
+//! asked for with `node leave`, which sends the node SIGUSR1.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
-use sectionstore_node::Config;
+use rustix::process::Signal;
+use sectionstore_node::{Config, Status};
 use sectionstore_protocol::custody;
+use sectionstore_protocol::node::Standing;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Duration, timeout};
-use tracing::warn;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Duration, Instant, sleep};
 
-use crate::signals::Interrupts;
+use crate::console::{self, note, program, quoted};
+use crate::signals::{self, Interrupts};
 use crate::words;
 
-/// Leaving takes a moment, unless the section has no quorum. Service managers kill after 10 s.
-const LEAVING: Duration = Duration::from_secs(8);
+/// Leaving takes a second or two, unless the section has no quorum.
+const LEAVING: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The node's folder, which holds its key, its history and its chunks
-    #[arg(long)]
-    dir: PathBuf,
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
     /// Your invite, or a file that holds it. It is needed only the first time
     #[arg(long, env = "SECTIONSTORE_INVITE", hide_env_values = true)]
     invite: Option<String>,
@@ -35,26 +45,58 @@ pub struct Args {
     limits: Limits,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Have a running node give up its place in good order, and stop
+    Leave {
+        /// The node's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
 impl Args {
-    /// An interrupt has the node leave its section in good order, and a second one stops it at once.
     pub async fn run(self) -> Result<()> {
+        if let Some(Command::Leave { dir }) = &self.command {
+            return leave(dir).await;
+        }
         let Limits { capacity, upload_limit: upload, download_limit: download } = self.limits;
         let config = Config {
-            dir: self.dir,
+            dir: self.dir.expect("clap requires it"),
             invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,
             listen: self.listen,
             advertise: self.advertise,
             limits: custody::Limits { capacity, upload, download },
         };
-        let (mut first, mut second) = (Interrupts::catch()?, Interrupts::catch()?);
-        let stop = async {
-            second.next().await;
-            if timeout(LEAVING, second.next()).await.is_err() {
-                warn!("the section has not let the node go, and will find it missing");
-            }
-        };
-        Ok(sectionstore_node::run(config, first.next(), stop).await?)
+        let (mut leaves, mut stops) = (signal(SignalKind::user_defined1())?, Interrupts::catch()?);
+        let leave = async { leaves.recv().await.unwrap_or_default() };
+        Ok(sectionstore_node::run(config, leave, stops.next()).await?)
     }
+}
+
+async fn leave(dir: &Path) -> Result<()> {
+    let start = format!("{} node --dir {}", program(), quoted(dir));
+    // The status outlives its process, whose id may by now be another's.
+    let runs = |status: &Status| signals::runs_on(status.pid, dir);
+    let status = Status::read(dir).ok().filter(runs).with_context(|| {
+        format!("no node runs in {}: check --dir, or start it with `{start}`", dir.display())
+    })?;
+    signals::send(status.pid, Signal::USR1)?;
+
+    let bar = console::progress("{spinner} waiting for the section's elders {elapsed}");
+    let deadline = Instant::now() + LEAVING;
+    while runs(&status) {
+        ensure!(
+            Instant::now() < deadline,
+            "the section does not answer: the node keeps asking, and stops once it has left"
+        );
+        sleep(LOOK_EVERY).await;
+    }
+    drop(bar);
+    let left = Status::read(dir)?.standing == Standing::Left;
+    ensure!(left, "the node stopped before it had left: its section will find it missing");
+    note(format_args!("The node has left. Its folder is as it was. To rejoin:\n  {start}"));
+    Ok(())
 }
 
 /// What a node may use, in bytes and in bytes each second.

@@ -1,21 +1,17 @@
 //! Starting and ending processes.
-//!
-//! A pid is signalled only while it is certain whose it is: by the parent, before it has waited
-//! for the child, or else after a look at the process's command line.
 
 use std::fs::File;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, kill_process, wait, waitpid};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
+use rustix::process::{Signal, WaitOptions, WaitStatus, wait, waitpid};
 use tokio::time::{Duration, Instant, sleep};
 
 use super::POLL;
 use super::roster::{Process, Roster, State};
+use crate::signals;
 
 /// A killed process lingers only for as long as a write to its disk takes.
 const DYING: Duration = Duration::from_secs(30);
@@ -60,46 +56,29 @@ fn state(status: WaitStatus) -> State {
 }
 
 /// Kills those of these children that exist, and waits for them. Nodes are made to survive that,
-/// and unlike a gentler signal it ends paused ones and changes no membership.
+/// and unlike a gentler signal it ends paused ones too.
 pub fn end_children<'a>(children: impl IntoIterator<Item = &'a mut Process>) -> Result<()> {
     let children: Vec<_> = children.into_iter().filter(|child| child.exists()).collect();
     for child in &children {
-        kill_process(pid(child.pid)?, Signal::KILL)?;
+        signals::send(child.pid, Signal::KILL)?;
     }
     for child in children {
-        let pid = pid(child.pid)?;
+        let pid = signals::pid(child.pid)?;
         rustix::io::retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()))?;
         child.state = State::Killed;
     }
     Ok(())
 }
 
-/// Asks a child that has not been waited for to end.
-pub fn terminate(child: u32) -> Result<()> {
-    Ok(kill_process(pid(child)?, Signal::TERM)?)
-}
-
-/// Whether a process got that request before it had begun to listen for it.
-pub fn was_terminated(status: ExitStatus) -> bool {
-    [Signal::TERM, Signal::INT].iter().any(|signal| status.signal() == Some(signal.as_raw()))
-}
-
-fn pid(number: u32) -> Result<Pid> {
-    i32::try_from(number).ok().and_then(Pid::from_raw).context("impossible process id")
-}
-
 /// Ends whatever has outlived a keeper that was killed.
 pub async fn end_strays(roster: &mut Roster) -> Result<()> {
     let deadline = Instant::now() + DYING;
-    let command_line = ProcessRefreshKind::nothing().with_cmd(UpdateKind::Always);
     while roster.processes().any(|listed| listed.exists()) {
         for listed in roster.processes().filter(|listed| listed.exists()) {
-            let (mut system, pid) = (System::new(), sysinfo::Pid::from_u32(listed.pid));
-            system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, command_line);
-            let is_ours = |found: &&sysinfo::Process| found.cmd().iter().any(|a| *a == listed.dir);
-            if let Some(stray) = system.process(pid).filter(is_ours) {
+            let pid = listed.pid;
+            if signals::runs_on(pid, &listed.dir) {
                 ensure!(Instant::now() < deadline, "process {pid} will not end: kill it by hand");
-                stray.kill();
+                signals::send(pid, Signal::KILL)?;
             } else {
                 listed.state = State::Killed;
             }

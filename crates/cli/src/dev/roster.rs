@@ -139,7 +139,7 @@ pub struct Process {
 pub enum State {
     Running,
     Paused,
-    /// A signal ended it.
+    /// A signal ended it, or it left.
     Killed,
     /// It ended with an error, which is in its log.
     Failed,

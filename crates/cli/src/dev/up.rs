@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::num::NonZeroUsize;
+use std::os::unix::process::ExitStatusExt;
 use std::process::Child;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustix::process::Signal;
 use sectionstore_protocol::Hash;
 use sectionstore_protocol::network::HOLDERS;
 use tokio::time::{Duration, sleep, timeout};
@@ -15,7 +17,7 @@ use super::roster::{Home, Roster, Settings, last_words, typed};
 use super::{POLL, Place, process, ready};
 use crate::console::{Console, count, note, program};
 use crate::node::Limits;
-use crate::signals::Interrupts;
+use crate::signals::{self, Interrupts};
 use crate::steward::{Founder, Steward};
 use crate::{params, secret};
 
@@ -229,10 +231,11 @@ async fn ended(keeper: &mut Child) {
 /// Ends every process of the network, and says whether the keeper did that itself.
 async fn stop(home: &Home, mut keeper: Child) -> Result<bool> {
     if keeper.try_wait()?.is_none() {
-        process::terminate(keeper.id())?;
+        signals::send(keeper.id(), Signal::TERM)?;
     }
     let status = keeper.wait()?;
-    if status.success() || process::was_terminated(status) {
+    // A keeper that the signal itself ends had not yet started anything.
+    if status.success() || status.signal() == Some(Signal::TERM.as_raw()) {
         return Ok(true);
     }
     super::down(home).await.map(|()| false)

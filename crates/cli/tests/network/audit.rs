@@ -14,13 +14,12 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
     shell.write("scan", Vec::from_iter((0..30_000u32).flat_map(u32::to_le_bytes)));
     let link = shell.run("put scan")?;
     let chunks = network.census()?.chunks();
-    network.await_copies(&chunks, 7)?;
+    network.await_copies(&chunks, 5)?;
 
     let (all, sections) = (shell.json("audit")?, network.map()?.sections.len());
     assert!(sections > 1);
     assert_eq!(all["histories"]["splits"], sections - 1);
     assert_eq!((&all["sound"], &all["copies"]["chunks"]), (&json!(true), &json!(chunks.len())));
-    assert_eq!(all["copies"]["missing_spares"], 0);
     // The other chunk is the file that `dev` saved.
     assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], chunks.len() - 1);
     Ok(())

@@ -43,7 +43,9 @@ fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
 
     // The first ticket names only the founder.
     let fresh = publisher.run(&format!("status --fresh-ticket --ticket {ticket}"))?;
-    assert!(founder.end(Signal::TERM)?.success());
+    volunteers.run("node leave --dir first")?;
+    founder.says("stopped")?;
+    volunteers.refuses("node leave --dir first", "no node runs");
     await_adults(&Shell::new(), &fresh, 5)?;
     steward.run(&format!("steward invite --ticket {fresh}"))?;
     nodes.push(join(&volunteers, "late", &steward.run("steward invite")?));

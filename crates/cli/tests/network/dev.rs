@@ -96,8 +96,8 @@ fn new_and_wiped_nodes_join_after_all_the_first_ones_have_gone() -> Result<()> {
     for node in &first {
         network.settle()?;
         wait_until("repair", || shell.run("audit").map(|_| true))?;
-        kill_process(Pid::from_raw(node.pid).unwrap(), Signal::TERM)?;
-        wait_until("the node to leave", || Ok(!exists(node.pid)))?;
+        shell.run(&format!("node leave --dir {}", node.dir.display()))?;
+        wait_until("the node's end", || Ok(!network.addresses()?.contains(&node.address)))?;
     }
     network.settle()?;
 

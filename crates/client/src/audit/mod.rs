@@ -14,8 +14,9 @@ use std::time::Duration;
 pub use copies::{Copies, Scope, Shortfall};
 pub use replay::{Fault, Histories};
 use sectionstore_protocol::history::Section;
+use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Network, PublicKey};
+use sectionstore_protocol::{Network, Prefix, PublicKey};
 
 use crate::{Client, Error};
 
@@ -40,15 +41,15 @@ pub async fn copies(client: &Client, scope: &Scope) -> Result<Copies, Error> {
     Ok(copies::count(client, client.network().params(), &sections, scope).await)
 }
 
+/// `heads` are verified, and in the order of their prefixes.
 async fn check_histories(nodes: &impl Nodes, network: &Network, heads: &[Section]) -> Histories {
+    let unsound = |fault| Histories { sections: heads.len(), fault: Some(fault), ..<_>::default() };
+    if !tiles(Prefix::ROOT, heads.iter().map(|head| head.prefix())) {
+        return unsound(Fault::Untiled);
+    }
     let (entries, witnessed) =
         futures_util::join!(fetch::entries(nodes, network, heads), fetch::witnessed(nodes, heads));
-    match entries {
-        Ok(entries) => replay::replay(network, heads, &entries, &witnessed),
-        Err(fault) => {
-            Histories { sections: heads.len(), fault: Some(fault), ..Histories::default() }
-        }
-    }
+    entries.map_or_else(unsound, |entries| replay::replay(network, heads, &entries, &witnessed))
 }
 
 /// The members, as an audit reaches them.

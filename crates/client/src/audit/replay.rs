@@ -10,7 +10,6 @@ use std::sync::Arc;
 use sectionstore_protocol::history::{
     Certified, Change, Draft, Entry, Generation, Header, Invalid, Section,
 };
-use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::{Hash, Network, Prefix};
 
 /// What the histories hold, as far as they are sound.
@@ -111,11 +110,6 @@ impl Replay<'_> {
     }
 
     fn ends_in(&mut self, heads: &[Section]) -> Result<(), Fault> {
-        let mut prefixes = Vec::from_iter(heads.iter().map(|head| head.prefix()));
-        prefixes.sort_unstable();
-        if !tiles(Prefix::ROOT, prefixes) {
-            return Err(Fault::Untiled);
-        }
         heads.iter().try_for_each(|head| {
             let (prefix, entry) = (head.prefix(), head.head());
             let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);

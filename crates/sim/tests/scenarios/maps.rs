@@ -83,17 +83,12 @@ fn s18_messages_from_before_a_split_start_no_loop_in_the_sibling() {
 struct PointsAt(Lead);
 
 impl Liar for PointsAt {
-    fn hear(
-        &mut self,
-        cx: &mut Lies,
-        _: PublicKey,
-        message: &Message,
-    ) -> Option<Reply> {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
         let (Request::Map { address, .. } | Request::Leads(address)) = message.request()? else {
             return None;
         };
         let leads = vec![Lead { address: *address, ..self.0.clone() }];
-Some(Reply { mark: cx.mark(), response: Response::Leads(leads) })
+        Some(Reply { mark: cx.mark(), response: Response::Leads(leads) })
     }
 }
 
