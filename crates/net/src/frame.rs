@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use iroh::endpoint::{ReadError, RecvStream, SendStream, StoppedError, VarInt, WriteError};
-use sectionstore_protocol::codec;
 use sectionstore_protocol::wire::{
     Call, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response,
 };
+use sectionstore_protocol::{codec, custody};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
@@ -88,7 +88,10 @@ impl Message for Reply {
     fn payload(&mut self) -> Option<&mut Bytes> {
         match &mut self.response {
             Response::Whole(bytes) => Some(bytes),
-            Response::Slice(slice) => Some(&mut slice.encoded),
+            Response::Slice(slice) | Response::Custody(custody::Response::Proof(slice)) => {
+                Some(&mut slice.encoded)
+            }
+            Response::Custody(custody::Response::Chunk(chunk)) => Some(&mut chunk.bytes),
             _ => None,
         }
     }
@@ -131,7 +134,8 @@ impl Header {
         let priority = codec::decode(priority).map_err(|_| Fault::Malformed)?;
         let header = Self { priority, message_len: len(0), payload_len: len(1) };
         let max_bytes = if priority == Priority::Agreement { MAX_CONTROL_BYTES } else { max_bytes };
-        (header.len() <= max_bytes).then_some(header).ok_or(Fault::Malformed)
+        let fits = header.len() <= max_bytes && header.message_len <= MAX_CONTROL_BYTES;
+        fits.then_some(header).ok_or(Fault::Malformed)
     }
 }
 

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::disk::{DiskError, Identity, Record};
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::elder::Logged;
+use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::{Address, Invite, Params, codec};
 use sectionstore_store::{Store, StoreError};
@@ -150,6 +151,25 @@ fn the_journal_gives_back_what_was_appended() {
     assert_eq!(file.entries(head.head(), 0).unwrap(), std::slice::from_ref(&last));
     assert_eq!(file.entries(head.head(), codec::encoded_len(&last)).unwrap(), [last, first]);
     assert_eq!(file.entries(cast.network.id(), usize::MAX).unwrap(), []);
+}
+
+#[test]
+fn votes_keep_their_order_across_starts_until_a_head_clears_them() {
+    let ((dir, store), network) = (fresh(), cast().network);
+    drop(store);
+    let head = Section::genesis(&network);
+    let vote = |round| {
+        let vote = Vote { slot: head.slot(), round, kind: VoteKind::Prevote, value: None };
+        Logged::Cast(SignedVote::new(&network, &key("node", 1), vote))
+    };
+    let votes_after = |records: &[Record]| {
+        Store::open(dir.path(), None).unwrap().journal.append(records).unwrap();
+        Store::open(dir.path(), None).unwrap().journal.load().unwrap().votes
+    };
+    let record = |round| Record::Vote(vote(round));
+    assert_eq!(votes_after(&[record(0), record(1)]), [0, 1].map(vote));
+    assert_eq!(votes_after(&[record(2)]), [0, 1, 2].map(vote));
+    assert_eq!(votes_after(&[record(3), Record::Head(head.clone()), record(4)]), [vote(4)]);
 }
 
 #[test]

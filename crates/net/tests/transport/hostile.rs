@@ -84,9 +84,13 @@ async fn malformed_and_oversized_requests_never_reach_the_machine() {
 async fn an_oversized_frame_is_refused_on_its_header_alone() {
     let (rogue, node) = (rogue(0).await, Party::node(1).await);
     let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
-    let (mut to, _from) = connection.open_bi().await.unwrap();
-    to.write_all(&frame(1, 100, 2 * MIB, &[])).await.unwrap();
-    until(|| node.transport.stats().malformed == 1).await;
+    let mut held = Vec::new();
+    for (priority, message_len, payload_len) in [(1, 100, 2 * MIB), (1, MIB, 0), (0, 100, MIB)] {
+        let (mut to, from) = connection.open_bi().await.unwrap();
+        to.write_all(&frame(priority, message_len, payload_len, &[])).await.unwrap();
+        held.push((to, from));
+    }
+    until(|| node.transport.stats().malformed == 3).await;
 }
 
 #[tokio::test]
