@@ -37,10 +37,4 @@ impl Node {
     pub fn status(&self) -> Result<serde_json::Value> {
         Ok(serde_json::from_slice(&fs::read(self.dir.join("status.json"))?)?)
     }
-
-    /// The bytes of chunks that it has fetched for repair since it started, wasted ones included.
-    pub fn repair_bytes(&self) -> Result<u64> {
-        let bytes = self.status()?.pointer("/custody/fetched_bytes").and_then(|n| n.as_u64());
-        bytes.context("the node's status has no count of repair bytes")
-    }
 }

@@ -6,6 +6,7 @@ mod churn;
 mod membership;
 mod repair;
 mod storm;
+mod traffic;
 mod windows;
 
 use std::path::Path;

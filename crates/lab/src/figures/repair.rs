@@ -1,34 +1,15 @@
 //! What repair costs when little or nothing is missing, and on a node with many chunks.
 
-use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
+use super::traffic::Traffic;
 use super::{each, rounded, seconds};
 use crate::map::{HOLDERS, SURVIVABLE};
 use crate::{Network, Victims, wait_until};
-
-/// The bytes that each process had fetched for repair at some moment.
-pub struct Traffic(BTreeMap<i32, u64>);
-
-impl Traffic {
-    /// Nodes write their counters down within this time.
-    const DELAY: Duration = Duration::from_secs(5);
-
-    pub fn now(network: &Network) -> Result<Self> {
-        sleep(Self::DELAY);
-        Ok(Self(each(network, |node| Ok((node.pid, node.repair_bytes()?)))?.into_iter().collect()))
-    }
-
-    /// What the nodes that run now have fetched since.
-    pub fn since(&self, network: &Network) -> Result<u64> {
-        let now = Self::now(network)?.0;
-        Ok(now.iter().map(|(pid, bytes)| bytes - self.0.get(pid).unwrap_or(&0)).sum())
-    }
-}
 
 #[derive(clap::Args)]
 pub struct Moves {
@@ -41,13 +22,15 @@ pub struct Moves {
 }
 
 impl Moves {
+    const SPLIT_AT: usize = 12;
     const CHUNKS: usize = 1000;
     const LEN: u64 = 16 * 1024;
     /// Longer than any repair is put off, so that one which an event has caused is counted.
     const AFTERWARDS: Duration = Duration::from_secs(200);
 
     pub fn dev(&self) -> String {
-        format!("--nodes 23 --elders 7 --split-at 12 --merge-at 9 --spares {}", self.spares)
+        let (split_at, spares) = (Self::SPLIT_AT, self.spares);
+        format!("--nodes 23 --elders 7 --split-at {split_at} --merge-at 9 --spares {spares}")
     }
 
     pub fn measure(&self, network: &Network) -> Result<Value> {
@@ -55,20 +38,17 @@ impl Moves {
         Ok(json!({ "split": Self::split(network)?, "absence": self.absence(network)? }))
     }
 
-    /// It takes a newcomer to cause a split, and that fetches its share first.
+    /// It takes a newcomer to cause a split. That fetches its share first, which is not counted.
     fn split(network: &Network) -> Result<Value> {
         loop {
-            let traffic = Traffic::now(network)?;
+            let (old, traffic) = (network.nodes()?, Traffic::now(network)?);
             network.add(1)?;
-            network.settle()?;
-            sleep(Traffic::DELAY);
-            if network.settle()?.sections.len() > 1 {
+            let adults = network.settle()?.adults();
+            let half = |bit| adults.iter().filter(|adult| adult.starts_with(bit)).count();
+            if half("0").min(half("1")) >= Self::SPLIT_AT {
+                wait_until("the split", || Ok(network.map()?.sections.len() > 1))?;
                 sleep(Self::AFTERWARDS);
-                let share = network.nodes()?.last().context("no node")?.repair_bytes()?;
-                let others = traffic.since(network)? - share;
-                return Ok(
-                    json!({ "bytes_to_the_newcomer": share, "bytes_to_all_others": others }),
-                );
+                return Ok(json!({ "bytes_moved": traffic.since(&old)? }));
             }
         }
     }
@@ -82,7 +62,7 @@ impl Moves {
         network.restart(&[node])?;
         network.settle()?;
         sleep(Self::AFTERWARDS);
-        Ok(json!({ "bytes_on_the_node": held, "bytes_moved": traffic.since(network)? }))
+        Ok(json!({ "bytes_on_the_node": held, "bytes_moved": traffic.since(&network.nodes()?)? }))
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
-use super::repair::Traffic;
+use super::traffic::Traffic;
 use super::{each, rounded, seconds, spread};
 use crate::map::HOLDERS;
 use crate::{Address, Census, Load, Map, Network, Node, Victims, Workload, sleep_until};
@@ -37,10 +37,10 @@ pub struct Storm {
     #[arg(long, default_value_t = 2.0)]
     gigabytes: f64,
     /// The factor by which data, links and reads are scaled down
-    #[arg(long, default_value_t = 250.0)]
+    #[arg(long, default_value_t = 100.0)]
     scale: f64,
     /// The size of every chunk, after scaling
-    #[arg(long, default_value_t = 16)]
+    #[arg(long, default_value_t = 32)]
     chunk_kib: u64,
     /// Stop once the holders have every chunk, without waiting for the spares
     #[arg(long)]
@@ -90,7 +90,8 @@ impl Storm {
         ensure!(report.violations.is_empty(), "a read broke a promise");
 
         let missing = chunks.iter().map(|chunk| census.lacking(&after, chunk, refilled).len());
-        let (missing, moved) = (missing.sum::<usize>() as u64 * len, traffic.since(network)?);
+        let (missing, moved) =
+            (missing.sum::<usize>() as u64 * len, traffic.since(&network.nodes()?)?);
         let floor = least_time(&census, &after, &chunks) * len as f64 * self.scale;
         let figures = json!({
             "scale": self.scale,
