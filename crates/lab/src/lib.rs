@@ -8,6 +8,7 @@ pub mod content;
 pub mod faults;
 pub mod figures;
 pub mod gateway;
+mod lease;
 pub mod load;
 pub mod map;
 pub mod network;

@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::Mutex;
 use std::time::Instant;
-use std::{fs, thread};
+use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
-use tempfile::TempDir;
 
+use crate::lease::Lease;
 use crate::{Address, Census, Content, Gateway, Map, Record, Routes, Section, lock, wait_for};
 
 /// What `dev.json` says.
@@ -62,17 +62,17 @@ pub struct Network {
     killed: Mutex<BTreeSet<(usize, i32)>>,
     /// Every section that `status` has shown.
     seen: Mutex<BTreeSet<Section>>,
-    owned: Option<(TempDir, Turn)>,
+    owned: Option<Lease>,
 }
 
 impl Network {
     /// Runs `dev --detach` with `options`, such as `"--nodes 8 --elders 4"`, in a temporary
     /// folder. It first waits for its turn, so one test must not start two networks this way.
     pub fn start(binary: impl Into<PathBuf>, options: &str) -> Result<Self> {
-        let turn = Turn::wait();
-        let folder = tempfile::Builder::new().prefix("sectionstore-lab-").tempdir()?;
-        let mut network = Self::attach(binary, folder.path().join("network"));
-        network.owned = Some((folder, turn));
+        let binary = binary.into();
+        let lease = Lease::wait(&binary)?;
+        let mut network = Self::attach(binary, lease.dir());
+        network.owned = Some(lease);
         let started = network.run_dev(&format!("--detach {options}"));
         started.inspect_err(|_| network.keep_logs())?;
         Ok(network)
@@ -86,10 +86,7 @@ impl Network {
 
     /// Keeps the folder when the network ends.
     pub fn keep_logs(&mut self) {
-        if let Some((folder, _)) = &mut self.owned {
-            folder.disable_cleanup(true);
-            eprintln!("the logs are kept in {}", self.dir.display());
-        }
+        self.owned.iter_mut().for_each(Lease::keep_logs);
     }
 
     /// The folder given to `dev`.
@@ -100,7 +97,7 @@ impl Network {
     /// The binary, ready for arguments.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.binary);
-        command.stdin(Stdio::null());
+        command.stdin(Stdio::null()).env("SECTIONSTORE_MAP_DIR", self.dir.join("lab-map"));
         command
     }
 
@@ -263,50 +260,19 @@ impl Network {
         self.run_dev(&format!("restart{indexes}"))
     }
 
+    /// Stops every process, and brings the network back with these further `options` of `dev`.
+    pub fn relaunch(&self, options: &str) -> Result<()> {
+        self.run_dev("down")?;
+        self.run_dev(&format!("--detach {options}"))
+    }
+
     /// Starts `count` new nodes.
     pub fn add(&self, count: usize) -> Result<()> {
         self.run_dev(&format!("add {count}"))
     }
 }
 
-impl Drop for Network {
-    fn drop(&mut self) {
-        if self.owned.is_none() {
-            return;
-        }
-        let down = self.run_dev("down").inspect_err(|error| eprintln!("{error:#}"));
-        if thread::panicking() || down.is_err() {
-            self.keep_logs();
-        }
-    }
-}
-
 fn signal(node: &Node, signal: Signal) -> Result<()> {
     let pid = Pid::from_raw(node.pid).context("a process id is never 0")?;
     kill_process(pid, signal).with_context(|| format!("node {} has ended by itself", node.index))
-}
-
-/// The right to run a network, of which a small machine has few.
-struct Turn;
-
-/// Starting a few dozen nodes keeps this many cores busy.
-const CORES_PER_NETWORK: usize = 4;
-static RUNNING: Mutex<usize> = Mutex::new(0);
-static ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    fn wait() -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let limit = (cores / CORES_PER_NETWORK).max(1);
-        let running = ENDED.wait_while(lock(&RUNNING), |running| *running >= limit);
-        *running.unwrap_or_else(PoisonError::into_inner) += 1;
-        Self
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *lock(&RUNNING) -= 1;
-        ENDED.notify_one();
-    }
 }

@@ -86,7 +86,7 @@ impl Churn {
         let merges = if self.any_elder { None } else { Some(shrink(network, victims, &kept)?) };
         let failures = network.gateway()?.check(&kept);
         ensure!(failures.is_empty(), "{} records are unreadable: {}", failures.len(), failures[0]);
-        network.audit(&["--histories"])?;
+        network.audit(&["--histories-only"])?;
         Ok(json!({ "churn": figures, "load": report, "shrinking": merges }))
     }
 

@@ -53,9 +53,7 @@ pub struct Storm {
 impl Storm {
     pub fn dev(&self) -> String {
         let Self { nodes, spares, chunk_kib, .. } = self;
-        let [up, down] = [UPLOAD, DOWNLOAD].map(|link| (link / self.scale) as u64);
-        let limits = format!("--upload-limit {up} --download-limit {down}");
-        format!("--nodes {nodes} --spares {spares} --chunk-kib {chunk_kib} --cache-mib 0 {limits}")
+        format!("--nodes {nodes} --spares {spares} --chunk-kib {chunk_kib} --cache-mib 0")
     }
 
     pub fn measure(&self, network: &Network) -> Result<Value> {
@@ -63,6 +61,11 @@ impl Storm {
         let chunks_for = |bytes: f64| bytes * self.nodes as f64 / self.scale / len as f64;
         let count = chunks_for(self.gigabytes * 1e9) as usize / copies;
         let (saved, chunks) = network.fill(count, len, copies)?;
+        // Only now, as filling the disks over such links would take longer than the storm.
+        let [up, down] = [UPLOAD, DOWNLOAD].map(|link| (link / self.scale) as u64);
+        let limits = format!("--upload-limit {up} --download-limit {down}");
+        network.relaunch(&limits)?;
+        network.await_copies(&chunks, copies)?;
         let (map, census, traffic) = (network.settle()?, network.census()?, Traffic::now(network)?);
 
         let reads = format!("--rate {} --writes 0 --first-reads 0.9", chunks_for(READS));
@@ -95,6 +98,7 @@ impl Storm {
         let floor = least_time(&census, &after, &chunks) * len as f64 * self.scale;
         let figures = json!({
             "scale": self.scale,
+            "limits": limits,
             "chunks": count,
             "kills_skipped": skipped,
             "first_to_last_kill_s": seconds(last_kill - first_kill),
@@ -108,7 +112,7 @@ impl Storm {
             "peak_rss_mib": spread(each(network, Node::peak_rss_mib)?),
             "load": report,
         });
-        network.audit(&["--histories"])?;
+        network.audit(&["--histories-only"])?;
         Ok(figures)
     }
 
