@@ -8,6 +8,8 @@ mod audit;
 mod bad_input;
 mod by_hand;
 mod dev;
+mod history;
+mod repair;
 mod shell;
 
 use sectionstore_lab::Network;

@@ -1,0 +1,105 @@
+//! Scenarios of membership, on real processes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use sectionstore_lab::{Content, Load, Network, Victims, Workload, sleep_until, wait_until};
+
+use crate::start;
+
+/// Starts a light load of records that are one chunk each.
+fn load(network: &Network) -> Load {
+    let workload = Workload::with("--rate 10 --writes 0.5 --records 10 --kib 4");
+    let mut load = Load::start(network.gateways().unwrap(), &workload, Duration::ZERO).unwrap();
+    load.phase("faults");
+    load
+}
+
+/// Once the network has settled, every acknowledged record must be on its holders' disks and read
+/// back, no read may have broken a promise, a new write must be saved, and `audit` must pass.
+fn assert_whole(network: &Network, load: Load) {
+    network.settle().unwrap();
+    let (report, mut saved) = load.finish().unwrap();
+    assert!(report.violations.is_empty(), "{report}");
+    let gateway = network.gateway().unwrap();
+    saved.extend(gateway.save_all(&Content::series(1, 10, 1000)).unwrap());
+    network.await_copies(&saved.iter().map(|r| r.content.address()).collect(), 5).unwrap();
+    assert_eq!(gateway.check(&saved), []);
+    network.audit(&[]).unwrap();
+}
+
+/// Adds nodes, a few at a time, until the map has at least this many sections.
+fn grow(network: &Network, sections: usize) -> Result<()> {
+    while network.settle()?.sections.len() < sections {
+        network.add(3)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn s03_a_split_happens_amid_handovers_and_a_death_every_second() {
+    // Thirteen nodes cannot split. Each second, one dies and three join.
+    let network = start("--nodes 13 --elders 7 --split-at 9 --merge-at 7");
+    let (mut victims, first) = (Victims::new(&network, 3), network.settle().unwrap());
+    victims.kill(&first, |node| first.elders().contains(node)).unwrap().unwrap();
+    let mut due = Instant::now();
+    wait_until("a split", || {
+        due += Duration::from_secs(1);
+        sleep_until(due);
+        let map = network.map()?;
+        network.add(40usize.saturating_sub(network.nodes()?.len()).clamp(1, 3))?;
+        victims.kill(&map, |_| true)?;
+        Ok(map.sections.len() > 1)
+    })
+    .unwrap();
+
+    network.settle().unwrap();
+    let gateway = network.gateway().unwrap();
+    assert_eq!(gateway.check(&gateway.save_all(&Content::series(3, 20, 1000)).unwrap()), []);
+    network.audit(&["--histories-only"]).unwrap();
+}
+
+#[test]
+fn s10_elders_that_die_one_by_one_are_each_replaced() {
+    let network = start("--nodes 11 --elders 4");
+    let load = load(&network);
+    for elder in network.settle().unwrap().elders() {
+        network.await_copies(&network.census().unwrap().chunks(), 5).unwrap();
+        network.kill(&network.node(&elder).unwrap()).unwrap();
+        let elders = network.settle().unwrap().elders();
+        assert!(elders.len() == 4 && !elders.contains(&elder), "{elders:?}");
+    }
+    assert_whole(&network, load);
+}
+
+/// Killing a process drops nothing that it has written, so only the simulator tests the fsyncs.
+#[test]
+fn s12_a_section_that_dies_all_at_once_comes_back_with_every_saved_chunk() {
+    let network = start("--nodes 9 --elders 7");
+    let (before, load) = (network.settle().unwrap(), load(&network));
+    wait_until("writes under way", || Ok(network.census()?.chunks().len() > 30)).unwrap();
+
+    let nodes = network.nodes().unwrap();
+    nodes.iter().for_each(|node| network.kill(node).unwrap());
+    network.restart(&nodes).unwrap();
+    // A join shows that the elders decide again, and in the same history.
+    network.add(1).unwrap();
+    let after = network.settle().unwrap();
+    assert!(after.sections[0].generation > before.sections[0].generation);
+    assert_whole(&network, load);
+}
+
+#[test]
+fn s14_a_small_section_merges_with_a_sibling_that_has_split() {
+    let network = start("--nodes 20 --elders 4 --split-at 6 --merge-at 6 --spares 1");
+    grow(&network, 3).unwrap();
+    let map = network.settle().unwrap();
+    let deepest = map.sections.iter().map(|section| &section.prefix).max_by_key(|p| p.len());
+    let other_half = if deepest.unwrap().starts_with('0') { "1" } else { "0" };
+
+    let load = load(&network);
+    let chunks = network.census().unwrap().chunks();
+    Victims::new(&network, 14).shrink(other_half, 5, &chunks).unwrap();
+    wait_until("one section", || Ok(network.settle()?.sections.len() == 1)).unwrap();
+    assert_whole(&network, load);
+}

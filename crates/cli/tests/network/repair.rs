@@ -1,0 +1,146 @@
+//! Scenarios of writes and repair, on real processes, with copies counted from the files on disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sectionstore_lab::map::{HOLDERS, SURVIVABLE};
+use sectionstore_lab::{
+    Address, Census, Content, Failure, Gateway, Map, Network, Node, Routes, wait_until,
+};
+
+use crate::start;
+
+/// Holders and spares, by default.
+const COPIES: usize = 7;
+
+fn nodes<'a>(network: &Network, addresses: impl IntoIterator<Item = &'a Address>) -> Vec<Node> {
+    addresses.into_iter().map(|address| network.node(address).unwrap()).collect()
+}
+
+/// Thirty adults whose death the promises cover: no chunk loses more than three of its holders,
+/// and the section no more than f elders. Crowding them together leaves chunks with two copies.
+fn thirty_victims(map: &Map, chunks: &BTreeSet<Address>) -> BTreeSet<Address> {
+    let section = &map.sections[0];
+    let mut victims = BTreeSet::new();
+    for adult in &section.adults {
+        victims.insert(*adult);
+        let dead = |chunk| map.holders(chunk).iter().filter(|node| victims.contains(node)).count();
+        if victims.len() > 30
+            || victims.intersection(&section.elders).count() > section.tolerated()
+            || chunks.iter().any(|chunk| dead(chunk) > SURVIVABLE)
+        {
+            victims.remove(adult);
+        }
+    }
+    assert_eq!(victims.len(), 30);
+    victims
+}
+
+#[test]
+fn s26_thirty_loaded_nodes_drop_and_the_last_copies_go_first() {
+    let network = start("--nodes 80 --split-at 80 --spares 0 --upload-limit 65536");
+    let (saved, chunks) = network.fill(1000, 16 * 1024, HOLDERS).unwrap();
+    let map = network.settle().unwrap();
+    let victims = nodes(&network, &thirty_victims(&map, &chunks));
+    let before = network.census().unwrap();
+    victims.iter().for_each(|victim| network.kill(victim).unwrap());
+    let running = network.addresses().unwrap();
+
+    // For each chunk, the number of censuses that found it with no new copy.
+    let left = |chunk| before.copies(chunk).intersection(&running).count();
+    let mut waits = BTreeMap::from_iter(chunks.iter().map(|chunk| (chunk, 0u32)));
+    wait_until("every chunk to have five copies", || {
+        let (_, census) = (network.map()?, network.census()?);
+        waits.iter_mut().for_each(|(c, n)| *n += u32::from(census.copies(c).len() == left(c)));
+        Ok(chunks.iter().all(|chunk| census.copies(chunk).len() >= HOLDERS))
+    })
+    .unwrap();
+    let mean_wait = |copies| {
+        let waits = Vec::from_iter(chunks.iter().filter(|c| left(c) == copies).map(|c| waits[c]));
+        f64::from(waits.iter().sum::<u32>()) / waits.len() as f64
+    };
+    assert!(mean_wait(2) < mean_wait(4), "{} and {}", mean_wait(2), mean_wait(4));
+
+    network.settle().unwrap();
+    network.await_copies(&chunks, HOLDERS).unwrap();
+    assert_eq!(network.evicted_since(&map).unwrap(), BTreeSet::new());
+    assert_eq!(network.gateway().unwrap().check(&saved), []);
+    for node in network.nodes().unwrap().iter().filter(|_| cfg!(target_os = "linux")) {
+        assert!(node.peak_rss_mib().unwrap() < 64.0, "{node:?}");
+    }
+    network.audit(&[]).unwrap();
+}
+
+#[test]
+fn s29_a_write_passes_one_hung_holder_and_waits_for_four_when_two_hang() {
+    // With thirteen elders, any three nodes may hang.
+    let network = start("--nodes 13");
+    let (gateway, map) = (network.gateway().unwrap(), network.settle().unwrap());
+    let stored_by_holders = |content: Content| {
+        let (census, map) = (network.census().unwrap(), network.map().unwrap());
+        let chunk = content.address();
+        assert!(census.lacking(&map, &chunk, HOLDERS).len() <= 1, "{:?}", census.copies(&chunk));
+        map.holders(&chunk)
+    };
+
+    let first = Content { seed: 1, len: 1000 };
+    let hung = network.node(&map.holders(&first.address())[0]).unwrap();
+    network.pause(&hung).unwrap();
+    let mut saved = vec![gateway.save(first).unwrap()];
+    assert!(stored_by_holders(first).contains(&hung.address), "the write waited for a removal");
+    network.resume(&hung).unwrap();
+
+    let second = Content { seed: 2, len: 1000 };
+    let hung = nodes(&network, &network.settle().unwrap().holders(&second.address())[..2]);
+    hung.iter().for_each(|node| network.pause(node).unwrap());
+    saved.extend(gateway.save_all(&[second]).unwrap());
+    // The two that hang have no copy, so this holds only if one of them has been replaced.
+    stored_by_holders(second);
+    assert_eq!(gateway.check(&saved), []);
+}
+
+#[test]
+fn s30_three_holders_die_right_after_an_acknowledgment_by_four() {
+    let network = start("--nodes 14");
+    let (gateway, content) = (network.gateway().unwrap(), Content { seed: 30, len: 100_000 });
+    let chunk = content.address();
+    let closest = nodes(&network, &network.settle().unwrap().closest(&chunk, COPIES));
+    let (doomed, absent) = (&closest[..SURVIVABLE], &closest[HOLDERS - 1..]);
+
+    // The fifth holder and the spares are down for the write, so that they cannot get it late.
+    absent.iter().for_each(|node| network.kill(node).unwrap());
+    let saved = gateway.save(content).unwrap();
+    doomed.iter().for_each(|node| network.kill(node).unwrap());
+    let census = Census::take(&closest[SURVIVABLE..]).unwrap();
+    assert_eq!(census.copies(&chunk), [closest[SURVIVABLE].address].into());
+    network.restart(absent).unwrap();
+
+    assert_eq!(gateway.check(&[saved]), []);
+    network.settle().unwrap();
+    network.await_copies(&[chunk].into(), HOLDERS).unwrap();
+    network.audit(&[]).unwrap();
+}
+
+#[test]
+fn s33_a_section_without_quorum_stays_readable_and_copies_again() {
+    let network = start("--nodes 14 --elders 4 --merge-at 5 --spares 0");
+    let (saved, chunks) = network.fill(100, 1000, HOLDERS).unwrap();
+    let (gateway, map) = (network.gateway().unwrap(), network.settle().unwrap());
+    let elders = map.elders().into_iter().take(2);
+    let others = Vec::from_iter(&map.adults() - &map.elders());
+
+    // Eight deaths in all, which would take every copy of some chunks if no new ones were made.
+    let victims = Vec::from_iter(elders.chain(others.into_iter().take(6)));
+    for pair in victims.chunks(2) {
+        nodes(&network, pair).iter().for_each(|node| network.kill(node).unwrap());
+        assert_eq!(gateway.check(&saved), []);
+        network.await_copies(&chunks, HOLDERS).unwrap();
+    }
+    assert_eq!(gateway.check(&saved), []);
+    assert_eq!(network.map().unwrap(), map, "the section changed without a quorum");
+
+    let dev = network.dev().unwrap();
+    let brief = Routes { timeout: 10.0, ..Routes::default() };
+    let write = Gateway::new(&dev.gateways[0].url, Some(&dev.token), brief)
+        .save(Content { seed: 33, len: 1000 });
+    assert!(matches!(write, Err(Failure::Miss(_))), "{write:?}");
+}
