@@ -147,6 +147,20 @@ impl Chain {
         self.lineage.correction(&self.section, since, contacts)
     }
 
+    /// The other child of a split, for a member of it who is still at generation `since`, before
+    /// the split. If none of them heard of the entry, nobody in that child could ever tell them.
+    pub fn missed_split(
+        &self,
+        address: &Address,
+        asker: &PublicKey,
+        since: Generation,
+    ) -> Option<Correction> {
+        let child = self.navigator.map().section(address)?;
+        let is_newborn = child.certified.as_ref()?.header.outcomes.len() > 1;
+        (is_newborn && since < child.generation && child.knows(asker))
+            .then(|| self.lineage.correction(child, since, Vec::new))
+    }
+
     /// Keeps those of `contacts` that are members' and newer, and says whether there were any.
     pub fn learn(&mut self, contacts: Vec<Contact>) -> bool {
         let mut keys = self.section.keys();

@@ -144,7 +144,10 @@ impl Node {
             Request::Map { address, since } if chain.section.prefix().covers(&address) => {
                 Response::Map(chain.correction(since))
             }
-            Request::Map { ref address, .. } | Request::Leads(ref address) => leads(address),
+            Request::Map { ref address, since } => chain
+                .missed_split(address, &from.key, since)
+                .map_or_else(|| leads(address), Response::Map),
+            Request::Leads(ref address) => leads(address),
             Request::Contacts(_) if !chain.section.knows(&from.key) => {
                 Response::Refused(Refusal::Stranger)
             }

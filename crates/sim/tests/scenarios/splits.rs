@@ -85,6 +85,24 @@ fn s04_a_child_with_none_of_the_old_elders_learns_its_authority() {
 }
 
 #[test]
+fn s04_a_child_that_hears_nothing_of_its_split_learns_of_it_later() {
+    let mut world = World::new(Setup::new(4).sections(7, 12, 9));
+    let old_side = Prefix::of(&world.network().founder(), 1);
+    let new_side = old_side.sibling().unwrap();
+    fill(&mut world, old_side, 14);
+    world.calm_down();
+    world.drop_messages(|envelope| {
+        matches!(notice(envelope), Some(Notice::Decided { entry, .. }) if is_split(&entry.change))
+    });
+    (0..12).for_each(|_| _ = add_ranked(&mut world, new_side, false));
+    world.calm_down();
+
+    assert_eq!(prefixes(&world).len(), 2);
+    let joiner = world.add_node_under(new_side);
+    world.run_until("the child admits a node", secs(10), |w| w.is_adult(joiner));
+}
+
+#[test]
 fn s14_a_section_shrinks_while_its_sibling_has_split() {
     for (small, large) in [("0", ["10", "11"]), ("1", ["00", "01"])] {
         let mut world = shaped(14, &[(small, 13), (large[0], 13), (large[1], 13)]);
