@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use sectionstore_client::Client;
+use sectionstore_client::{Client, Ticket};
 use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
@@ -43,13 +43,13 @@ impl Status {
 
     async fn show(&self, client: &Client, console: Console) -> Result<()> {
         let shown = async {
-            let sections: Vec<_> = client.sections().await?.iter().map(Shown::from).collect();
             if self.fresh_ticket {
-                let ticket = client.ticket().await?.to_string();
-                console.report(&json!({ "ticket": ticket }), &ticket)
-            } else {
-                console.report(&json!({ "sections": sections }), self.table(client, &sections))
+                let peers = client.ticket().await?.peers;
+                let ticket = Ticket { peers, ..self.access.ticket()? }.to_string();
+                return console.report(&json!({ "ticket": ticket }), &ticket);
             }
+            let sections: Vec<_> = client.sections().await?.iter().map(Shown::from).collect();
+            console.report(&json!({ "sections": sections }), self.table(client, &sections))
         };
         let shown = shown.await;
         // A fork may also be why the map could not be fetched.

@@ -1,18 +1,23 @@
 //! The publisher's and the reader's commands.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
-use sectionstore_client::{Link, Progress};
+use futures_util::TryStreamExt;
+use sectionstore_client::{Client, Link, Progress};
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
 
 use crate::console::{self, Console, note, program};
 use crate::words::{Access, Permission};
 
+const STANDARD_STREAM: &str = "-";
+
 #[derive(clap::Args)]
 pub struct Put {
-    /// The file or folder
+    /// The file or folder, or - for standard input
     path: PathBuf,
     #[command(flatten)]
     access: Access,
@@ -23,8 +28,13 @@ pub struct Put {
 impl Put {
     pub async fn run(self, console: Console) -> Result<()> {
         let grant = self.permission.grant()?;
-        let put = async |client: &sectionstore_client::Client| {
-            Ok(client.publisher(grant)?.put(&self.path, show("saving")).await?)
+        let put = async |client: &Client| {
+            let publisher = client.publisher(grant)?;
+            Ok(if self.path.as_os_str() == STANDARD_STREAM {
+                publisher.put_stream(tokio::io::stdin()).await?
+            } else {
+                publisher.put(&self.path, show("saving")).await?
+            })
         };
         let link = self.access.run(put).await?;
         console.report(&json!({ "link": link.to_string(), "bytes": link.bytes() }), &link)?;
@@ -38,7 +48,7 @@ impl Put {
 pub struct Get {
     /// What `put` printed
     link: Link,
-    /// Where to put the file or folder. An interrupted `get` resumes there
+    /// Where to put the file or folder, or - for standard output
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
     #[command(flatten)]
@@ -48,6 +58,9 @@ pub struct Get {
 impl Get {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { link, output, access } = self;
+        if output.as_os_str() == STANDARD_STREAM {
+            return access.run(async |client| print(client, &link).await).await;
+        }
         access
             .run(async |client| Ok(client.reader().get(&link, &output, show("fetching")).await?))
             .await?;
@@ -55,6 +68,20 @@ impl Get {
         let text = format!("{path}: {}, verified", ByteSize(bytes));
         console.report(&json!({ "path": path, "bytes": bytes }), text)
     }
+}
+
+async fn print(client: &Client, link: &Link) -> Result<()> {
+    let Link::File(file) = link else { bail!("this link names a folder: give -o a path") };
+    let (mut pieces, mut stdout) =
+        (client.reader().read(file, 0..file.bytes()), tokio::io::stdout());
+    while let Some(piece) = pieces.try_next().await? {
+        let write = async { stdout.write_all(&piece).await.and(stdout.flush().await) };
+        match write.await {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            written => written.context("cannot write to standard output")?,
+        }
+    }
+    Ok(())
 }
 
 fn show(doing: &'static str) -> impl Fn(Progress) {

@@ -11,8 +11,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_client::Client;
-use sectionstore_protocol::Ticket;
 use sectionstore_protocol::codec::WordError;
+use sectionstore_protocol::{Grant, Ticket};
 
 use crate::console::note;
 use crate::secret;
@@ -60,20 +60,23 @@ pub struct Access {
     #[arg(long, env = "SECTIONSTORE_TICKET", hide_env_values = true)]
     ticket: String,
     /// Where to remember the verified map [default: your cache folder]
-    #[arg(long, value_name = "DIR", env = "SECTIONSTORE_MAP_DIR", display_order = 99)]
+    #[arg(long, value_name = "DIR", env = "SECTIONSTORE_MAP_DIR", hide_env_values = true)]
     map_dir: Option<PathBuf>,
 }
 
 impl Access {
+    pub fn ticket(&self) -> Result<Ticket> {
+        parse("ticket", &self.ticket)
+    }
+
     /// Runs `work` with a client, and saves the client's map however the work ends.
     /// Gives none if the user interrupts it.
     pub async fn run_until_interrupted<T>(
         &self,
         work: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<Option<T>> {
-        let ticket: Ticket = parse("ticket", &self.ticket)?;
         let mut interrupts = Interrupts::catch()?;
-        let client = Client::connect(&ticket, self.map_dir().as_deref()).await?;
+        let client = Client::connect(&self.ticket()?, self.map_dir().as_deref()).await?;
         let result = tokio::select! {
             result = work(&client) => result.map(Some),
             () = interrupts.next() => Ok(None),
@@ -104,7 +107,7 @@ pub struct Permission {
 }
 
 impl Permission {
-    pub fn grant(&self) -> Result<sectionstore_protocol::Grant> {
+    pub fn grant(&self) -> Result<Grant> {
         parse("grant", &self.grant)
     }
 }

@@ -156,16 +156,15 @@ impl Client {
         self.look(Machine::stats).await
     }
 
-    /// A ticket that names elders of today, from all over the address space, and no checkpoint.
+    /// A ticket that names adults of today, from all over the address space, and no checkpoint.
     pub async fn ticket(&self) -> Result<Ticket, Error> {
         let sections = self.sections().await?;
         let book = self.book().await?;
-        let elders: Vec<Peer> = (sections.iter())
-            .flat_map(|s| s.authority.seats.iter().filter(|seat| s.is_present(seat)))
-            .filter_map(|seat| Some(book.get(&seat.key)?.peer.clone()))
+        let adults: Vec<Peer> = (sections.iter().flat_map(|section| section.adults()))
+            .filter_map(|(_, member)| Some(book.get(&member.key)?.peer.clone()))
             .collect();
-        let count = elders.len().min(TICKET_PEERS);
-        let peers = (0..count).map(|i| elders[i * elders.len() / count].clone()).collect();
+        let count = adults.len().min(TICKET_PEERS);
+        let peers = (0..count).map(|i| adults[i * adults.len() / count].clone()).collect();
         Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: Vec::new() })
     }
 

@@ -19,7 +19,7 @@ const SOCKET: &str = "dev.sock";
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Gives all nodes, once they have been started.
+    /// Gives all nodes.
     List,
     /// Starts the gateways.
     Open,

@@ -14,16 +14,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use sectionstore_node::Status;
-use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::{Invite, Peer, Reach, Zone};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Duration, sleep, timeout};
 
 use super::control::{self, Answer, Request};
-use super::roster::{Gateway, Home, Node, Roster, State, last_words};
-use super::{POLL, process};
+use super::process;
+use super::roster::{Gateway, Home, Node, Roster};
 use crate::console::note;
 use crate::signals::Interrupts;
 use crate::steward::Steward;
@@ -70,7 +68,8 @@ pub async fn run(home: Home, owner: Option<u32>) -> Result<()> {
 impl Keeper {
     async fn serve(&mut self, listener: UnixListener, owner: Option<u32>) -> Result<()> {
         let mut children = signal(SignalKind::child())?;
-        self.start_up().await?;
+        // A new network lists no node yet, and has only its founder.
+        self.start_nodes(&Vec::from_iter(0..self.roster.nodes.len().max(1)), None)?;
         while self.home.roster().exists()
             && owner.is_none_or(|owner| owner == std::os::unix::process::parent_id())
         {
@@ -93,24 +92,6 @@ impl Keeper {
             }
         }
         Ok(())
-    }
-
-    /// Starts the nodes that exist, at first only the founder. The others' invites must name a
-    /// member that is up, and it may have found its port taken.
-    async fn start_up(&mut self) -> Result<()> {
-        let existing: Vec<_> = (0..self.roster.nodes.len().max(1)).collect();
-        self.start_nodes(&existing, None)?;
-        self.save()?;
-        while self.members().is_empty() {
-            if !self.roster.nodes.iter().any(|node| node.process.exists()) {
-                bail!("no node starts: {}", last_words(&self.roster.nodes[0].process.log));
-            }
-            sleep(POLL).await;
-            self.look_around()?;
-        }
-        self.look_around()?;
-        let missing: Vec<_> = (existing.len()..self.roster.settings.nodes).collect();
-        self.start_nodes(&missing, None).map(drop)
     }
 
     async fn answer(&mut self, request: Request, mut stream: UnixStream) {
@@ -218,15 +199,10 @@ impl Keeper {
     /// Some members that run, chosen by the last digits of their addresses: evenly over sections
     /// and ages, and mostly the same ones each time.
     fn members(&self) -> Vec<Peer> {
-        let mut nodes: Vec<_> =
-            self.roster.nodes.iter().filter(|node| node.process.state == State::Running).collect();
+        let mut nodes = Vec::from_iter(&self.roster.nodes);
         nodes.sort_unstable_by_key(|node| node.address.get(48..));
         let as_member = |node: &Node| {
-            // There is no status, or the last run's, until the node has started.
-            let status = Status::read(&node.process.dir).ok().filter(|status| {
-                status.pid == node.process.pid
-                    && matches!(status.standing, Standing::Adult | Standing::Elder)
-            })?;
+            let status = node.as_adult()?;
             let reach = Arc::new(Reach { sockets: status.sockets, relay: None });
             Some(Peer { key: status.key.parse().ok()?, reach })
         };

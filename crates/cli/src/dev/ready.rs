@@ -1,6 +1,6 @@
-//! Waiting until a local network is fit for use, by asking it as any client would.
+//! Waiting until a local network is fit for use: by its nodes' own word, and then as any client sees it.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::Client;
@@ -16,7 +16,7 @@ use crate::console;
 /// Far longer than any one step of growing takes, also on a busy laptop.
 const STALL: Duration = Duration::from_secs(120);
 /// Between looks at the map, each of which costs a node of every section a little work.
-const INTERVAL: Duration = Duration::from_millis(200);
+const INTERVAL: Duration = Duration::from_millis(100);
 /// A map that takes longer is likely to be stuck on a node that has been paused.
 const LOOK: Duration = Duration::from_secs(15);
 const WELCOME: &str = "Hello from Sectionstore.\n";
@@ -24,44 +24,60 @@ const WELCOME: &str = "Hello from Sectionstore.\n";
 /// Waits until these nodes are adults and their sections have the elders that they should.
 /// A node that is killed or paused meanwhile is no longer waited for. Gives the sections.
 pub async fn adults(home: &Home, nodes: &[Node]) -> Result<Vec<Section>> {
-    let client = Client::connect(&Roster::load(home)?.ticket.parse()?, None).await?;
     let bar = console::progress("{spinner} {pos} of {len} nodes are adults {wide_bar} {elapsed}");
     bar.set_length(nodes.len() as u64);
+    let mut waiting = running(home, nodes)?;
     let mut deadline = Instant::now() + STALL;
-    loop {
-        // A failed look is as good as an empty map: the network may be just starting.
-        let sections = timeout(LOOK, client.sections()).await.ok().and_then(Result::ok);
-        let (roster, sections) = (Roster::load(home)?, sections.unwrap_or_default());
-        let adults = adults_of(&sections, client.network().params());
-        let nodes = nodes.iter().map(|node| &roster.nodes[node.index]);
-        for node in nodes.clone() {
-            check(&node.process).with_context(|| format!("node {} has failed", node.index))?;
-        }
-        let mut running = nodes.clone().filter(|node| node.process.state == State::Running);
-        let Some(late) = running.find(|node| adults.get(&node.address) != Some(&true)) else {
-            client.close().await;
-            return Ok(sections);
-        };
-        let grown = nodes.filter(|node| adults.contains_key(&node.address)).count() as u64;
-        if grown > bar.position() {
-            bar.set_position(grown);
+    while let Some(late) = waiting.first() {
+        pause(late, deadline).await?;
+        let before = waiting.len();
+        waiting = running(home, &waiting)?;
+        waiting.retain(|node| node.as_adult().is_none());
+        if waiting.len() < before {
             deadline = Instant::now() + STALL;
         }
-        let log = late.process.log.display();
-        ensure!(Instant::now() < deadline, "node {} does not get ready: see {log}", late.index);
-        sleep(INTERVAL).await;
+        bar.set_position((nodes.len() - waiting.len()) as u64);
+    }
+
+    let client = Client::connect(&Roster::load(home)?.ticket.parse()?, None).await?;
+    loop {
+        // A failed look is as good as an empty map: there will be another.
+        let sections = timeout(LOOK, client.sections()).await.ok().and_then(Result::ok);
+        let sections = sections.unwrap_or_default();
+        let settled = settled_adults(&sections, client.network().params());
+        match running(home, nodes)?.iter().find(|node| !settled.contains(&node.address)) {
+            Some(late) => pause(late, deadline).await?,
+            None => {
+                client.close().await;
+                return Ok(sections);
+            }
+        }
     }
 }
 
-/// Every adult's address, and whether its section has settled. Until its handovers are done, a
-/// section may have so few elders that it cannot lose one.
-fn adults_of(sections: &[Section], params: &Params) -> HashMap<String, bool> {
-    let mut adults = HashMap::new();
-    for section in sections {
-        let settled = section.due_handover(params).is_none() && section.due_split(params).is_none();
-        adults.extend(section.adults().map(|(address, _)| (address.to_string(), settled)));
+/// Those of `nodes` that run now. It is an error if one has failed.
+fn running(home: &Home, nodes: &[Node]) -> Result<Vec<Node>> {
+    let roster = Roster::load(home)?;
+    let nodes = nodes.iter().filter_map(|node| roster.nodes.get(node.index));
+    for node in nodes.clone() {
+        check(&node.process).with_context(|| format!("node {} has failed", node.index))?;
     }
-    adults
+    Ok(nodes.filter(|node| node.process.state == State::Running).cloned().collect())
+}
+
+async fn pause(late: &Node, deadline: Instant) -> Result<()> {
+    let log = late.process.log.display();
+    ensure!(Instant::now() < deadline, "node {} does not get ready: see {log}", late.index);
+    sleep(INTERVAL).await;
+    Ok(())
+}
+
+/// Until its handovers are done, a section may have so few elders that it cannot lose one.
+fn settled_adults(sections: &[Section], params: &Params) -> HashSet<String> {
+    (sections.iter())
+        .filter(|s| s.due_handover(params).is_none() && s.due_split(params).is_none())
+        .flat_map(|section| section.adults().map(|(address, _)| address.to_string()))
+        .collect()
 }
 
 fn check(process: &Process) -> Result<()> {

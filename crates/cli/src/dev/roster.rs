@@ -4,6 +4,8 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use sectionstore_node::Status;
+use sectionstore_protocol::node::Standing;
 use serde::{Deserialize, Serialize};
 
 use crate::console::{program, quoted};
@@ -148,6 +150,17 @@ pub enum State {
 impl Process {
     pub fn exists(&self) -> bool {
         matches!(self.state, State::Running | State::Paused)
+    }
+}
+
+impl Node {
+    /// Its status, if it runs and takes itself for an adult.
+    pub fn as_adult(&self) -> Option<Status> {
+        let Process { pid, dir, state, .. } = &self.process;
+        // There is no status, or the last run's, until the node has started.
+        let status = (*state == State::Running).then(|| Status::read(dir).ok())??;
+        let is_adult = matches!(status.standing, Standing::Adult | Standing::Elder);
+        (status.pid == *pid && is_adult).then_some(status)
     }
 }
 

@@ -60,6 +60,10 @@ fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
     let checkpointed = publisher.run(&format!("checkpoint --ticket {fresh} --grant grant"))?;
     reader.run(&format!("get {link} -o scan --ticket {checkpointed}"))?;
     assert_eq!(fs::read(reader.path("scan"))?, fs::read(publisher.path("scan"))?);
+    assert_eq!(reader.run(&format!("get {link} -o - --ticket {fresh}"))?, "a page of the census");
+    let mut piped = publisher.command(&format!("put - --ticket {fresh} --grant grant"));
+    let printed = piped.stdin(fs::File::open(publisher.path("scan"))?).output()?.stdout;
+    assert_eq!(printed, format!("{link}\n").as_bytes());
     reader.run(&format!("audit --histories-only --ticket {checkpointed}"))?;
 
     let gateway =
