@@ -47,9 +47,7 @@ impl Churn {
 
     /// Runs the seed, and counts what happened during the churn. Panics if a promise is broken.
     pub fn run(&self, seed: u32, detail: Detail) -> Tally {
-        let setup = Setup { seed, detail, zones: 20, ..Setup::new(seed) };
-        let mut world = World::new(setup.sections(self.elders, self.split_at, self.merge_at));
-        self.grow(&mut world);
+        let mut world = self.grown(seed, detail);
         let mut tally = Tally::default();
         tally.add("at the start: sections", world.sections().len() as u64);
         tally.add("at the start: nodes", world.nodes().len() as u64);
@@ -57,24 +55,10 @@ impl Churn {
         let (start, mut load) = (world.now(), Load::new(&mut world, 8));
         let (mut departures, mut leaving) = (Vec::new(), Vec::new());
         for _ in 0..self.minutes * 60 {
-            let nodes = world.nodes();
-            let node = nodes[world.dice.usize(..nodes.len())];
-            departures.push((world.now(), node));
-            if world.dice.bool() {
-                world.kill(node);
-            } else {
-                world.leave(node);
-                leaving.push(node);
-            }
-            (0..self.joins).for_each(|_| _ = world.add_node());
+            departures.push((world.now(), self.turn_over(&mut world, &mut leaving)));
             (0..self.operations).for_each(|_| _ = load.begin_one(&mut world));
             world.run_for(secs(1));
-            let has_left = |node: &mut HostId| world.standing(*node) == Some(Standing::Left);
-            leaving
-                .extract_if(.., has_left)
-                .collect::<Vec<_>>()
-                .iter()
-                .for_each(|n| world.kill(*n));
+            stop_leavers(&mut world, &mut leaving);
         }
         tally.add_entries(world.history().since(start));
         count_overlaps(&world, start, &departures, &mut tally);
@@ -85,6 +69,28 @@ impl Churn {
         tally.add("simulated: seconds", world.now().0.as_secs());
         tally.add("simulated: events", world.events());
         tally
+    }
+
+    /// A calm network of the wanted size.
+    pub(crate) fn grown(&self, seed: u32, detail: Detail) -> World {
+        let setup = Setup { seed, detail, zones: 20, ..Setup::new(seed) };
+        let mut world = World::new(setup.sections(self.elders, self.split_at, self.merge_at));
+        self.grow(&mut world);
+        world
+    }
+
+    /// One second's comings and goings. Gives the node that goes, and lists it if it asks to.
+    pub(crate) fn turn_over(&self, world: &mut World, leaving: &mut Vec<HostId>) -> HostId {
+        let nodes = world.nodes();
+        let node = nodes[world.dice.usize(..nodes.len())];
+        if world.dice.bool() {
+            world.kill(node);
+        } else {
+            world.leave(node);
+            leaving.push(node);
+        }
+        (0..self.joins).for_each(|_| _ = world.add_node());
+        node
     }
 
     /// Adds nodes a little faster than they are admitted, so as not to pass the goal by much.
@@ -110,6 +116,13 @@ impl std::fmt::Display for Churn {
         write!(f, "--operations {operations} --elders {elders} ")?;
         write!(f, "--split-at {split_at} --merge-at {merge_at}")
     }
+}
+
+/// Stops those of the `leaving` that have left.
+pub(crate) fn stop_leavers(world: &mut World, leaving: &mut Vec<HostId>) {
+    let has_left = |node: &mut HostId| world.standing(*node) == Some(Standing::Left);
+    let left: Vec<_> = leaving.extract_if(.., has_left).collect();
+    left.into_iter().for_each(|node| world.kill(node));
 }
 
 fn count_overlaps(world: &World, start: Time, departures: &[(Time, HostId)], tally: &mut Tally) {

@@ -27,6 +27,7 @@ mod host;
 pub mod liar;
 mod link;
 mod load;
+pub mod maps;
 mod message;
 mod queue;
 mod scheme;

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use clap::{Parser, Subcommand};
-use sectionstore_sim::{Churn, Detail, Tally, chaos};
+use sectionstore_sim::{Churn, Detail, Tally, chaos, maps};
 
 /// Drives the Sectionstore protocol from seeds, and checks its promises at every step.
 ///
@@ -35,6 +35,8 @@ enum Run {
     Sweep,
     /// A large network that grows while a node leaves every second.
     Churn(Churn),
+    /// What maps cost in such a network: in the background, when stale, and from a checkpoint.
+    Maps(Churn),
 }
 
 impl Run {
@@ -42,6 +44,7 @@ impl Run {
         match self {
             Self::Sweep => chaos::run(seed, detail),
             Self::Churn(churn) => churn.run(seed, detail),
+            Self::Maps(churn) => maps::run(&churn, seed, detail),
         }
     }
 
@@ -50,6 +53,7 @@ impl Run {
         let run = match self {
             Self::Sweep => "sweep".into(),
             Self::Churn(churn) => format!("churn {churn}"),
+            Self::Maps(churn) => format!("maps {churn}"),
         };
         format!("cargo run --profile sim --bin sim -- {run} --seed {seed}")
     }
