@@ -25,4 +25,6 @@ When it heals, their reports meet before their probes return, a quorum agrees, a
 elder that suspects more than f seats starts all counts again. It could not have decided anything meanwhile.
 
 **Wait for the stragglers** (from Rapid). A verdict on an adult waits up to four more probes while others are suspected
-but not yet due, so that a neighbourhood leaves in one entry. Verdicts on elders never wait.
+but not yet due, so that a neighbourhood leaves in one entry. At first verdicts on elders never waited. Scenario 36 then
+took five entries, one for each dead elder and one for the rest, and the handover came no sooner, as it needs all of them
+gone. Now they wait for other suspected elders, and for nobody else.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::hex_newtype;
 
 /// A point in the space that chunks and nodes share.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address(pub [u8; 32]);
 hex_newtype!(Address);
 

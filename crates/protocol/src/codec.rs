@@ -6,7 +6,10 @@ use serde::de::DeserializeOwned;
 
 /// Encodes a value. Hashes and signatures are taken over this encoding.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types always encode")
+    // Measuring first is several times faster than growing a vector byte by byte.
+    let mut bytes = vec![0; encoded_len(value)];
+    postcard::to_slice(value, &mut bytes).expect("our types always encode");
+    bytes
 }
 
 /// The length of [`encode`]'s result, without building it.
@@ -92,9 +95,25 @@ macro_rules! word {
 }
 pub(crate) use word;
 
-/// Implements `Display` and `FromStr` as 64 hex digits, and `Debug` as the first 8.
+/// Implements `Display` and `FromStr` as 64 hex digits, `Debug` as the first 8, and their order.
 macro_rules! hex_newtype {
     ($type:ty) => {
+        /// The order of the bytes. The first eight nearly always decide, without a call to `memcmp`.
+        impl Ord for $type {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let leading = |bytes: &[u8; 32]| u64::from_be_bytes(bytes.as_chunks().0[0]);
+                leading(&self.0).cmp(&leading(&other.0)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $type {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+
         impl std::fmt::Display for $type {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 f.pad(&blake3::Hash::from(self.0).to_hex())

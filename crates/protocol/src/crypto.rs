@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, hex_newtype};
 
 /// A BLAKE3 hash of anything but a chunk.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hash(pub [u8; 32]);
 hex_newtype!(Hash);
 
@@ -17,12 +17,16 @@ impl Hash {
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
         // Keyed, so that no such hash is ever the address of a chunk.
         const KEY: &[u8; 32] = b"sectionstore structured hash v1.";
-        Self(blake3::keyed_hash(KEY, &codec::encode(&(purpose, value))).into())
+        let hash = |bytes: &[u8]| Self(blake3::keyed_hash(KEY, bytes).into());
+        // Most values are small, and need no allocation.
+        let (value, mut small) = ((purpose, value), [0; 256]);
+        postcard::to_slice(&value, &mut small)
+            .map_or_else(|_| hash(&codec::encode(&value)), |b| hash(b))
     }
 }
 
 /// An Ed25519 public key. A node's is also its identity on the transport.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PublicKey(pub [u8; 32]);
 hex_newtype!(PublicKey);
 

@@ -232,17 +232,20 @@ impl Liveness {
             self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
         let patience =
             |key: &PublicKey| if seated(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER };
-        let undecided = self.watches.iter().any(|(k, w)| w.is_suspect() && w.counted < patience(k));
-        let overdue = |(key, watch): (&PublicKey, &Watch)| {
-            !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR
+        let undecided =
+            self.watches.iter().filter(|(k, w)| w.is_suspect() && w.counted < patience(k));
+        let undecided: Vec<_> = undecided.map(|(key, _)| seated(key)).collect();
+        let overdue = (self.watches.iter())
+            .any(|(key, watch)| !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR);
+        // An elder's verdict waits only for other elders, as no handover can succeed before theirs.
+        let release = |key: &PublicKey| {
+            overdue || if seated(key) { !undecided.contains(&true) } else { undecided.is_empty() }
         };
-        let release = !undecided || self.watches.iter().any(overdue);
         for (key, watch) in &mut self.watches {
             if cut_off {
                 watch.counted = 0;
             }
-            let unreachable =
-                watch.counted >= patience(key) && (watch.unreachable || release || seated(key));
+            let unreachable = watch.counted >= patience(key) && (watch.unreachable || release(key));
             self.changed |= unreachable != watch.unreachable;
             watch.unreachable = unreachable;
         }

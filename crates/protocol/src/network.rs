@@ -155,7 +155,13 @@ impl Network {
         statement: &S,
         signature: &Signature,
     ) -> bool {
-        self.0.scheme.verify(key, &self.digest(statement), signature)
+        self.verifier(statement)(key, signature)
+    }
+
+    /// [`Self::verify`] for many signatures on one statement, which is hashed only once.
+    pub fn verifier<S: Statement>(&self, statement: &S) -> impl Fn(&PublicKey, &Signature) -> bool {
+        let (scheme, digest) = (self.0.scheme, self.digest(statement));
+        move |key, signature| scheme.verify(key, &digest, signature)
     }
 
     fn digest<S: Statement>(&self, statement: &S) -> Hash {

@@ -40,8 +40,6 @@ pub struct Churn {
 }
 
 impl Churn {
-    /// The network grows by this part of itself each second.
-    const GROWTH: usize = 16;
     /// A split this soon after a member has gone was prepared while the section dealt with that.
     const SOON: Duration = secs(20);
 
@@ -93,13 +91,13 @@ impl Churn {
         node
     }
 
-    /// Adds nodes a little faster than they are admitted, so as not to pass the goal by much.
+    /// Adds nodes in waves, which get smaller towards the goal so as not to pass it by much.
     fn grow(&self, world: &mut World) {
-        while world.history().sections().len() < self.sections {
+        while let missing @ 1.. = self.sections.saturating_sub(world.sections().len()) {
             let nodes = world.nodes();
-            let waiting = nodes.iter().filter(|node| !world.is_adult(**node)).count();
-            for _ in waiting..nodes.len().div_ceil(Self::GROWTH) {
-                world.add_node();
+            if nodes.iter().filter(|node| !world.is_adult(**node)).count() <= nodes.len() / 100 {
+                let wave = nodes.len() * missing / self.sections / 3;
+                (0..=wave.max(nodes.len() / 100)).for_each(|_| _ = world.add_node());
             }
             world.run_for(secs(1));
             assert!(world.now().0 < secs(3600), "the network has stopped growing");

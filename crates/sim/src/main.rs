@@ -8,6 +8,10 @@ use std::thread;
 use clap::{Parser, Subcommand};
 use sectionstore_sim::{Churn, Detail, Tally, chaos, maps};
 
+/// A large run spends a fifth of its time in the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Drives the Sectionstore protocol from seeds, and checks its promises at every step.
 ///
 /// Build it with `--profile sim`: as fast as a release, and one failing seed does not end the rest.

@@ -1,6 +1,7 @@
 //! Entries, and the votes that certify them.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -75,10 +76,43 @@ impl Authority {
         if signatures.len() < self.quorum() {
             return Err(BadCertificate::NoQuorum);
         }
+        let verify = network.verifier(statement);
         let genuine = signatures.iter().all(|(index, signature)| {
-            self.seat(*index).is_some_and(|seat| network.verify(&seat.key, statement, signature))
+            self.seat(*index).is_some_and(|seat| verify(&seat.key, signature))
         });
         genuine.then_some(()).ok_or(BadCertificate::Forged)
+    }
+}
+
+/// An [`Authority`] that is shared, and whose id is worked out once: every vote and header needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "Authority")]
+pub struct Term(Arc<(Hash, Authority)>);
+
+impl Term {
+    /// [`Authority::id`], at no cost.
+    pub fn id(&self) -> Hash {
+        self.0.0
+    }
+}
+
+impl From<Authority> for Term {
+    fn from(authority: Authority) -> Self {
+        Self(Arc::new((authority.id(), authority)))
+    }
+}
+
+impl Deref for Term {
+    type Target = Authority;
+
+    fn deref(&self) -> &Authority {
+        &self.0.1
+    }
+}
+
+impl Serialize for Term {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Authority::serialize(self, serializer)
     }
 }
 
@@ -106,7 +140,7 @@ pub struct Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     /// Who decides this entry: the authority of the parent state.
-    pub authority: Arc<Authority>,
+    pub authority: Term,
     /// The entry's number.
     pub generation: Generation,
     /// The entry before it, or the network's id.
@@ -120,7 +154,8 @@ pub struct Header {
 impl Header {
     /// The entry's hash. Certificates differ between elders, so they are not part of it.
     pub fn hash(&self) -> Hash {
-        Hash::of("entry", self)
+        let Self { authority, generation, parent, change, outcomes } = self;
+        Hash::of("entry", &(authority.id(), generation, parent, change, outcomes))
     }
 
     /// The slot that this entry fills.

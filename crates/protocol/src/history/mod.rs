@@ -19,7 +19,7 @@ mod tests;
 pub use change::{Batch, Change, Equivocation, Finding, Join, Petition, Ready, Report, Wish};
 pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
-    SeatIndex, SignedVote, Slot, Vote, VoteKind,
+    SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
 pub use rules::Invalid;
 pub use state::{Departure, Mark, Member, Role, Section, State};

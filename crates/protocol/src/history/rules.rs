@@ -205,7 +205,7 @@ impl Section {
 
     fn install(&self, next: &mut State, prefix: Prefix, seats: Vec<Seat>) {
         let (since, origin) = (next.generation, self.head());
-        next.authority = Arc::new(Authority { prefix, since, origin, seats });
+        next.authority = Authority { prefix, since, origin, seats }.into();
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Certified, Finding, Generation, Outcome, Seat, Slot};
+use super::{Authority, Certified, Finding, Generation, Outcome, Seat, Slot, Term};
 use crate::network::HOLDERS;
 use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Zone};
 
@@ -65,7 +65,7 @@ pub struct State {
     /// The number of the last entry.
     pub generation: Generation,
     /// The sitting elders, and the prefix.
-    pub authority: Arc<Authority>,
+    pub authority: Term,
     /// For each bit of the prefix, the split that made it (named by that entry's parent).
     pub splits: Vec<Hash>,
     /// Newcomers and adults.
@@ -265,7 +265,7 @@ impl Section {
         let authority = Authority { prefix: Prefix::ROOT, since: 0, origin: network.id(), seats };
         let state = State {
             generation: 0,
-            authority: Arc::new(authority),
+            authority: authority.into(),
             splits: Vec::new(),
             members: [(address, Member { key, role: Role::Adult, since: 0, zone })].into(),
             departures: BTreeSet::new(),

@@ -4,9 +4,8 @@
 //! address that it covers. Whatever anyone accepts afterwards must be one of those entries.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use sectionstore_protocol::history::{Authority, Change, Draft, Entry, Section, Slot};
+use sectionstore_protocol::history::{Change, Draft, Entry, Section, Slot, Term};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Time};
 
 use super::{Verdict, Violation, ensure};
@@ -38,7 +37,7 @@ pub struct History {
     decisions: Vec<Decision>,
     entries: BTreeSet<Hash>,
     /// Every term but the founder's, who needs nobody's vote.
-    terms: BTreeMap<Hash, Arc<Authority>>,
+    terms: BTreeMap<Hash, Term>,
     /// The value of each slot, and the first moment at which it had a quorum of precommits.
     certified: BTreeMap<Slot, (Hash, Time)>,
 }

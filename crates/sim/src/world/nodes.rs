@@ -100,14 +100,15 @@ impl World {
         self.watch_service(id);
     }
 
-    /// A ticket that names a few honest members who are running.
+    /// A ticket that names a few honest members, and ones that are running if there are enough.
     pub fn ticket(&mut self) -> Ticket {
-        let start = self.rng.usize(..self.hosts.len());
-        let members = self.hosts[start..]
-            .iter()
-            .chain(&self.hosts[..start])
-            .filter(|host| host.liar.is_none() && host.node().is_some() && self.is_member(host.id));
-        let peers = members.take(Self::TICKET_PEERS).map(|host| self.peer(host.id)).collect();
+        let (before, after) = self.hosts.split_at(self.rng.usize(..self.hosts.len()));
+        let members = (after.iter().chain(before)).filter(|host| {
+            host.volunteer.is_some() && host.liar.is_none() && self.is_member(host.id)
+        });
+        let running = members.clone().filter(|host| host.process.is_some());
+        let named = running.chain(members.filter(|host| host.process.is_none()));
+        let peers = named.take(Self::TICKET_PEERS).map(|host| self.peer(host.id)).collect();
         Ticket { peers, ..self.cast.ticket() }
     }
 

@@ -1,11 +1,10 @@
 //! The genuine votes of one slot: each elder's first for each round and step.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use arc_malachitebft_core_consensus::MAX_FUTURE_ROUND_LOOKAHEAD;
 
-use crate::history::{Authority, Certified, Equivocation, SignedVote, Slot, VoteKind};
+use crate::history::{Certified, Equivocation, SignedVote, Slot, Term, VoteKind};
 use crate::{Network, PublicKey};
 
 /// Whether `round` is so far ahead of `current` that one elder's word for it takes no memory.
@@ -22,7 +21,7 @@ pub fn voters<'a>(votes: impl IntoIterator<Item = &'a SignedVote>) -> BTreeSet<P
 pub struct Ballots {
     /// The slot.
     pub slot: Slot,
-    authority: Arc<Authority>,
+    authority: Term,
     rounds: BTreeMap<u32, Vec<SignedVote>>,
     caught: BTreeSet<PublicKey>,
     evidence: Vec<Equivocation>,
@@ -30,7 +29,7 @@ pub struct Ballots {
 
 impl Ballots {
     /// No votes yet.
-    pub fn new(slot: Slot, authority: Arc<Authority>) -> Self {
+    pub fn new(slot: Slot, authority: Term) -> Self {
         let (rounds, caught, evidence) = Default::default();
         Self { slot, authority, rounds, caught, evidence }
     }

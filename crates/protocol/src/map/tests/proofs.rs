@@ -107,7 +107,7 @@ fn s22_an_early_elders_precommit_from_a_failed_round_is_no_certificate() {
     let vote: Vote = entry.certified.precommit();
     let precommits = BTreeMap::from([(0, network.sign(&founder, &vote))]);
 
-    let offer = |authority: &Arc<Authority>| {
+    let offer = |authority: &crate::history::Term| {
         let mut certified = Certified::clone(&entry.certified);
         certified.header.authority = authority.clone();
         certified.certificate.precommits = precommits.clone();
