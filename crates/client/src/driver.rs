@@ -39,7 +39,7 @@ pub(crate) struct Driver {
     /// Counts down from the top, as the machine's own calls count up.
     last_call: u64,
     map_file: Option<MapFile>,
-    saved_corrections: u64,
+    saved_proof_bytes: u64,
     saving: JoinSet<()>,
     closing: bool,
 }
@@ -55,7 +55,7 @@ impl Driver {
             calls: HashMap::new(),
             last_call: u64::MAX,
             map_file,
-            saved_corrections: 0,
+            saved_proof_bytes: 0,
             saving: JoinSet::new(),
             closing: false,
         }
@@ -173,12 +173,12 @@ impl Driver {
     /// Starts to save the map if it may have changed, unless the last save is still under way.
     fn save(&mut self) {
         self.saving.try_join_next();
-        let corrections = self.machine.stats().corrections;
+        let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
-            && corrections != self.saved_corrections
+            && proof_bytes != self.saved_proof_bytes
             && self.saving.is_empty()
         {
-            self.saved_corrections = corrections;
+            self.saved_proof_bytes = proof_bytes;
             let saved = self.machine.saved();
             self.saving.spawn_blocking(move || file.save(&saved));
         }
