@@ -8,9 +8,11 @@ mod audit;
 mod bad_input;
 mod by_hand;
 mod dev;
+mod gateway;
 mod history;
 mod repair;
 mod shell;
+mod transfer;
 
 use sectionstore_lab::Network;
 

@@ -1,0 +1,136 @@
+//! The gateway, as curl sees it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use sectionstore_lab::{Address, Network, wait_until};
+use serde_json::Value;
+
+use crate::shell::Shell;
+use crate::start;
+use crate::transfer::{destroy, random};
+
+const CHUNK: usize = 64 * 1024;
+/// curl's exit code for a body that ends before its `Content-Length`.
+const PARTIAL_FILE: i32 = 18;
+
+struct Answer {
+    exit: Option<i32>,
+    status: String,
+    headers: String,
+    body: Vec<u8>,
+}
+
+struct Curl {
+    shell: Shell,
+    url: String,
+    token: String,
+}
+
+impl Curl {
+    fn at(network: &Network) -> Result<Self> {
+        let dev = network.dev()?;
+        let token = format!("Authorization: Bearer {}", dev.token);
+        Ok(Self { shell: Shell::of(network), url: dev.gateways[0].url.clone(), token })
+    }
+
+    fn ask(&self, path: &str, options: &[&str]) -> Result<Answer> {
+        let output = Command::new("curl")
+            .args(["-q", "-s", "--noproxy", "*", "-D", "headers", "-w", "%{stderr}%{http_code}"])
+            .args(options)
+            .arg(format!("{}{path}", self.url))
+            .current_dir(self.shell.path(""))
+            .output()
+            .context("this test needs curl")?;
+        Ok(Answer {
+            exit: output.status.code(),
+            status: String::from_utf8(output.stderr)?,
+            headers: fs::read_to_string(self.shell.path("headers"))?,
+            body: output.stdout,
+        })
+    }
+
+    /// Uploads `bytes`, and gives the path to read them at.
+    fn upload(&self, bytes: &[u8], options: &[&str]) -> Result<String> {
+        self.shell.write("upload", bytes);
+        let options = [&["-H", &self.token, "--data-binary", "@upload"], options].concat();
+        let saved = self.ask("/upload", &options)?;
+        assert_eq!(saved.status, "201", "{}", saved.text());
+        let answer: Value = serde_json::from_slice(&saved.body)?;
+        Ok(format!("/a/{}", answer["address"].as_str().context("no address")?))
+    }
+}
+
+impl Answer {
+    fn header(&self, name: &str) -> &str {
+        let value =
+            self.headers.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
+        value.unwrap_or_else(|| panic!("no {name} in {}", self.headers))
+    }
+
+    fn text(&self) -> String {
+        String::from_utf8_lossy(&self.body).into_owned()
+    }
+}
+
+#[test]
+fn curl_uploads_reads_ranges_and_browses() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 64");
+    let (curl, bytes) = (Curl::at(&network)?, [&b"%PDF-1.7\n"[..], &random(30 * CHUNK)].concat());
+    let path = curl.upload(&bytes, &[])?;
+    assert_eq!(curl.upload(&bytes, &["-H", "Transfer-Encoding: chunked"])?, path);
+    assert_eq!(format!("/a/{}", curl.shell.run("put upload")?), path);
+    assert_eq!(curl.ask("/upload", &["--data-binary", "@upload"])?.status, "401");
+
+    let whole = curl.ask(&path, &[])?;
+    assert!(whole.status == "200" && whole.body == bytes);
+    assert_eq!(whole.header("content-type"), "application/pdf");
+    assert_eq!(curl.ask(&path, &["-I"])?.header("content-length"), bytes.len().to_string());
+    let part = curl.ask(&path, &["-r", "65000-200000"])?;
+    assert!(part.status == "206" && part.body == bytes[65000..=200_000]);
+    assert_eq!(curl.ask(&path, &["-r", "9999999-"])?.status, "416");
+    let cached = format!("If-None-Match: {}", whole.header("etag"));
+    assert_eq!(curl.ask(&path, &["-H", &cached])?.status, "304");
+    let empty = curl.ask(&curl.upload(b"", &[])?, &[])?;
+    assert!(empty.status == "200" && empty.header("content-length") == "0");
+
+    fs::create_dir_all(curl.shell.path("box/a b"))?;
+    curl.shell.write("box/a b/index.html", "<h1>Hello</h1>");
+    let folder = format!("/a/{}", curl.shell.run("put box")?);
+    assert!(curl.ask(&format!("{folder}/"), &[])?.text().contains("href=\"a%20b/\""));
+    let page = curl.ask(&format!("{folder}/a%20b/index.html"), &[])?;
+    assert!(page.text() == "<h1>Hello</h1>" && page.header("content-type") == "text/html");
+    assert_eq!(curl.ask(&format!("{folder}/missing"), &[])?.status, "404");
+
+    assert_eq!(curl.ask("/healthz", &[])?.status, "200");
+    assert!(curl.ask("/metrics", &[])?.text().contains("sectionstore_forks 0\n"));
+    wait_until("the page", || Ok(curl.ask("/", &[])?.text().contains("Nodes: 7.")))
+}
+
+#[test]
+fn curl_tells_malformed_from_not_found_from_unavailable() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 64 --cache-mib 0");
+    let (curl, bytes) = (Curl::at(&network)?, random(2 * CHUNK));
+    let [first, second] = [&bytes[..CHUNK], &bytes[CHUNK..]];
+    let (path, intact, lost) =
+        (curl.upload(&bytes, &[])?, curl.upload(first, &[])?, curl.upload(second, &[])?);
+    assert_eq!(curl.ask(&path[..path.len() - 1], &[])?.status, "400");
+    assert!(curl.ask(&path, &[])?.body == bytes);
+
+    let chunks = BTreeSet::from([Address::of(second)]);
+    network.await_copies(&chunks, 7)?;
+    destroy(&network, &chunks)?;
+    let cut = curl.ask(&path, &[])?;
+    assert!(cut.status == "200" && cut.exit == Some(PARTIAL_FILE) && cut.body == first);
+    wait_until("every node to deny it", || Ok(curl.ask(&lost, &[])?.status == "404"))?;
+    curl.shell.refuses(&format!("get {} -o lost", &lost["/a/".len()..]), "not found");
+
+    network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+    let unavailable = curl.ask(&intact, &[])?;
+    assert!(
+        unavailable.status == "503" && unavailable.header("retry-after").parse::<u32>().is_ok()
+    );
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! `put` and `get`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use sectionstore_lab::{Address, Content, Network, wait_for, wait_until};
+
+use crate::shell::Shell;
+use crate::start;
+
+pub fn random(len: usize) -> Vec<u8> {
+    Content::series(len as u64, 1, len as u64)[0].bytes().into()
+}
+
+/// Deletes every copy of `chunks`, until none is left for repair to spread again.
+pub fn destroy(network: &Network, chunks: &BTreeSet<Address>) -> Result<()> {
+    fn sweep(dir: &Path, chunks: &BTreeSet<Address>) -> Result<()> {
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                sweep(&entry.path(), chunks)?;
+            } else if entry.file_name().to_string_lossy().parse().is_ok_and(|a| chunks.contains(&a))
+            {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+    wait_until("the last copy to go", || {
+        network.nodes()?.iter().try_for_each(|node| sweep(&node.dir.join("chunks"), chunks))?;
+        Ok(network.census()?.chunks().is_disjoint(chunks))
+    })
+}
+
+#[test]
+fn files_and_folders_of_every_shape_come_back() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 1");
+    let shell = Shell::of(&network);
+    fs::create_dir_all(shell.path("scans/1940/empty folder"))?;
+    let mut files: Vec<_> = (0..60).map(|len| (format!("1940/page {len}"), random(len))).collect();
+    files.push(("large".into(), random(200_000)));
+    for (name, bytes) in &files {
+        shell.write(&format!("scans/{name}"), bytes);
+    }
+    let link = shell.run("put scans")?;
+    shell.run(&format!("get {link} -o copy"))?;
+    for (name, bytes) in &files {
+        assert!(fs::read(shell.path(&format!("copy/{name}")))? == *bytes, "{name}");
+    }
+    assert!(shell.path("copy/1940/empty folder").is_dir());
+    assert_eq!(shell.run("put copy")?, link, "the copy holds nothing else");
+
+    for len in [0, 1024, 1025] {
+        shell.write("file", random(len));
+        shell.run(&format!("get {} -o file-copy", shell.run("put file")?))?;
+        assert_eq!(fs::read(shell.path("file-copy"))?, random(len));
+    }
+    std::os::unix::fs::symlink("large", shell.path("scans/alias"))?;
+    shell.refuses("put scans", "symbolic link");
+    shell.refuses(&format!("get {link} -o file"), "in the way");
+    Ok(())
+}
+
+#[test]
+fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
+    const CHUNK: usize = 64 * 1024;
+    // The limits make each transfer take seconds, so that it can be caught half way.
+    let network =
+        start("--nodes 7 --elders 4 --chunk-kib 64 --download-limit 1MB --upload-limit 200KB");
+    let (shell, bytes) = (Shell::of(&network), random(128 * CHUNK));
+    let chunks: BTreeSet<_> = bytes.chunks(CHUNK).map(Address::of).collect();
+    shell.write("scan", &bytes);
+
+    let put = shell.spawn("put scan", "put.log");
+    wait_until("some chunks", || Ok(!network.census()?.chunks().is_disjoint(&chunks)))?;
+    assert!(!put.end(Signal::KILL)?.success());
+    assert!(!fs::read_to_string(shell.path("put.log"))?.contains("link1"));
+    let link = shell.run("put scan")?;
+    network.await_copies(&chunks, 7)?;
+
+    let line = format!("get {link} -o out/scan");
+    let get = shell.spawn(&line, "get.log");
+    let fetched = wait_for("some chunks on disk", || {
+        let partial =
+            fs::read(fs::read_dir(shell.path("out"))?.next().context("no file")??.path())?;
+        let found = &partial.chunks(CHUNK).map(Address::of).collect() & &chunks;
+        Some(found).filter(|found| !found.is_empty()).context("no chunk")
+    })?;
+    assert!(!get.end(Signal::KILL)?.success());
+    assert!(!shell.path("out/scan").exists());
+
+    // Only the partial file has these now.
+    destroy(&network, &fetched)?;
+    shell.run(&line)?;
+    assert!(fs::read(shell.path("out/scan"))? == bytes);
+    assert_eq!(fs::read_dir(shell.path("out"))?.count(), 1);
+    Ok(())
+}
