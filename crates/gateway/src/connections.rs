@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -13,8 +13,10 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_io_timeout::TimeoutStream;
 use tracing::{debug, warn};
+
+use crate::budget::Budget;
+use crate::socket::Socket;
 
 /// Further ones wait in the kernel's queue.
 const MAX_CONNECTIONS: usize = 8192;
@@ -27,12 +29,18 @@ const LINGER: Duration = Duration::from_secs(2);
 /// Accepting fails when the process has no more files, and a connection must end first.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
-pub(crate) async fn accept(listener: TcpListener, router: Router) -> Infallible {
+pub(crate) async fn accept(
+    listener: TcpListener,
+    router: Router,
+    budget: Arc<Budget>,
+) -> Infallible {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(converse(socket, router.clone()))),
+                Ok((stream, _)) => {
+                    connections.spawn(converse(stream, router.clone(), budget.clone()));
+                }
                 Err(error) => {
                     warn!("cannot accept a connection: {error}");
                     sleep(ACCEPT_PAUSE).await;
@@ -47,15 +55,14 @@ pub(crate) async fn accept(listener: TcpListener, router: Router) -> Infallible 
     }
 }
 
-async fn converse(socket: TcpStream, router: Router) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let mut socket = pin!(TimeoutStream::new(socket));
-    socket.as_mut().set_write_timeout_pinned(Some(STALL));
+async fn converse(stream: TcpStream, router: Router, budget: Arc<Budget>) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let mut socket = Socket::new(stream, budget);
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(STALL)
         .max_buf_size(CONNECTION_BYTES)
-        .serve_connection(TokioIo::new(socket.as_mut()), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router))
         .await;
     // Closing with unread input sends a reset, which could destroy the refusal of an upload
     // before the uploader has read it.

@@ -41,7 +41,7 @@ pub(crate) struct Content {
     reader: Reader,
     /// The window, and the chunk that is being sent.
     most_held_bytes: u64,
-    pub budget: Budget,
+    budget: Arc<Budget>,
     metrics: Arc<Metrics>,
 }
 
@@ -54,10 +54,10 @@ pub(crate) async fn get(
 }
 
 impl Content {
-    pub fn new(source: Arc<dyn Source>, buffer_mib: usize, metrics: Arc<Metrics>) -> Self {
+    pub fn new(source: Arc<dyn Source>, budget: Arc<Budget>, metrics: Arc<Metrics>) -> Self {
         let most_held_bytes = (WINDOW_BYTES + source.chunk_bytes()) as u64;
         let reader = Reader::new(source).with_window(WINDOW_BYTES);
-        Self { reader, most_held_bytes, budget: Budget::new(buffer_mib), metrics }
+        Self { reader, most_held_bytes, budget, metrics }
     }
 
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {

@@ -18,6 +18,7 @@ mod page;
 mod problem;
 mod range;
 mod routes;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -32,6 +33,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tracing::{error, warn};
 
+use crate::budget::Budget;
 use crate::metrics::Metrics;
 use crate::upload::Uploader;
 
@@ -79,9 +81,11 @@ pub async fn serve(
     };
     let metrics = Arc::new(Metrics::new());
     let (publish, map) = watch::channel(client.map().await?);
-    let router = routes::router(Arc::new(client.clone()), uploader, &config, map, metrics.clone());
+    let (source, budget) = (Arc::new(client.clone()), Arc::new(Budget::new(config.buffer_mib)));
+    let router =
+        routes::router(source, uploader, config.cache_mib, budget.clone(), map, metrics.clone());
     tokio::select! {
-        never = connections::accept(listener, router) => Ok(never),
+        never = connections::accept(listener, router, budget) => Ok(never),
         closed = keep_map_warm(&client) => closed,
         closed = watch_client(&client, &publish, &metrics) => closed,
     }

@@ -15,29 +15,31 @@ use sectionstore_protocol::map::Map;
 use tokio::sync::watch;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
+use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::content::{self, Content};
 use crate::metrics::{self, Metrics};
+use crate::page;
 use crate::problem::Problem;
 use crate::upload::Uploader;
-use crate::{Config, page};
 
 const NO_ROUTE: (StatusCode, &str) = (StatusCode::NOT_FOUND, "not found: records are at /a/LINK\n");
 
 pub(crate) fn router(
     source: Arc<dyn Source>,
     uploader: Option<Uploader>,
-    config: &Config,
+    cache_mib: usize,
+    budget: Arc<Budget>,
     map: watch::Receiver<Map>,
     metrics: Arc<Metrics>,
 ) -> Router {
-    let cache = Arc::new(Cache::new(source, config.cache_mib, metrics.clone()));
-    let content = Arc::new(Content::new(cache, config.buffer_mib, metrics.clone()));
+    let cache = Arc::new(Cache::new(source, cache_mib, metrics.clone()));
+    let content = Arc::new(Content::new(cache, budget.clone(), metrics.clone()));
     Router::new()
         .route("/", get(page::get).with_state(map))
-        .route("/a/{*path}", get(content::get).with_state(content.clone()))
+        .route("/a/{*path}", get(content::get).with_state(content))
         .route("/upload", post(upload).with_state((uploader.map(Arc::new), metrics.clone())))
-        .route("/metrics", get(report).with_state((content, metrics.clone())))
+        .route("/metrics", get(report).with_state((budget, metrics.clone())))
         .route("/healthz", get("ok\n"))
         .fallback(NO_ROUTE)
         .layer(middleware::from_fn_with_state(metrics, finish))
@@ -62,10 +64,8 @@ async fn upload(
     uploader.ok_or(Problem::ReadOnly)?.post(&headers, body, &metrics).await
 }
 
-async fn report(
-    State((content, metrics)): State<(Arc<Content>, Arc<Metrics>)>,
-) -> impl IntoResponse {
-    metrics.buffer_bytes.set(content.budget.leased_bytes() as i64);
+async fn report(State((budget, metrics)): State<(Arc<Budget>, Arc<Metrics>)>) -> impl IntoResponse {
+    metrics.buffer_bytes.set(budget.leased_bytes() as i64);
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.encode())
 }
 

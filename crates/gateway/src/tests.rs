@@ -25,6 +25,7 @@ const PNG: &[u8] = b"\x89PNG\r\n\x1a\n";
 struct Site {
     memory: Arc<Memory>,
     router: Router,
+    budget: Arc<Budget>,
     map: watch::Sender<Map>,
 }
 
@@ -33,10 +34,17 @@ impl Site {
         let memory = Memory::new(CHUNK);
         let uploader = Uploader::new(memory.publisher(), "secret", buffer_mib);
         let (map, seen) = watch::channel(Map::new(&Cast::new(Params::default()).network));
-        let config = Config { cache_mib, buffer_mib, uploads: None };
+        let budget = Arc::new(Budget::new(buffer_mib));
         let metrics = Arc::new(Metrics::new());
-        let router = routes::router(memory.clone(), Some(uploader), &config, seen, metrics);
-        Self { memory, router, map }
+        let router = routes::router(
+            memory.clone(),
+            Some(uploader),
+            cache_mib,
+            budget.clone(),
+            seen,
+            metrics,
+        );
+        Self { memory, router, budget, map }
     }
 
     /// Saves a file, and gives its path on the site.
@@ -55,16 +63,21 @@ impl Site {
         self.ask(&format!("GET {path}"), headers, b"").await
     }
 
-    /// All that comes back over a real connection, until the gateway closes it.
-    async fn over_tcp(&self, request: &[u8]) -> Vec<u8> {
+    /// Sends `request` over a real connection.
+    async fn send(&self, request: &[u8]) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        tokio::spawn(connections::accept(listener, self.router.clone()));
+        tokio::spawn(connections::accept(listener, self.router.clone(), self.budget.clone()));
         socket.write_all(request).await.unwrap();
-        let mut answer = Vec::new();
-        socket.read_to_end(&mut answer).await.unwrap();
-        answer
+        socket
     }
+}
+
+/// All that comes until the gateway closes the connection.
+async fn rest(mut socket: TcpStream) -> Vec<u8> {
+    let mut answer = Vec::new();
+    socket.read_to_end(&mut answer).await.unwrap();
+    answer
 }
 
 fn random(len: usize) -> Vec<u8> {
@@ -164,7 +177,8 @@ async fn a_failure_after_the_headers_cuts_the_connection_short() {
     let (site, bytes) = (Site::new(0, 64), random(3 * CHUNK));
     let path = site.save(&bytes).await;
     site.memory.state().unavailable.insert(Address::of_chunk(&bytes[CHUNK..2 * CHUNK]));
-    let answer = site.over_tcp(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await;
+    let answer =
+        rest(site.send(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await).await;
     let (head, sent) =
         answer.split_at(answer.windows(4).position(|w| w == b"\r\n\r\n").unwrap() + 4);
     assert!(String::from_utf8_lossy(head).contains(&format!("content-length: {}", bytes.len())));
@@ -174,7 +188,8 @@ async fn a_failure_after_the_headers_cuts_the_connection_short() {
 #[tokio::test]
 async fn an_uploader_that_does_not_wait_still_hears_the_refusal() {
     let head = format!("POST /upload HTTP/1.1\r\nHost: x\r\nContent-Length: {}\r\n\r\n", 16 * MIB);
-    let answer = Site::new(0, 64).over_tcp(&[head.as_bytes(), &vec![0; 16 * MIB]].concat()).await;
+    let answer =
+        rest(Site::new(0, 64).send(&[head.as_bytes(), &vec![0; 16 * MIB]].concat()).await).await;
     assert!(answer.starts_with(b"HTTP/1.1 401"));
 }
 
@@ -255,6 +270,21 @@ async fn stalled_readers_hold_a_bounded_share_and_then_others_are_refused() {
     assert!(
         metrics.contains("sectionstore_requests_total{route=\"/a/{*path}\",status=\"503\"} 1\n")
     );
+}
+
+#[tokio::test]
+async fn a_stalled_reader_is_cut_off_when_another_needs_its_room() {
+    let (site, len) = (Site::new(0, 4), 64 * MIB);
+    let path = site.save(&vec![7; len]).await;
+    let mut stalled = site.send(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await;
+    stalled.read_u8().await.unwrap();
+    // Each refusal takes a second, so these end long before the stall alone would be enough.
+    let mut refusals = 0;
+    while site.get(&path, &[]).await.status() == 503 {
+        refusals += 1;
+        assert!(refusals < 30);
+    }
+    assert!(rest(stalled).await.len() < len);
 }
 
 #[tokio::test]
