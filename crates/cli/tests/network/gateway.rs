@@ -5,8 +5,10 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use sectionstore_client::testing::Memory;
 use sectionstore_lab::{Address, Network, wait_until};
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use crate::shell::Shell;
 use crate::start;
@@ -124,8 +126,14 @@ fn curl_tells_malformed_from_not_found_from_unavailable() -> Result<()> {
     destroy(&network, &chunks)?;
     let cut = curl.ask(&path, &[])?;
     assert!(cut.status == "200" && cut.exit == Some(PARTIAL_FILE) && cut.body == first);
-    wait_until("every node to deny it", || Ok(curl.ask(&lost, &[])?.status == "404"))?;
-    curl.shell.refuses(&format!("get {} -o lost", &lost["/a/".len()..]), "not found");
+    // A chunk that was saved is never "not found", even once every copy is gone.
+    assert_eq!(curl.ask(&lost, &[])?.status, "503");
+    curl.shell.refuses(&format!("get {} -o lost", &lost["/a/".len()..]), "unavailable");
+
+    let elsewhere = Memory::new(CHUNK).publisher();
+    let unsaved = Runtime::new()?.block_on(elsewhere.put_stream(&b"never saved"[..]))?;
+    assert_eq!(curl.ask(&format!("/a/{unsaved}"), &[])?.status, "404");
+    curl.shell.refuses(&format!("get {unsaved} -o unsaved"), "not found");
 
     network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
     let unavailable = curl.ask(&intact, &[])?;
