@@ -87,6 +87,9 @@ pub enum Request {
     /// The entry with this hash and those before it, until they pass `max_bytes` or the node's
     /// own limit. Gives [`Response::Entries`].
     Entries { last: Hash, max_bytes: u32 },
+    /// The split that filled this slot, for a member whose own child may not have heard of it.
+    /// Gives [`Response::Entries`].
+    Split(Slot),
     /// A member's contacts for its section. Gives the newer ones, in [`Response::Contacts`].
     Contacts(Vec<Contact>),
     /// Asks an elder for admission. Gives [`Response::Noted`].
@@ -110,7 +113,9 @@ impl Request {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Ping | Self::Recall | Self::Confirm { .. } | Self::Join(_) => Priority::Agreement,
-            Self::Map { .. } | Self::Leads(_) | Self::Contacts(_) => Priority::Reader,
+            Self::Map { .. } | Self::Split(_) | Self::Leads(_) | Self::Contacts(_) => {
+                Priority::Reader
+            }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),

@@ -106,7 +106,7 @@ impl From<&Request> for Kind {
             Request::Ping => Self::Ping,
             Request::Map { .. } => Self::Map,
             Request::Leads(_) => Self::Leads,
-            Request::Entries { .. } => Self::Entries,
+            Request::Entries { .. } | Request::Split(_) => Self::Entries,
             Request::Contacts(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
             Request::Recall => Self::Recall,

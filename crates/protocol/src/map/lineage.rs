@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Correction;
-use crate::history::{Certified, Generation, Section};
+use crate::history::{Certified, Generation, Section, Slot};
 use crate::{Contact, Hash};
 
 /// About 200 KiB with 13 elders, and within one message with the most that are allowed.
@@ -20,6 +20,13 @@ impl Lineage {
         for outcome in &step.header.outcomes {
             self.0.insert(outcome.authority, step.clone());
         }
+    }
+
+    /// The hash of the step that filled `slot`.
+    pub fn step_in(&self, slot: Slot) -> Option<Hash> {
+        let headers = self.0.values().map(|step| &step.header);
+        let mut after_parent = headers.filter(|header| header.parent == slot.parent);
+        after_parent.find(|header| header.slot() == slot).map(|header| header.hash())
     }
 
     /// Proves `section` to someone who has followed its signers up to generation `since`.

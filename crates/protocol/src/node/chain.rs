@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
-use crate::history::{Change, Entry, Generation, Invalid, Seat, Section};
+use crate::history::{Change, Entry, Generation, Invalid, Seat, Section, Slot};
 use crate::io::{Context, Outbox};
 use crate::map::{Correction, Lineage, Map, Navigator, Routes};
 use crate::wire::Notice;
-use crate::{Address, Contact, Network, PublicKey, Time};
+use crate::{Address, Contact, Hash, Network, PublicKey, Time};
 
 /// Who the node is and what it has verified: all that goes into a [`Context`].
 pub struct Chain {
@@ -147,18 +147,9 @@ impl Chain {
         self.lineage.correction(&self.section, since, contacts)
     }
 
-    /// The other child of a split, for a member of it who is still at generation `since`, before
-    /// the split. If none of them heard of the entry, nobody in that child could ever tell them.
-    pub fn missed_split(
-        &self,
-        address: &Address,
-        asker: &PublicKey,
-        since: Generation,
-    ) -> Option<Correction> {
-        let child = self.navigator.map().section(address)?;
-        let is_newborn = child.certified.as_ref()?.header.outcomes.len() > 1;
-        (is_newborn && since < child.generation && child.knows(asker))
-            .then(|| self.lineage.correction(child, since, Vec::new))
+    /// The hash of the step that filled `slot`, if the node has followed it.
+    pub fn step_in(&self, slot: Slot) -> Option<Hash> {
+        self.lineage.step_in(slot)
     }
 
     /// Keeps those of `contacts` that are members' and newer, and says whether there were any.

@@ -3,8 +3,11 @@
 //! Marks are unproved, so they never say how far to catch up, only that it is worth asking. A
 //! liar gains one lookup now and then, and cannot keep the node from a real one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::io::{CallId, Context};
+use crate::wire::Request;
 use crate::{Address, PublicKey, Time};
 
 /// The entry itself is usually on its way, and is a fraction of the size of a correction.
@@ -14,12 +17,17 @@ const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// Between lookups that nothing but silence calls for.
 const POLL_EVERY: Duration = Duration::from_secs(3);
 
+/// Enough for a dial and one entry on a poor link.
+const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Debug, Default)]
 pub struct Follower {
     /// When to look, and whom to ask first.
     due: Option<(Time, Option<PublicKey>)>,
     looking: Option<Address>,
     not_before: Time,
+    /// The members who are being asked for a split.
+    asks: BTreeMap<CallId, PublicKey>,
 }
 
 impl Follower {
@@ -28,6 +36,19 @@ impl Follower {
         let at = (now + WAIT_FOR_PUSH).max(self.not_before);
         let at = self.due.map_or(at, |(due, _)| due.min(at));
         self.due = Some((at, Some(from)));
+    }
+
+    /// The member `from` claims to be in the other child of a split. A lookup ends in this node's
+    /// own child, where perhaps nobody has heard of the split, so `from` is asked for the entry.
+    pub fn ask_for_split(&mut self, cx: &mut Context, from: PublicKey) {
+        if cx.section.knows(&from) && !self.asks.values().any(|asked| *asked == from) {
+            self.asks.insert(cx.call(from, Request::Split(cx.section.slot()), SPLIT_TIMEOUT), from);
+        }
+    }
+
+    /// Whom `id` asked for a split, if it is such a call.
+    pub fn end_ask(&mut self, id: CallId) -> Option<PublicKey> {
+        self.asks.remove(&id)
     }
 
     /// The node has no way of hearing that it is behind, so it asks from time to time.

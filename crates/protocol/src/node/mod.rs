@@ -144,10 +144,14 @@ impl Node {
             Request::Map { address, since } if chain.section.prefix().covers(&address) => {
                 Response::Map(chain.correction(since))
             }
-            Request::Map { ref address, since } => chain
-                .missed_split(address, &from.key, since)
-                .map_or_else(|| leads(address), Response::Map),
-            Request::Leads(ref address) => leads(address),
+            Request::Map { ref address, .. } | Request::Leads(ref address) => leads(address),
+            Request::Split(slot) => {
+                let Some(last) = chain.step_in(slot) else {
+                    return Some(Response::Entries(vec![]));
+                };
+                self.archive.serve(&mut chain.cx(now), id, last, 0);
+                return None;
+            }
             Request::Contacts(_) if !chain.section.knows(&from.key) => {
                 Response::Refused(Refusal::Stranger)
             }
@@ -237,6 +241,12 @@ impl Node {
             self.archive.handle_reply(&mut chain.cx(now), result);
         } else if let Some(elder) = self.elder.as_mut().filter(|elder| elder.awaits(id)) {
             elder.handle_reply(&mut chain.cx(now), id, result);
+        } else if let Some(from) = self.follower.end_ask(id) {
+            if let Ok(Reply { response: Response::Entries(entries), .. }) = result
+                && let [split] = &entries[..]
+            {
+                self.take_entry(now, from, split, Vec::new());
+            }
         } else if self.directory.awaits(id) {
             if let Ok(Reply { response: Response::Contacts(contacts), .. }) = result {
                 self.learn(now, contacts);
@@ -400,6 +410,9 @@ impl Node {
     fn notice_mark(&mut self, now: Time, from: PublicKey, mark: Mark) {
         if mark.is_ahead_of(self.chain.section.mark()) {
             self.follower.behind(now, from);
+            if !mark.prefix.covers(&self.chain.address) {
+                self.follower.ask_for_split(&mut self.chain.cx(now), from);
+            }
         }
     }
 

@@ -84,8 +84,8 @@ fn s04_a_child_with_none_of_the_old_elders_learns_its_authority() {
     assert_works(&mut world);
 }
 
-#[test]
-fn s04_a_child_that_hears_nothing_of_its_split_learns_of_it_later() {
+/// The split is announced to nobody, and all of its elders are on one side.
+fn survives_an_unannounced_split(just_after: fn(&mut World)) {
     let mut world = World::new(Setup::new(4).sections(7, 12, 9));
     let old_side = Prefix::of(&world.network().founder(), 1);
     let new_side = old_side.sibling().unwrap();
@@ -95,11 +95,22 @@ fn s04_a_child_that_hears_nothing_of_its_split_learns_of_it_later() {
         matches!(notice(envelope), Some(Notice::Decided { entry, .. }) if is_split(&entry.change))
     });
     (0..12).for_each(|_| _ = add_ranked(&mut world, new_side, false));
+    world.run_until("the section splits", secs(60), |w| prefixes(w).len() == 2);
+    just_after(&mut world);
     world.calm_down();
 
-    assert_eq!(prefixes(&world).len(), 2);
     let joiner = world.add_node_under(new_side);
     world.run_until("the child admits a node", secs(10), |w| w.is_adult(joiner));
+}
+
+#[test]
+fn s04_a_child_that_hears_nothing_of_its_split_learns_of_it_later() {
+    survives_an_unannounced_split(|_| {});
+}
+
+#[test]
+fn s04_a_child_learns_of_its_split_after_every_node_has_restarted() {
+    survives_an_unannounced_split(|world| world.nodes().into_iter().for_each(|n| world.restart(n)));
 }
 
 #[test]
