@@ -76,11 +76,14 @@ pub(crate) struct Elder {
 
 impl Elder {
     pub fn new(cx: &mut Context, log: Vec<Logged>, restarted: bool) -> Self {
+        // One elder's word admits a node, so a new one must know who has been coming and going.
+        let mut admissions = Throttle::new(ADMISSIONS.0, ADMISSIONS.1);
+        cx.section.departures.iter().for_each(|gone| admissions.record(cx.now, gone.address));
         Self {
             voter: Voter::new(cx, log, restarted),
             agenda: Agenda::new(cx.network, cx.section),
             envoy: Envoy::default(),
-            admissions: Throttle::new(ADMISSIONS.0, ADMISSIONS.1),
+            admissions,
             promotions: Throttle::new(PROMOTIONS.0, PROMOTIONS.1),
             delays: BTreeMap::new(),
             early: BTreeMap::new(),

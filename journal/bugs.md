@@ -1,0 +1,25 @@
+# Bugs that the simulator found
+
+Each has its symptom, cause and fix, and the seed or test that showed it. A seed replays a failure only on the commit that
+had it, as any change to the protocol changes every trace. The seeds stay in `seeds_that_once_failed` all the same, and
+where the situation can be built by hand it has a named test too.
+
+## In the protocol
+
+**One child of a split never came to be** (sweep seed 22). A merge waited for ever for a section that did not know that
+it existed. A power cut had kept every member of that child from hearing of the split, and the other child answered
+their questions with leads back to themselves. Now a node gives the other child's first state to a member of it who is
+still before the split. Test: `s04_a_child_that_hears_nothing_of_its_split_learns_of_it_later`.
+
+**Dead elders left one entry at a time** (scenario 36). Twenty nodes that died together took five entries. Verdicts on
+elders never waited for each other, and the proposer acted on the first to reach a quorum, milliseconds before the
+next. Now a verdict on an elder waits for those on other suspected elders.
+
+**A handover let a flapping member back in** (scenario 17). It was admitted 16 times in a minute. The wait between
+admissions lived only in each elder's memory, and one new elder's word was enough. A new elder now starts from the
+departures that the state remembers.
+
+## In the simulator
+
+**Tickets that named nobody** (23 of the first 100 sweep seeds). A node that was added while every other was down got an
+empty ticket, and could never join. A ticket now falls back on members that are down.
