@@ -16,12 +16,14 @@ use tracing::{error, info, warn};
 
 use crate::Config;
 use crate::disk::Disk;
+use crate::memory;
 use crate::status::{self, Status};
 
 /// How often the counters and the interfaces are looked at.
 const REFRESH: Duration = Duration::from_secs(2);
-/// Traffic never stops, so it alone is a reason to write the status only this often.
-const TRAFFIC_REFRESH: Duration = Duration::from_secs(10);
+/// Every so many of those, free memory is given back, and the status is written even if nothing
+/// but the traffic has changed.
+const TICKS_PER_SWEEP: u64 = 5;
 /// More would not fit a contact.
 const MAX_SOCKETS: usize = 6;
 
@@ -45,6 +47,7 @@ pub async fn run(
     leave: impl Future<Output = ()>,
     stop: impl Future<Output = ()>,
 ) -> Result<(), Error> {
+    memory::use_one_arena();
     let mut driver = Driver::start(&config).await?;
     let publisher = tokio::spawn(status::publish(config.dir, driver.status.subscribe()));
     let outcome = driver.drive(leave, stop).await;
@@ -66,8 +69,6 @@ struct Driver {
     advertise: Vec<SocketAddr>,
     /// The zero of the machine's clock.
     epoch: Instant,
-    /// When the status last got fresh counters.
-    counted: Instant,
 }
 
 impl Driver {
@@ -112,7 +113,6 @@ impl Driver {
             status: watch::Sender::new(status),
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
-            counted: Instant::now(),
         };
         if let Some(section) = driver.node.section().cloned() {
             driver.follow(&section);
@@ -129,6 +129,7 @@ impl Driver {
         let mut timer = pin!(sleep_until(self.epoch));
         let mut refresh = interval(REFRESH);
         refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = 0u64;
         loop {
             self.drain();
             match self.node.standing() {
@@ -147,7 +148,10 @@ impl Driver {
                     self.node.handle_disk(self.now(), id, result);
                 }
                 () = &mut timer, if deadline.is_some() => self.node.handle_timeout(self.now()),
-                _ = refresh.tick() => self.refresh(),
+                _ = refresh.tick() => {
+                    self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
+                    ticks += 1;
+                }
                 () = &mut leave, if !leaving => {
                     info!("asking to leave");
                     leaving = true;
@@ -214,23 +218,23 @@ impl Driver {
         self.report(|status| (status.prefix, status.generation) = (prefix, generation));
     }
 
-    fn refresh(&mut self) {
+    fn refresh(&mut self, sweep: bool) {
         let sockets = sockets(&self.transport, &self.advertise);
         if !sockets.is_empty() && sockets != self.status.borrow().sockets {
             info!(?sockets, "the node has moved");
             self.node.handle_reach(self.now(), Reach { sockets: sockets.clone(), relay: None });
             self.report(|status| status.sockets = sockets);
         }
-        if self.counted.elapsed() >= TRAFFIC_REFRESH
-            || self.node.custody() != self.status.borrow().custody
-        {
+        if sweep {
+            memory::give_back();
+        }
+        if sweep || self.node.custody() != self.status.borrow().custody {
             self.report(|_| {});
         }
     }
 
     /// Has the status written out, with `change` and fresh counters.
     fn report(&mut self, change: impl FnOnce(&mut Status)) {
-        self.counted = Instant::now();
         self.status.send_modify(|status| {
             (status.custody, status.net) = (self.node.custody(), self.transport.stats());
             change(status);

@@ -7,6 +7,7 @@
 mod config;
 mod disk;
 mod driver;
+mod memory;
 mod status;
 
 pub use config::Config;
