@@ -79,12 +79,15 @@ impl Elder {
         // One elder's word admits a node, so a new one must know who has been coming and going.
         let mut admissions = Throttle::new(ADMISSIONS.0, ADMISSIONS.1);
         cx.section.departures.iter().for_each(|gone| admissions.record(cx.now, gone.address));
+        // A demotion often frees a seat, and whoever takes it must not undo the demotion at once.
+        let mut promotions = Throttle::new(PROMOTIONS.0, PROMOTIONS.1);
+        cx.section.demoted().for_each(|address| promotions.record(cx.now, *address));
         Self {
             voter: Voter::new(cx, log, restarted),
             agenda: Agenda::new(cx.network, cx.section),
             envoy: Envoy::default(),
             admissions,
-            promotions: Throttle::new(PROMOTIONS.0, PROMOTIONS.1),
+            promotions,
             delays: BTreeMap::new(),
             early: BTreeMap::new(),
             findings: BTreeSet::new(),

@@ -188,7 +188,7 @@ impl Equivocation {
 pub enum Finding {
     /// The member does not answer: remove it.
     Unreachable(Address),
-    /// The adult answers but will not store: make it a newcomer again.
+    /// The adult answers but will not store: make it a newcomer again, and rank it last.
     Refuses(Address),
     /// The adult answers but does not vote, or does not get ready: rank it last.
     Unfit(Address),

@@ -295,6 +295,7 @@ impl State {
                 }
                 Finding::Refuses(address) if is_adult(address) => {
                     self.set_role(once(address)?, Role::Newcomer);
+                    self.unfit.insert(address, since);
                     floor = parent.demotion_floor(network.params());
                 }
                 Finding::Unfit(address) if is_adult(address) => {

@@ -107,6 +107,13 @@ impl State {
         self.members.iter().filter(|(_, member)| member.role == Role::Adult)
     }
 
+    /// The newcomers that are so because they were demoted.
+    pub fn demoted(&self) -> impl Iterator<Item = &Address> {
+        let demoted_at = |m: &Member| (m.role == Role::Newcomer).then_some(m.since);
+        let is_demoted = move |a, at| self.members.get(a).and_then(demoted_at) == Some(at);
+        self.unfit.iter().filter(move |(a, at)| is_demoted(*a, **at)).map(|(address, _)| address)
+    }
+
     /// The member with this node key.
     pub fn member_with(&self, key: &PublicKey) -> Option<(&Address, &Member)> {
         self.members.iter().find(|(_, member)| member.key == *key)
