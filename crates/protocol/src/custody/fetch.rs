@@ -25,7 +25,7 @@ const IN_FLIGHT: (usize, usize, usize) = (12 << 20, 4, 16);
 /// bytes, so it is meant only for a source that trickles.
 const PATIENCE: u32 = 8;
 const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(600));
-/// How long a source is left alone after it was busy, and after it failed.
+/// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// How long fetching pauses after the disk has failed to store.
 const DISK_REST: Duration = Duration::from_secs(30);
@@ -160,10 +160,13 @@ impl Fetcher {
                 continue;
             }
             let fetch = Request::Fetch { address, urgent: !lot.spare && neighbours.is_adult() };
-            let timeout = self.usual.saturating_mul(PATIENCE).clamp(TIMEOUT.0, TIMEOUT.1);
             let transfer = Transfer { chunk: address, lot, source, began: cx.now };
-            self.transfers.insert(neighbour.call(cx, fetch, timeout), transfer);
+            self.transfers.insert(neighbour.call(cx, fetch, self.timeout()), transfer);
         }
+    }
+
+    fn timeout(&self) -> Duration {
+        self.usual.saturating_mul(PATIENCE).clamp(TIMEOUT.0, TIMEOUT.1)
     }
 
     /// The most pressing lot that has a source with time to spare, and the least busy such source.
@@ -204,7 +207,8 @@ impl Fetcher {
         else {
             return Ok(());
         };
-        let took = cx.now - began;
+        // A machine that has slept must not take that for the speed of its sources.
+        let took = (cx.now - began).min(self.timeout());
         let (rest, outcome) = match said(result) {
             Ok(wire::Response::Custody(Response::Chunk(chunk)))
                 if chunk.verify(cx.network, address).is_ok() =>
@@ -216,7 +220,7 @@ impl Fetcher {
                 }
                 return Ok(());
             }
-            Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0, Ok(())),
+            Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0.max(self.usual / 8), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
                 shelf.catalog.disclaim(neighbours.get(&source).map_or(0, |n| n.flag), &address);
                 return Err(address);

@@ -21,7 +21,7 @@ use crate::{Address, Hash, PublicKey, Time};
 
 /// Open inquiries, each of which may hold a chunk: in all, and on one member's word.
 const MAX_OPEN: (usize, usize) = (8, 2);
-/// The time between attempts.
+/// The time between attempts, and for an answer that needs no chunk to travel.
 const PAUSE: Duration = Duration::from_secs(8);
 /// Long enough for a chunk on a slow, busy link.
 const TIMEOUT: Duration = Duration::from_secs(45);
@@ -127,7 +127,8 @@ impl Inquiries {
                 && cx.section.holders(&address).contains(&(*holder, inquiry.accused.key));
             if responsible {
                 let write = wire::Request::Write { address, nonce, chunk: inquiry.chunk.clone() };
-                inquiry.stage = Stage::Write(cx.call(inquiry.accused.key, write, TIMEOUT), nonce);
+                let timeout = if inquiry.chunk.is_some() { TIMEOUT } else { PAUSE };
+                inquiry.stage = Stage::Write(cx.call(inquiry.accused.key, write, timeout), nonce);
             }
             responsible
         });

@@ -14,9 +14,8 @@ use super::survey::{Progress, Surveys};
 use super::sweep::Sweeper;
 use super::watch::{Challenges, Probes};
 use crate::crypto::Nonces;
-use crate::history::Role;
 use crate::io::{CallId, CallResult, Context, earliest};
-use crate::{Address, Prefix, PublicKey, Time};
+use crate::{Address, Hash, Prefix, PublicKey, Time};
 
 /// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
 /// a new connection, and that is nearly all that an idle node's custody costs.
@@ -55,7 +54,7 @@ pub struct Repair {
     /// Until when every neighbour's first answer is waited for.
     patience: Option<Time>,
     reunion: Option<Time>,
-    was_adult: bool,
+    demoted: bool,
 }
 
 impl Repair {
@@ -77,7 +76,7 @@ impl Repair {
             stale_since: None,
             patience: None,
             reunion: returned.then_some(cx.now + REUNION),
-            was_adult: false,
+            demoted: false,
         }
     }
 
@@ -92,13 +91,13 @@ impl Repair {
         let awaited = |address| self.patience.is_some() || self.surveys.is_advancing(address);
         self.stale_since.is_none()
             && self.fetcher.is_done()
-            && !(self.was_adult && self.needs().cramped)
+            && !(self.demoted && self.needs().cramped)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
-        self.was_adult |= cx.member().is_some_and(|member| member.role == Role::Adult);
+        self.demoted = cx.section.demoted().any(|address| *address == cx.address);
         self.sweeper.hurry();
         self.review(cx, shelf);
     }
@@ -296,8 +295,9 @@ impl Repair {
     /// The routine that makes repair level-triggered: whatever has been missed, this finds.
     fn visit(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.review(cx, shelf);
-        // In the order of their last bytes, so that successive visits cover different ranges.
-        let turn = |address: &Address| (address.0[31], *address);
+        // Each node has an order of its own, so that every node is visited often by someone.
+        let own = cx.address;
+        let turn = |address: &Address| Hash::of("visit", &(own, address));
         let close = self.neighbours.iter().filter(|(_, n)| n.close && n.answers());
         let last = self.visit.1.as_ref().map(turn);
         let next = close.clone().map(|(a, _)| *a).min_by_key(|a| (Some(turn(a)) <= last, turn(a)));

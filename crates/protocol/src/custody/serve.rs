@@ -19,8 +19,9 @@ const MAX_STORING_BYTES: usize = 16 << 20;
 /// What each member may have waiting beyond those bounds. Members judge each other by their
 /// answers, so a flood from strangers must not make a node look as if it refused.
 const JOBS_FOR_A_MEMBER: usize = 1;
-/// How much of its upload limit a node promises to repair in advance. Each promised chunk waits
-/// in memory, and the puller may have an idler source. Spares get half, so urgent chunks go first.
+/// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
+/// Each promised chunk waits in memory, and the puller may have an idler source. Spares get half,
+/// so that urgent chunks go first.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
 /// A request that waits for the disk.
@@ -115,10 +116,10 @@ impl Server {
 
     fn promise(&mut self, now: Time, len: u32, urgent: bool) -> bool {
         let Some(upload) = self.upload else { return true };
-        let allowed = if urgent { MAX_BACKLOG } else { MAX_BACKLOG / 2 };
-        let affordable = self.backlog_ends - now <= allowed;
+        let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
+        let affordable =
+            self.backlog_ends - now <= MAX_BACKLOG.max(sending) / if urgent { 1 } else { 2 };
         if affordable {
-            let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
             self.backlog_ends = self.backlog_ends.max(now) + sending;
         }
         affordable

@@ -16,8 +16,8 @@ use crate::{Address, Hash, Time};
 
 /// Gathers a burst of writes into one offer, and lets the writer reach the fifth holder first.
 const GATHER: Duration = Duration::from_secs(1);
-const TIMEOUT: Duration = Duration::from_secs(20);
-/// The time between a write and the check of its other holders, and between a check and the next.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time from a write to the check of its other holders, for an answer, and until a second try.
 const CHECK_AFTER: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +70,7 @@ impl Spreader {
             if let Some(neighbour) = neighbours.get(&holder).filter(|n| n.answers()) {
                 let ask = wire::Request::Write { address, nonce: Hash(address.0), chunk: None };
                 let errand = Errand::Check(address, last);
-                self.calls.insert(neighbour.call(cx, ask, TIMEOUT), (holder, errand));
+                self.calls.insert(neighbour.call(cx, ask, CHECK_AFTER), (holder, errand));
             }
         }
     }
@@ -94,7 +94,7 @@ impl Spreader {
         }
         for ((address, fresh), chunks) in offers {
             let neighbour = neighbours.get(&address).expect("it was just found");
-            let call = neighbour.call(cx, Request::Offer { chunks, fresh }, TIMEOUT);
+            let call = neighbour.call(cx, Request::Offer { chunks, fresh }, OFFER_TIMEOUT);
             self.calls.insert(call, (address, Errand::Offer));
         }
     }
