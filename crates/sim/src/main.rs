@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use clap::{Parser, Subcommand};
-use sectionstore_sim::{Churn, Detail, Tally, chaos, maps};
+use sectionstore_sim::{Churn, Detail, Outage, Storm, Tally, chaos, maps};
 
 /// A large run spends a fifth of its time in the system's allocator.
 #[global_allocator]
@@ -41,6 +41,10 @@ enum Run {
     Churn(Churn),
     /// What maps cost in such a network: in the background, when stale, and from a checkpoint.
     Maps(Churn),
+    /// Loaded nodes on home links drop within a minute, under reads.
+    Storm(Storm),
+    /// The time back to five copies when many of 25,000 full-sized nodes drop at once.
+    Outage(Outage),
 }
 
 impl Run {
@@ -49,6 +53,8 @@ impl Run {
             Self::Sweep => chaos::run(seed, detail),
             Self::Churn(churn) => churn.run(seed, detail),
             Self::Maps(churn) => maps::run(&churn, seed, detail),
+            Self::Storm(storm) => storm.run(seed, detail),
+            Self::Outage(outage) => outage.run(seed),
         }
     }
 
@@ -58,6 +64,8 @@ impl Run {
             Self::Sweep => "sweep".into(),
             Self::Churn(churn) => format!("churn {churn}"),
             Self::Maps(churn) => format!("maps {churn}"),
+            Self::Storm(storm) => format!("storm {storm}"),
+            Self::Outage(outage) => format!("outage {outage}"),
         };
         format!("cargo run --profile sim --bin sim -- {run} --seed {seed}")
     }

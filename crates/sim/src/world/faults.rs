@@ -86,6 +86,27 @@ impl World {
         self.restart(node);
     }
 
+    /// Puts so many new chunks straight onto the disks of their holders and spares, as if they had
+    /// been saved long ago, and restarts every node. That is far quicker than writing them.
+    #[track_caller]
+    pub fn stock(&mut self, count: usize, len: usize) -> Vec<Address> {
+        let (nodes, copies) = (self.nodes(), self.setup.params.copies());
+        nodes.iter().for_each(|node| self.kill(*node));
+        let chunks: Vec<_> = (0..count).map(|_| self.new_chunk(len)).collect();
+        for (address, chunk) in &chunks {
+            for (keeper, _) in self.history.section(address).closest(address, copies) {
+                let put = DiskOp::Put { address: *address, chunk: chunk.clone() };
+                self.volunteer(self.node_at(&keeper)).disk.execute(put).expect("there is room");
+            }
+        }
+        nodes.iter().for_each(|node| self.restart(*node));
+        for (address, _) in &chunks {
+            require(self.copies.acknowledged(self.now, *address, 0));
+        }
+        self.calm_down();
+        chunks.into_iter().map(|(address, _)| address).collect()
+    }
+
     /// Asks the node to leave. It goes on running until it is killed.
     pub fn leave(&mut self, node: HostId) {
         self.tell(format_args!("{node:?} asks to leave"));

@@ -237,6 +237,11 @@ impl World {
         self.copies.keepers(chunk).iter().map(|address| self.node_at(address)).collect()
     }
 
+    /// The chunks that repair has brought to the running nodes, since each last started.
+    pub fn fetched_chunks(&self) -> u64 {
+        self.hosts.iter().filter_map(Host::node).map(|node| node.custody().fetched_chunks).sum()
+    }
+
     /// What the host has sent in all its lives.
     pub fn sent_by(&self, host: HostId) -> &Traffic {
         &self.host(host).sent

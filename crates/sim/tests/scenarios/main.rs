@@ -6,10 +6,13 @@
 
 mod checkers;
 mod client;
+mod denials;
 mod detection;
 mod handovers;
 mod maps;
 mod outages;
+mod refusals;
+mod repair;
 mod replays;
 mod splits;
 mod sweeps;

@@ -1,0 +1,208 @@
+//! Loaded nodes on home links drop within a minute, while readers read.
+//!
+//! Each chunk is 1 KiB, and weighs 1 MiB on the links. The nodes' limits are scaled to match.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::history::{Change, Finding};
+use sectionstore_protocol::network::HOLDERS;
+use sectionstore_protocol::{Address, Params, Time};
+
+use crate::{Bandwidth, Detail, HostId, Kind, Op, Setup, Tally, World, millis, secs};
+
+const CHUNK_BYTES: usize = 1024;
+const WEIGHT: u64 = 1024;
+/// Reads begin this often, and repair is looked at every second.
+const TICK: Duration = millis(100);
+/// Repair that takes longer than this is stuck.
+const LONGEST: Duration = secs(3600);
+
+/// The size of a run.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Storm {
+    /// Nodes, in sections of the default size.
+    #[arg(long, default_value_t = 1000)]
+    pub nodes: usize,
+    /// Chunks of 1 MiB on the average node.
+    #[arg(long, default_value_t = 2000)]
+    pub chunks_each: usize,
+    /// Nodes that are killed, evenly over a minute.
+    #[arg(long, default_value_t = 30)]
+    pub kills: usize,
+    /// Spares for each chunk.
+    #[arg(long, default_value_t = Params::default().spares)]
+    pub spares: u8,
+    /// Chunks read each second. The default is these nodes' part of 4 GiB/s among 25,000.
+    #[arg(long, default_value_t = 160)]
+    pub reads: usize,
+}
+
+impl Storm {
+    /// A calm network with all its chunks in place.
+    pub fn world(&self, seed: u32, detail: Detail) -> (World, Vec<Address>) {
+        let params = Params { spares: self.spares, chunk_kib: 1, ..Params::default() };
+        let Bandwidth { up, down } = Bandwidth::HOME;
+        let limits =
+            Limits { capacity: None, upload: Some(up / WEIGHT), download: Some(down / WEIGHT) };
+        let setup =
+            Setup { seed, detail, params, limits, chunk_weight: WEIGHT, ..Setup::new(seed) };
+        let mut world = World::grown(setup, self.nodes);
+        let chunks = world.stock(self.nodes * self.chunks_each / params.copies(), CHUNK_BYTES);
+        world.run_for(secs(30));
+        (world, chunks)
+    }
+
+    /// Runs the seed until every holder and spare has every chunk. Panics if one is lost within
+    /// the promise.
+    pub fn run(&self, seed: u32, detail: Detail) -> Tally {
+        let (mut world, chunks) = self.world(seed, detail);
+        let mut victims = world.nodes();
+        world.dice.shuffle(&mut victims);
+        victims.truncate(self.kills);
+        let mut readers = Readers::new(&mut world, &chunks, self.reads);
+        let to_holders = missing(&world, &chunks, &victims, HOLDERS);
+        let to_all = missing(&world, &chunks, &victims, world.setup.params.copies());
+        let mut tally = Tally::default();
+        tally.add("copies: missing from holders", to_holders.len() as u64);
+        tally.add("copies: missing from holders and spares", to_all.len() as u64);
+        tally.add("seconds: what the links allow", links_allow(&world, &to_holders, &victims));
+
+        let (start, sent) = (world.now(), world.traffic());
+        for (killed, victim) in victims.iter().enumerate() {
+            let pause = if killed > 0 { secs(60) / self.kills as u32 } else { Duration::ZERO };
+            readers.read_for(&mut world, pause);
+            world.kill(*victim);
+        }
+        let last_kill = world.now();
+        readers.read_until_copied(&mut world, to_holders);
+        tally.add("seconds: last kill to five holders", (world.now() - last_kill).as_secs());
+        readers.read_until_copied(&mut world, to_all);
+        tally.add("seconds: last kill to full spares", (world.now() - last_kill).as_secs());
+        world.calm_down();
+
+        let moved = world.traffic().since(&sent).of(Kind::Custody);
+        tally.add("copies: sent by repair", moved.chunk_bytes / CHUNK_BYTES as u64);
+        tally.add("KiB: repair's other messages", (moved.bytes - moved.chunk_bytes) / 1024);
+        tally.add(
+            "chunks: lost",
+            chunks.iter().filter(|c| world.keepers(c).is_empty()).count() as u64,
+        );
+        tally.add("nodes: healthy ones removed or demoted", evicted(&world, start, &victims));
+        readers.report(&mut world, &mut tally);
+        tally
+    }
+}
+
+/// As options on the command line.
+impl std::fmt::Display for Storm {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { nodes, chunks_each, kills, spares, reads } = self;
+        write!(f, "--nodes {nodes} --chunks-each {chunks_each} --kills {kills} ")?;
+        write!(f, "--spares {spares} --reads {reads}")
+    }
+}
+
+/// The copies that the `count` closest survivors will lack, of chunks that survive.
+fn missing(
+    world: &World,
+    chunks: &[Address],
+    dead: &[HostId],
+    count: usize,
+) -> Vec<(Address, HostId)> {
+    let mut missing = Vec::new();
+    for chunk in chunks {
+        let keepers = world.keepers(chunk);
+        let deaths = keepers.iter().filter(|keeper| dead.contains(keeper)).count();
+        if (1..keepers.len()).contains(&deaths) {
+            let closest = world.history().section(chunk).closest(chunk, count + dead.len());
+            let nodes = closest.iter().map(|(address, _)| world.node_at(address));
+            let survivors = nodes.filter(|node| !dead.contains(node)).take(count);
+            missing.extend(survivors.filter(|n| !keepers.contains(n)).map(|node| (*chunk, node)));
+        }
+    }
+    missing
+}
+
+/// The seconds that the busiest link needs, if the surviving copies are sent in the best way and
+/// nothing else is.
+fn links_allow(world: &World, missing: &[(Address, HostId)], dead: &[HostId]) -> u64 {
+    /// Each pass moves every copy to its idlest source. After these, none moves any more.
+    const PASSES: usize = 30;
+    let (mut sent, mut received) = (BTreeMap::<HostId, u64>::new(), BTreeMap::<HostId, u64>::new());
+    let mut sources = vec![None; missing.len()];
+    for _ in 0..PASSES {
+        for ((chunk, _), source) in missing.iter().zip(&mut sources) {
+            source.inspect(|source| *sent.entry(*source).or_default() -= 1);
+            let alive = world.keepers(chunk).into_iter().filter(|node| !dead.contains(node));
+            *source = alive.min_by_key(|node| sent.get(node).copied().unwrap_or(0));
+            source.inspect(|source| *sent.entry(*source).or_default() += 1);
+        }
+    }
+    missing.iter().for_each(|(_, node)| *received.entry(*node).or_default() += 1);
+    let seconds = |load: BTreeMap<_, u64>, rate| {
+        load.into_values().max().unwrap_or(0) * CHUNK_BYTES as u64 * WEIGHT / rate
+    };
+    seconds(sent, Bandwidth::HOME.up).max(seconds(received, Bandwidth::HOME.down))
+}
+
+fn evicted(world: &World, since: Time, dead: &[HostId]) -> u64 {
+    let findings =
+        world.history().since(since).iter().flat_map(|decision| match decision.change() {
+            Change::Batch(batch) => Vec::from_iter(&batch.findings),
+            _ => Vec::new(),
+        });
+    let evicts = |finding: &&Finding| matches!(finding, Finding::Unreachable(a) | Finding::Refuses(a) if !dead.contains(&world.node_at(a)));
+    findings.filter(evicts).count() as u64
+}
+
+struct Readers<'a> {
+    clients: Vec<HostId>,
+    chunks: &'a [Address],
+    each_tick: usize,
+    reads: Vec<Op>,
+}
+
+impl<'a> Readers<'a> {
+    fn new(world: &mut World, chunks: &'a [Address], each_second: usize) -> Self {
+        let clients = (0..8).map(|_| world.add_client()).collect();
+        let each_tick = each_second.div_ceil(secs(1).div_duration_f64(TICK) as usize);
+        Self { clients, chunks, each_tick, reads: Vec::new() }
+    }
+
+    fn read_for(&mut self, world: &mut World, duration: Duration) {
+        let end = world.now() + duration;
+        while world.now() < end {
+            for _ in 0..self.each_tick {
+                let client = self.clients[world.dice.usize(..self.clients.len())];
+                let chunk = self.chunks[world.dice.usize(..self.chunks.len())];
+                self.reads.push(world.begin_read(client, chunk, None));
+            }
+            world.run_for(TICK);
+        }
+    }
+
+    fn read_until_copied(&mut self, world: &mut World, mut missing: Vec<(Address, HostId)>) {
+        let start = world.now();
+        loop {
+            missing.retain(|(chunk, node)| !world.disk(*node).has(chunk));
+            let Some((chunk, node)) = missing.first() else { return };
+            assert!(world.now() - start < LONGEST, "{chunk:?} never reaches {node:?}");
+            self.read_for(world, secs(1));
+        }
+    }
+
+    fn report(&self, world: &mut World, tally: &mut Tally) {
+        self.reads.iter().for_each(|read| drop(world.finish(*read)));
+        let served = self.reads.iter().filter(|read| world.succeeded(**read));
+        let mut times: Vec<_> = served.filter_map(|read| world.latency(*read)).collect();
+        times.sort_unstable();
+        tally.add("reads: served", times.len() as u64);
+        tally.add("reads: failed", (self.reads.len() - times.len()) as u64);
+        for (name, thousandths) in [("median", 500), ("99%", 990), ("99.9%", 999)] {
+            let time = times.get(times.len() * thousandths / 1000).copied().unwrap_or_default();
+            tally.add(format!("reads: {name}, ms"), time.as_millis() as u64);
+        }
+    }
+}

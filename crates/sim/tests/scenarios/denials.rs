@@ -1,0 +1,151 @@
+//! When the holders change, and when a reader is told that a chunk does not exist.
+
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::client::ReadError;
+use sectionstore_protocol::history::Change;
+use sectionstore_protocol::wire::{Notice, Request, Response};
+use sectionstore_protocol::{Address, Prefix};
+use sectionstore_sim::{HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+fn denies(world: &mut World, node: HostId, address: Address) -> bool {
+    let reply = world.ask(node, Request::Read { address, range: None }).unwrap();
+    reply.response == Response::Absent { denies: true }
+}
+
+/// Saves `chunk` on the old holders after `waves` of newcomers have fetched their shares, and then
+/// has each wave promoted at once. None of them gets through to an old node's chunks, for a while.
+fn overtake(world: &mut World, old: &[HostId], waves: &[Vec<HostId>], chunk: (Address, Chunk)) {
+    let (client, address) = (world.add_client(), chunk.0);
+    let petitions = waves.iter().cloned().map(|wave| {
+        world.drop_messages(move |e| {
+            wave.contains(&e.from) && matches!(notice(e), Some(Notice::Petition(_)))
+        })
+    });
+    let petitions: Vec<_> = petitions.collect();
+    world.run_for(secs(4));
+    let seniors = old.to_vec();
+    let cut = world.drop_messages(move |e| {
+        e.kind == Kind::Custody && seniors.contains(&e.from) != seniors.contains(&e.to)
+    });
+    world.write(client, chunk).unwrap();
+    for (wave, held_back) in waves.iter().zip(petitions) {
+        world.unfilter(held_back);
+        world.run_until("a wave is promoted", secs(30), |w| wave.iter().all(|n| w.is_adult(*n)));
+    }
+    assert!(world.holders(&address).iter().all(|holder| !world.disk(*holder).has(&address)));
+    for _ in 0..5 {
+        for node in waves.concat() {
+            assert!(!denies(world, node, address), "{node:?} denies a saved chunk");
+        }
+        assert_ne!(world.read(client, address), Err(ReadError::NotFound));
+        world.run_for(secs(2));
+    }
+    world.unfilter(cut);
+    world.settle();
+    world.read(client, address).unwrap();
+}
+
+/// Seven nodes that share exactly `bits` bits with `chunk`.
+fn surround(world: &mut World, chunk: &Address, bits: u8) -> Vec<HostId> {
+    (0..7).map(|_| world.add_node_under(Prefix::of(&chunk.flip(bits), bits + 1))).collect()
+}
+
+#[test]
+fn s25_newcomers_promoted_at_once_never_deny_a_saved_chunk() {
+    let mut world = one_section(25, 7, 12);
+    let (old, chunk) = (world.nodes(), world.new_chunk(1024));
+    // By the second wave, no old holder is a neighbour of the new ones.
+    let waves = [6, 7, 8].map(|bits| surround(&mut world, &chunk.0, bits));
+    overtake(&mut world, &old, &waves, chunk);
+}
+
+#[test]
+fn s25_a_split_that_takes_every_old_holder_away_loses_nothing() {
+    let mut world = World::new(Setup::new(25).sections(4, 7, 7));
+    let home = Prefix::of(&world.address(world.nodes()[0]), 1);
+    fill(&mut world, home, 8);
+    world.calm_down();
+    let (old, away) = (world.nodes(), home.sibling().unwrap());
+    let chunk =
+        std::iter::repeat_with(|| world.new_chunk(1024)).find(|c| away.covers(&c.0)).unwrap();
+    let (address, wave) = (chunk.0, (0..7).map(|_| world.add_node_under(away)).collect());
+    overtake(&mut world, &old, &[wave], chunk);
+    assert_eq!(world.sections().len(), 2);
+    let is_gone = |w: &World| old.iter().all(|node| !w.disk(*node).has(&address));
+    world.run_until("the other section's copies are deleted", secs(180), is_gone);
+    assert_eq!(world.keepers(&address).len(), 7);
+}
+
+#[test]
+fn s25_a_merge_makes_new_holders_and_they_fetch() {
+    let mut world = World::new(Setup::new(25).sections(4, 7, 7));
+    fill(&mut world, prefix("0"), 8);
+    fill(&mut world, prefix("1"), 7);
+    world.calm_down();
+    let client = world.add_client();
+    let (chunks, start) = (world.save(client, 100), world.now());
+    let leavers = world.plain_adults(&world.sections()[1]);
+    see_off(&mut world, &leavers);
+    world.settle();
+    assert_eq!(entries(&world, start, |c| matches!(c, Change::Absorb { .. })).len(), 1);
+    assert_eq!(nodes_under(&world, prefix("1")).len(), 4);
+    let is_full = |w: &World| chunks.iter().all(|chunk| w.keepers(chunk).len() == 7);
+    world.run_until("the spares are filled too", secs(180), is_full);
+}
+
+#[test]
+fn a_missing_chunk_is_not_found_soon_after_the_last_change() {
+    let mut world = one_section(1, 7, 30);
+    let client = world.add_client();
+    world.save(client, 200);
+    world.grow(5);
+    let victim = adults(&world)[0];
+    world.kill(victim);
+    await_removal(&mut world, &[victim]);
+    world.run_for(secs(3));
+    for _ in 0..50 {
+        let (address, _) = world.new_chunk(1);
+        let keepers = root(&world).closest(&address, 7);
+        for (keeper, _) in keepers {
+            let keeper = world.node_at(&keeper);
+            assert!(denies(&mut world, keeper, address));
+        }
+        assert_eq!(world.read(client, address), Err(ReadError::NotFound));
+    }
+}
+
+#[test]
+fn a_chunk_whose_copies_have_all_rotted_is_unavailable_and_not_denied() {
+    let mut world = one_section(2, 4, 10);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    world.run_for(secs(5));
+    world.keepers(&chunk).into_iter().for_each(|node| world.damage(node, chunk));
+    for _ in 0..3 {
+        assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
+        world.run_for(secs(60));
+    }
+}
+
+#[test]
+fn a_holder_with_an_old_disk_denies_nothing_until_it_has_reconciled() {
+    let mut world = one_section(3, 4, 12);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let address = chunk.0;
+    let holder = *world.holders(&address).iter().find(|node| !world.is_elder(**node)).unwrap();
+    let backup = world.disk(holder).clone();
+    world.write(client, chunk).unwrap();
+    world.run_for(secs(5));
+    let cut = world
+        .drop_messages(move |e| matches!(e.kind, Kind::Custody | Kind::Write) && e.to == holder);
+    world.restart_from(holder, backup);
+    for _ in 0..20 {
+        assert!(!denies(&mut world, holder, address));
+        world.run_for(secs(1));
+    }
+    assert!(world.is_adult(holder) && !world.disk(holder).has(&address));
+    world.unfilter(cut);
+    world.settle();
+}

@@ -1,0 +1,141 @@
+//! Holders that cannot store, will not, or lie about it.
+
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::custody::{self, Limits};
+use sectionstore_protocol::history::{Change, Finding};
+use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
+use sectionstore_protocol::{Hash, Time};
+use sectionstore_sim::liar::{Corrupter, Pretender, Refuser, Trickler};
+use sectionstore_sim::{HostId, Kind, Message, Setup, World, secs};
+
+use crate::words::*;
+
+fn demotions(world: &World, since: Time) -> Vec<HostId> {
+    let batches = world.history().since(since).iter().filter_map(|d| match d.change() {
+        Change::Batch(batch) => Some(&batch.findings),
+        _ => None,
+    });
+    let demoted = batches.flatten().filter_map(|finding| match finding {
+        Finding::Refuses(address) => Some(world.node_at(address)),
+        _ => None,
+    });
+    demoted.collect()
+}
+
+/// Tries to write so many new chunks, one each second, and gives the errors.
+fn write_some(world: &mut World, client: HostId, count: usize) -> Vec<WriteError> {
+    let write = |_| {
+        let chunk = world.new_chunk(1024);
+        world.run_for(secs(1));
+        world.write(client, chunk).err()
+    };
+    (0..count).filter_map(write).collect()
+}
+
+#[test]
+fn s31_full_disks_refuse_clearly_and_new_nodes_bring_writes_back() {
+    let mut setup = Setup::new(31).one_section(7);
+    setup.limits.capacity = Some(64 * 1024);
+    let mut world = World::grown(setup, 14);
+    let (client, old, start) = (world.add_client(), world.nodes(), world.now());
+    let errors = write_some(&mut world, client, 400);
+    assert!(
+        errors.len() > 150 && errors.iter().all(|error| *error == WriteError::Full),
+        "{errors:?}"
+    );
+    assert_eq!(write_some(&mut world, client, 20).len(), 20);
+    assert!(world.history().since(start).iter().all(|d| d.after[0].members == d.before.members));
+    assert!(old.iter().all(|node| world.disk(*node).used_bytes() <= 64 * 1024));
+    world.await_repair();
+
+    world.grow(42);
+    world.run_for(secs(180));
+    assert_eq!(write_some(&mut world, client, 40), []);
+    assert!(old.iter().all(|node| world.is_member(*node)));
+    world.await_repair();
+}
+
+#[test]
+fn s32_readers_get_right_bytes_and_five_true_copies_exist_beside_a_liar() {
+    let liars: [fn(&mut World, HostId); 3] = [
+        |world, node| world.corrupt(node, Corrupter),
+        |world, node| world.corrupt(node, Trickler(secs(20))),
+        |world, node| world.corrupt(node, Pretender),
+    ];
+    for corrupt in liars {
+        // With spares there would be five true copies from the start.
+        let mut setup = Setup::new(32).one_section(7);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 20);
+        let client = world.add_client();
+        let mut chunks = world.save(client, 100);
+        let liar = world.holders(&chunks[0])[0];
+        corrupt(&mut world, liar);
+        chunks.extend(world.save(client, 100));
+        assert!(world.missing_copy().is_some());
+        for read in chunks.iter().map(|c| world.begin_read(client, *c, None)).collect::<Vec<_>>() {
+            world.finish(read);
+            assert!(world.succeeded(read) && world.latency(read) < Some(secs(3)));
+        }
+        world.await_repair();
+        world.run_for(secs(300));
+        assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+    }
+}
+
+#[test]
+fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted() {
+    let faults: [fn(&mut World, HostId); 3] = [
+        |world, node| world.corrupt(node, Refuser),
+        |world, node| _ = world.drop_messages(move |e| e.kind == Kind::Write && e.to == node),
+        |world, node| {
+            world.set_limits(node, Limits { capacity: Some(0), ..Limits::default() });
+            world.restart(node);
+        },
+    ];
+    for fault in faults {
+        let mut world = one_section(32, 7, 20);
+        let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
+        let refusers = world.holders(&chunk.0)[1..3].to_vec();
+        refusers.iter().for_each(|node| fault(&mut world, *node));
+        while world.write(client, chunk.clone()).is_err() {
+            assert!(world.now() - start < secs(300), "writes are blocked for good");
+            world.run_for(secs(5));
+        }
+        let demoted = demotions(&world, start);
+        assert!(!demoted.is_empty() && demoted.iter().all(|node| refusers.contains(node)));
+    }
+}
+
+#[test]
+fn complaints_get_no_honest_holder_demoted() {
+    let mut world = one_section(9, 7, 20);
+    let (client, start, liar) = (world.add_client(), world.now(), adults(&world)[0]);
+    let mut chunks = world.save(client, 10);
+    chunks.extend((0..10).map(|_| world.new_chunk(1024).0));
+    let inquiries = world.record(|e| e.kind == Kind::Write);
+    for _ in 0..300 {
+        let chunk = chunks[world.dice.usize(..chunks.len())];
+        let accused = world.holders(&chunk)[world.dice.usize(..5)];
+        let request = custody::Request::Complain { holder: world.address(accused), chunk }.into();
+        let call = Call { known: root(&world).mark(), request };
+        elders(&world)
+            .into_iter()
+            .for_each(|elder| world.inject(liar, elder, Message::Call(call.clone())));
+        world.run_for(secs(1));
+    }
+    assert!(inquiries.count() > 500);
+    assert_eq!(demotions(&world, start), []);
+}
+
+#[test]
+fn a_stamped_chunk_is_stored_only_by_its_holders_and_spares() {
+    let mut world = one_section(10, 4, 16);
+    let (address, chunk) = world.new_chunk(1024);
+    for (rank, (node, _)) in root(&world).closest(&address, usize::MAX).into_iter().enumerate() {
+        let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk.clone()) };
+        let response = world.ask(world.node_at(&node), write).unwrap().response;
+        assert_eq!(response == Response::Refused(Refusal::NotResponsible), rank >= 7);
+    }
+    assert_eq!(world.keepers(&address).len(), 7);
+}

@@ -1,0 +1,270 @@
+//! Making copies again, and deleting them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use sectionstore_protocol::custody::{self, Limits};
+use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::{Address, Prefix};
+use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, secs};
+
+use crate::words::*;
+
+const STORM: Storm = Storm { nodes: 300, chunks_each: 150, kills: 30, spares: 2, reads: 10 };
+
+/// Whether each chunk is on its holders and spares, and nowhere else.
+fn is_placed(world: &World, chunks: &[Address]) -> bool {
+    chunks.iter().all(|chunk| {
+        let due = world.history().section(chunk).closest(chunk, world.setup.params.copies());
+        world.keepers(chunk).len() == due.len()
+            && due.iter().all(|(keeper, _)| world.disk(world.node_at(keeper)).has(chunk))
+    })
+}
+
+fn fetched_by(world: &World, nodes: &[HostId]) -> u64 {
+    nodes.iter().map(|node| world.node(*node).unwrap().custody().fetched_chunks).sum()
+}
+
+/// So many adults without a seat that are next to each other.
+fn neighbourhood(world: &World, count: usize) -> Vec<HostId> {
+    let (mut nodes, centre) = (adults(world), Address([0; 32]));
+    nodes.sort_by_key(|node| world.address(*node).distance(&centre));
+    nodes[..count].to_vec()
+}
+
+#[test]
+fn s26_a_storm_loses_nothing_evicts_nobody_and_moves_little_more_than_is_missing() {
+    for spares in [2, 0] {
+        let tally = Storm { spares, ..STORM }.run(26, Detail::Nothing);
+        assert!(tally.get("copies: missing from holders") > 100, "{tally}");
+        assert!(tally.get("seconds: last kill to five holders") <= 180, "{tally}");
+        let missing = tally.get("copies: missing from holders and spares");
+        assert!(tally.get("copies: sent by repair") * 10 <= missing * 11, "{tally}");
+        for harm in ["chunks: lost", "nodes: healthy ones removed or demoted", "reads: failed"] {
+            assert_eq!(tally.get(harm), 0, "{tally}");
+        }
+    }
+}
+
+#[test]
+fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
+    let storm = Storm { nodes: 40, chunks_each: 400, spares: 0, ..STORM };
+    let (mut world, chunks) = storm.world(26, Detail::Nothing);
+    let (in_flight, most) = (Rc::new(RefCell::new(BTreeMap::<_, i32>::new())), 16);
+    world.filter(move |e| {
+        let mut in_flight = in_flight.borrow_mut();
+        if let Some(Request::Custody(custody::Request::Fetch { .. })) = e.message.request() {
+            *in_flight.entry(e.from).or_default() += 1;
+            assert!(in_flight[&e.from] <= most, "{:?} fetches too much at once", e.from);
+        } else if let Some(Response::Custody(custody::Response::Chunk(_)) | Response::Refused(_)) =
+            e.message.response().filter(|_| e.kind == Kind::Custody)
+        {
+            *in_flight.entry(e.to).or_default() -= 1;
+        }
+        Fate::Deliver
+    });
+    // A survivor that is left with some last copies, and many more that others lack too.
+    let short_of = |holders: &[HostId], dead: usize| -> Vec<_> {
+        let fits = |keepers: Vec<HostId>| {
+            keepers.contains(&holders[4])
+                && holders[..4].iter().filter(|h| keepers.contains(h)).count() == dead
+        };
+        chunks.iter().copied().filter(|chunk| fits(world.keepers(chunk))).collect()
+    };
+    let mut candidates = chunks.iter().map(|chunk| world.holders(chunk));
+    let (holders, last) = candidates
+        .find_map(|holders| {
+            let (last, lesser) = (short_of(&holders, 4), short_of(&holders, 3));
+            ((50..200).contains(&last.len()) && lesser.len() > last.len())
+                .then_some((holders, last))
+        })
+        .unwrap();
+    holders[..4].iter().for_each(|node| world.kill(*node));
+
+    let sent = world.record(move |e| e.from == holders[4]);
+    let copied = |w: &World| last.iter().all(|chunk| w.keepers(chunk).len() > 1);
+    world.run_until("the last copies are copied", secs(180), copied);
+    let mut sent: Vec<_> = sent.take().iter().filter_map(copied_chunk).collect();
+    let all = sent.len();
+    sent.retain(|chunk| !last.contains(chunk));
+    assert!(sent.len() * 4 <= all, "{} of {all} went before the last copies", sent.len());
+}
+
+fn copied_chunk(envelope: &Envelope) -> Option<Address> {
+    let Response::Custody(custody::Response::Chunk(chunk)) = envelope.message.response()? else {
+        return None;
+    };
+    Some(Address::of_chunk(&chunk.bytes))
+}
+
+#[test]
+fn s27_the_last_copy_is_handed_over_before_it_is_deleted() {
+    let mut world = one_section(27, 4, 12);
+    let client = world.add_client();
+    let chunk = world.save(client, 40)[0];
+    world.run_for(secs(5));
+    let last = *world.holders(&chunk).iter().find(|node| !world.is_elder(**node)).unwrap();
+    world.kill(last);
+    await_removal(&mut world, &[last]);
+    world.keepers(&chunk).into_iter().for_each(|node| world.damage(node, chunk));
+    let distance = world.address(last).distance(&chunk);
+    (0..7).for_each(|_| _ = world.add_node_where(|address| address.distance(&chunk) < distance));
+    world.calm_down();
+    assert!(world.keepers(&chunk).is_empty());
+
+    let capacity = Some(world.disk(last).used_bytes() + 100);
+    world.set_limits(last, Limits { capacity, ..Limits::default() });
+    world.restart(last);
+    world.step_until("the displaced copy is deleted", secs(180), |w| {
+        assert!(Some(w.disk(last).used_bytes()) <= capacity);
+        !w.disk(last).has(&chunk)
+    });
+    assert!(world.holders(&chunk).iter().all(|holder| world.disk(*holder).has(&chunk)));
+    world.read(client, chunk).unwrap();
+}
+
+#[test]
+fn s27_a_displaced_copy_stays_while_one_holder_cannot_prove_its_own() {
+    let mut world = one_section(27, 4, 12);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    world.run_for(secs(5));
+    let old = world.keepers(&chunk);
+    let new: Vec<_> = (0..7).map(|_| world.add_node_under(Prefix::of(&chunk, 7))).collect();
+    let mute = *new.iter().min_by_key(|node| world.address(**node).distance(&chunk)).unwrap();
+    let cut = world.drop_messages(move |e| {
+        let is_proof =
+            matches!(e.message.response(), Some(Response::Custody(custody::Response::Proof(_))));
+        e.from == mute && is_proof
+    });
+    world.run_for(secs(300));
+    assert_eq!(world.keepers(&chunk).len(), old.len() + new.len());
+    world.unfilter(cut);
+    world.run_until("the displaced copies are deleted", secs(300), |w| is_placed(w, &[chunk]));
+}
+
+#[test]
+fn s30_three_holders_die_right_after_a_bare_acknowledgment() {
+    let mut world = one_section(30, 10, 24);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let (address, holders) = (chunk.0, world.holders(&chunk.0));
+    let missed = holders[1];
+    world.drop_messages(move |e| e.kind == Kind::Write && e.to == missed);
+    world.write(client, chunk).unwrap();
+    [0, 2, 3].into_iter().for_each(|rank| world.cut_power(holders[rank]));
+    assert_eq!(world.keepers(&address), [holders[4]]);
+    world.read(client, address).unwrap();
+    world.settle();
+}
+
+#[test]
+fn s33_without_a_quorum_chunks_stay_readable_and_are_copied_again() {
+    for spares in [2, 0] {
+        let mut setup = Setup::new(33).one_section(7);
+        setup.params.spares = spares;
+        let mut world = World::grown(setup, 30);
+        let client = world.add_client();
+        let chunks = world.save(client, 200);
+        world.run_for(secs(5));
+        let generation = root(&world).generation;
+        let plain = neighbourhood(&world, 9);
+        for victims in [&elders(&world)[..3]].into_iter().chain(plain.chunks(3)) {
+            victims.iter().for_each(|node| world.kill(*node));
+            world.await_repair();
+            chunks.iter().for_each(|chunk| drop(world.read(client, *chunk).unwrap()));
+        }
+        assert_eq!(root(&world).generation, generation);
+        assert!(world.fetched_chunks() > 200);
+    }
+}
+
+#[test]
+fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
+    for count in [2, 4] {
+        let mut world = one_section(37, 7, 40);
+        let chunks = world.stock(2000, 64);
+        let away = neighbourhood(&world, count);
+        away.iter().for_each(|node| world.cut_power(*node));
+        let short = chunks.iter().map(|chunk| 5usize.saturating_sub(world.keepers(chunk).len()));
+        let short = short.sum::<usize>() as u64;
+        world.run_for(secs(115));
+        assert!(away.iter().all(|node| !world.is_member(*node)));
+        away.iter().for_each(|node| world.restart(*node));
+        world.settle();
+        world.run_for(secs(300));
+        assert!(is_placed(&world, &chunks));
+        assert_eq!(fetched_by(&world, &away), 0);
+        // Only what was short of five copies in the meantime, and with two away nothing was.
+        assert_eq!((world.fetched_chunks(), short > 0), (short, count > 2));
+    }
+}
+
+#[test]
+fn a_split_moves_nothing() {
+    let mut world = World::new(Setup::new(4).sections(4, 8, 7));
+    fill(&mut world, prefix("0"), 10);
+    fill(&mut world, prefix("1"), 7);
+    world.calm_down();
+    let (chunks, old) = (world.stock(1000, 64), world.nodes());
+    let newcomer = world.add_node_under(prefix("1"));
+    world.run_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
+    let share = fetched_by(&world, &[newcomer]);
+    world.run_for(secs(300));
+    assert!(world.sections().len() == 2 && is_placed(&world, &chunks));
+    assert_eq!((fetched_by(&world, &old), fetched_by(&world, &[newcomer])), (0, share));
+    assert_eq!(world.disk(newcomer).files().count() as u64, share);
+}
+
+#[test]
+fn a_written_chunk_reaches_its_spares_within_seconds() {
+    let mut world = one_section(5, 7, 30);
+    // Its place is kept for a while, but it cannot come back with chunks that are written now.
+    let victim = adults(&world)[0];
+    world.kill(victim);
+    await_removal(&mut world, &[victim]);
+    let client = world.add_client();
+    let chunks = world.save(client, 100);
+    world.run_until("every chunk has seven copies", secs(5), |w| is_placed(w, &chunks));
+}
+
+#[test]
+fn neighbours_that_agree_on_30_000_chunks_find_that_out_in_2_kib() {
+    let mut world = one_section(6, 4, 7);
+    world.stock(30_000, 16);
+    world.run_for(secs(5));
+    let [one, other, ..] = adults(&world)[..] else { unreachable!() };
+    let between = world.record(move |e| {
+        e.kind == Kind::Custody && [(one, other), (other, one)].contains(&(e.from, e.to))
+    });
+    world.restart(one);
+    world.run_for(secs(5));
+    let (absent, _) = world.new_chunk(1);
+    let reply = world.ask(one, Request::Read { address: absent, range: None }).unwrap();
+    assert_eq!(reply.response, Response::Absent { denies: true }, "it has not reconciled");
+    let bytes: usize = between.take().iter().map(|e| e.message.encoded_len()).sum();
+    println!("{bytes} bytes");
+    assert!((1..2048).contains(&bytes));
+}
+
+#[test]
+fn rot_is_found_and_mended_without_a_reader() {
+    let mut world = one_section(7, 4, 10);
+    let chunks = world.stock(1000, 64);
+    let node = adults(&world)[0];
+    let rotten: Vec<_> = world.disk(node).files().step_by(10).collect();
+    rotten.iter().for_each(|(chunk, _)| world.damage(node, *chunk));
+    world.run_until("every copy is sound", secs(180), |w| is_placed(w, &chunks));
+    assert_eq!(world.fetched_chunks(), rotten.len() as u64);
+}
+
+#[test]
+fn a_dead_neighbour_does_not_hold_a_newcomer_up() {
+    let mut world = one_section(8, 4, 7);
+    world.stock(100, 64);
+    let dead = adults(&world)[0];
+    world.kill(dead);
+    let newcomer = world.add_node();
+    world.run_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
+    assert!(world.is_member(dead) && world.disk(newcomer).files().count() > 50);
+}
