@@ -48,7 +48,13 @@ impl Storm {
             Limits { capacity: None, upload: Some(up / WEIGHT), download: Some(down / WEIGHT) };
         let setup =
             Setup { seed, detail, params, limits, chunk_weight: WEIGHT, ..Setup::new(seed) };
-        let mut world = World::grown(setup, self.nodes);
+        let mut world = World::new(setup);
+        // All at once, they would make one huge section before it could split.
+        while let running = world.nodes().len()
+            && running < self.nodes
+        {
+            world.grow((running / 2 + 8).min(self.nodes - running));
+        }
         let chunks = world.stock(self.nodes * self.chunks_each / params.copies(), CHUNK_BYTES);
         world.run_for(secs(30));
         (world, chunks)
