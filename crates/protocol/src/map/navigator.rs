@@ -158,8 +158,9 @@ impl Navigator {
             if at_least > *wanted {
                 *wanted = at_least;
                 lookup.behind.clear();
-                ask_first.into_iter().rev().for_each(|peer| lookup.walk.prefer(peer));
+                lookup.walk.forget(&ask_first);
             }
+            ask_first.into_iter().rev().for_each(|peer| lookup.walk.prefer(peer));
             return;
         }
         let mut lookup = Lookup {

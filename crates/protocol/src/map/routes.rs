@@ -14,6 +14,10 @@
 //! section shows that members come and go fast. Leads are taken only from
 //! nodes that were asked, so a stranger cannot plant one, and a lying lead can pass on only its
 //! own route or one that has no live lead.
+//!
+//! A whole section can still lose a bucket, if every node that it knew there goes at once. The
+//! bucket's new nodes then still call *us*. So the node asks such a caller to prove a section in
+//! the bucket ([`Routes::lost`]), and takes leads from the proved members and not from the caller.
 
 use std::time::Duration;
 
@@ -61,13 +65,15 @@ pub struct Routes {
     /// From the last run, until the node has a prefix to sort them by.
     saved: Vec<Lead>,
     due: Option<Time>,
+    /// When a caller may next be asked the way.
+    next_appeal: Time,
     rng: fastrand::Rng,
 }
 
 impl Routes {
     /// Starts from the last [`Record::Leads`].
     pub fn new(saved: Vec<Lead>, rng: fastrand::Rng) -> Self {
-        Self { routes: Vec::new(), saved, due: None, rng }
+        Self { routes: Vec::new(), saved, due: None, next_appeal: Time::default(), rng }
     }
 
     /// Follows splits and merges. The members of `before` that a split has taken away are the
@@ -124,6 +130,30 @@ impl Routes {
         leads.dedup();
         leads.truncate(Lead::PER_ANSWER);
         leads
+    }
+
+    /// An address in a bucket without any live lead, which a caller from outside the section
+    /// should be asked to prove. There is at most one for each usual check.
+    pub fn lost(&mut self, now: Time) -> Option<Address> {
+        if now < self.next_appeal {
+            return None;
+        }
+        let buckets = self.routes.chunks(ROUTES_PER_BIT);
+        let lost = buckets.filter(|bucket| bucket.iter().all(|route| route.tries > 1));
+        let aim = self.rng.choice(lost.collect::<Vec<_>>())?[0].aim;
+        self.next_appeal = now + CHECK_EVERY;
+        Some(aim)
+    }
+
+    /// Takes leads from a section that a lookup has just proved, for routes that have no live one.
+    pub fn handle_located(&mut self, cx: &Context, section: &Section) {
+        let needy = |r: &&mut Route| !r.live && r.bucket.contains(section.prefix());
+        for route in self.routes.iter_mut().filter(needy) {
+            let member = self.rng.choice(&section.members);
+            route.closer = member.and_then(|(address, m)| Lead::to(*address, &m.key, cx.book));
+            route.due = cx.now;
+        }
+        self.schedule();
     }
 
     /// Whether the call is a route's.

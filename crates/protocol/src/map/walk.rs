@@ -68,9 +68,13 @@ impl Walk {
         }
     }
 
-    /// Makes `peer` the next seed, even if it has been asked before.
+    /// Lets `peers` be asked a second time.
+    pub fn forget(&mut self, peers: &[Peer]) {
+        self.asked.retain(|asked| !peers.contains(asked));
+    }
+
+    /// Makes `peer` the next seed.
     pub fn prefer(&mut self, peer: Peer) {
-        self.asked.retain(|asked| *asked != peer);
         self.seeds.retain(|seed| *seed != peer);
         self.seeds.push_front(peer);
         self.seeds.truncate(MAX_ASKS);

@@ -142,6 +142,16 @@ impl Chain {
         navigator.refresh(now, out, address, at_least, ask_first);
     }
 
+    /// Asks a `caller` from another section the way, if the routes have lost a part of the network.
+    pub fn appeal(&mut self, now: Time, routes: &mut Routes, caller: PublicKey) {
+        if !self.section.knows(&caller)
+            && let Some(address) = routes.lost(now)
+        {
+            let caller = vec![self.navigator.book().peer(caller)];
+            self.navigator.refresh(now, &mut self.out, address, 0, caller);
+        }
+    }
+
     pub fn correction(&self, since: Generation) -> Correction {
         let contacts = || contacts_of(&self.section, self.navigator.book());
         self.lineage.correction(&self.section, since, contacts)

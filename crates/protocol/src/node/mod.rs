@@ -144,7 +144,12 @@ impl Node {
             Request::Map { address, since } if chain.section.prefix().covers(&address) => {
                 Response::Map(chain.correction(since))
             }
-            Request::Map { ref address, .. } | Request::Leads(ref address) => leads(address),
+            Request::Map { ref address, .. } => leads(address),
+            Request::Leads(ref address) => {
+                let response = leads(address);
+                chain.appeal(now, routes, from.key);
+                response
+            }
             Request::Split(slot) => {
                 let Some(last) = chain.step_in(slot) else {
                     return Some(Response::Entries(vec![]));
@@ -562,6 +567,7 @@ impl Node {
         let (mut cx, map) = self.chain.cx_and_map(now);
         let section = map.section(&address).filter(|_| found);
         self.custody.handle_located(&mut cx, address, section);
+        section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
         if let (Some(elder), Some(section)) = (&mut self.elder, section) {
             elder.handle_located(&mut cx, address, section);
         }
