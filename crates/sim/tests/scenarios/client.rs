@@ -173,9 +173,6 @@ fn writes_are_confirmed_while_the_section_decides_entry_after_entry() {
             }
         }
         let entries = world.history().since(began).len();
-        let mut times: Vec<_> = writes.iter().map(|write| world.latency(*write)).collect();
-        times.sort();
-        println!("{extra_delay} ms: {entries} entries in 30 s, writes took {times:.2?}");
         assert!(entries >= 60, "only {entries} entries");
         assert!(writes.into_iter().all(|write| world.succeeded(write)));
     }

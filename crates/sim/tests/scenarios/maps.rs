@@ -7,7 +7,7 @@ use sectionstore_protocol::{Address, Prefix, PublicKey, Ticket};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Direction, HostId, Kind, Message, Setup, World, secs};
 
-use crate::words::{adults, fill};
+use crate::words::{adults, fill, see_off};
 
 /// A calm root that is a few nodes short of a split.
 fn before_split(seed: u32) -> World {
@@ -127,11 +127,14 @@ fn s19_a_sender_newer_than_its_receivers_causes_few_bounces() {
     let known = world.locate(client, chunk).unwrap().generation;
     assert!(stale.iter().all(|node| !world.is_up_to_date(*node)));
 
-    let (before, asked) = (world.client(client).stats(), world.sent_by(stale[0]).of(Kind::Map));
+    let (before, asked) = (world.sent_by(client).clone(), world.sent_by(stale[0]).of(Kind::Map));
     let began = world.now();
     (0..200).for_each(|_| assert!(world.read(client, chunk).is_ok()));
-    assert_eq!(world.client(client).stats().messages - before.messages, 200);
-    assert_eq!(world.client(client).map().mark(&chunk).generation, known);
+    let (sent, entries) =
+        (world.sent_by(client).since(&before), world.history().since(began).len());
+    assert_eq!(sent.of(Kind::Read).messages, 200);
+    assert!(sent.total().messages <= 200 + entries as u64, "only a new entry is worth a lookup");
+    assert!(world.client(client).map().mark(&chunk).generation >= known);
     let pulls = (world.sent_by(stale[0]).of(Kind::Map) - asked).messages;
     assert!(pulls <= 5 * (world.now() - began).as_secs(), "{pulls} pulls");
 
@@ -190,6 +193,28 @@ fn one_contact_reaches_every_section_after_every_first_node_has_gone() {
     for contact in world.nodes().into_iter().step_by(25) {
         assert_reaches_every_section(&mut world, contact);
     }
+}
+
+#[test]
+fn a_section_finds_its_sibling_again_after_all_that_it_knew_there_have_gone_at_once() {
+    let mut world = before_split(5);
+    split(&mut world);
+    world.calm_down();
+    let [zero, one] = world.sections().try_into().unwrap();
+    // The sibling is replaced behind the section's back, and never grows enough to split.
+    let side = world.members(&zero);
+    let blind = world.drop_messages({
+        let side = side.clone();
+        move |envelope| envelope.kind == Kind::Leads && side.contains(&envelope.to)
+    });
+    for node in world.members(&one) {
+        world.add_node_under(one.prefix());
+        world.calm_down();
+        see_off(&mut world, &[node]);
+    }
+    world.unfilter(blind);
+    world.run_for(secs(120));
+    side.into_iter().for_each(|contact| assert_reaches_every_section(&mut world, contact));
 }
 
 #[test]
