@@ -19,7 +19,18 @@ next. Now a verdict on an elder waits for those on other suspected elders.
 admissions lived only in each elder's memory, and one new elder's word was enough. A new elder now starts from the
 departures that the state remembers.
 
+**Demoted holders were promoted again within a second** (sweep seed 141). Two adults that refused to store blocked a
+chunk for good. Their demotion caused a handover, and the new elder knew of no wait, just as above. A demotion now also
+ranks the member last, which is how a new elder recognises it, and keeps it from taking a seat again.
+
+**A merge was asked for and never answered** (sweep seeds 99, 248, 281). The small side had lost every member that the
+other side's routes led to, so the elders who were asked could not look it up, although it was talking to them. They now
+ask the sender of the request first.
+
 ## In the simulator
+
+**A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker
+demanded repair from a copy that only a banned node had. A node that is out now counts as failed.
 
 **Tickets that named nobody** (23 of the first 100 sweep seeds). A node that was added while every other was down got an
 empty ticket, and could never join. A ticket now falls back on members that are down.

@@ -9,7 +9,7 @@ use sectionstore_protocol::client::Client;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
-use sectionstore_protocol::node::Node;
+use sectionstore_protocol::node::{Node, Standing};
 use sectionstore_protocol::wire::{Call, Note, Priority, Request};
 use sectionstore_protocol::{Address, PublicKey, Reach, Time};
 
@@ -124,9 +124,11 @@ impl Host {
         self.volunteer().faulty
     }
 
-    /// Whether the copies on its disk are of any use to others.
+    /// Whether the copies on its disk are of any use to others. Nobody asks one who is out.
     pub fn serves_chunks(&self) -> bool {
-        self.process.is_some() && self.liar.as_ref().is_none_or(|liar| liar.keeps_chunks())
+        self.node()
+            .is_some_and(|node| !matches!(node.standing(), Standing::Left | Standing::Banned))
+            && self.liar.as_ref().is_none_or(|liar| liar.keeps_chunks())
     }
 }
 

@@ -5,14 +5,14 @@
 //! merge pair by pair. Each elder verifies the other side through its own map and reports what it
 //! finds, so no entry has to carry a proof that grows with age.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::history::{Finding, Section};
 use crate::io::{CallId, CallResult, Context};
 use crate::map::Map;
 use crate::wire::{Notice, Request};
-use crate::{Address, Prefix, Time};
+use crate::{Address, Prefix, PublicKey, Time};
 
 /// The pause between looks at the other side starts here and grows by as much each time.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -22,8 +22,9 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Envoy {
-    /// Sides that claim to have pledged. There is at most one for each bit of the prefix.
-    asking: BTreeSet<Prefix>,
+    /// Sides that claim to have pledged, at most one for each bit of the prefix, and who last said
+    /// so. A side that has shrunk may have nobody left whom this node's routes lead to.
+    asking: BTreeMap<Prefix, PublicKey>,
     next_look: Time,
     pause: Duration,
     /// The latest roll call of the sibling's elders.
@@ -34,9 +35,9 @@ pub struct Envoy {
 
 impl Envoy {
     /// Takes an unproved claim that the section `from` wants to merge with this side.
-    pub fn handle_ask(&mut self, section: &Section, from: Prefix) {
+    pub fn handle_ask(&mut self, section: &Section, from: Prefix, sender: PublicKey) {
         if other_sides(section.prefix()).any(|side| side == from) {
-            self.asking.insert(from);
+            self.asking.insert(from, sender);
         }
     }
 
@@ -50,13 +51,18 @@ impl Envoy {
         (section.pledge.is_some() || !self.asking.is_empty()).then_some(self.next_look)
     }
 
-    /// The addresses whose sections should be looked up now.
-    pub fn take_lookups(&mut self, now: Time, section: &Section) -> Vec<Address> {
-        let mut sides = std::mem::take(&mut self.asking);
-        sides.extend(section.pledge.and(section.prefix().sibling()));
+    /// The addresses whose sections should be looked up now, and whom to ask first.
+    pub fn take_lookups(
+        &mut self,
+        now: Time,
+        section: &Section,
+    ) -> Vec<(Address, Option<PublicKey>)> {
+        let asking = std::mem::take(&mut self.asking);
+        let sibling = section.pledge.and(section.prefix().sibling());
+        let sides: BTreeSet<_> = asking.keys().copied().chain(sibling).collect();
         self.pause = (self.pause + LOOK_EVERY).min(LOOK_AT_LEAST_EVERY);
         self.next_look = now + self.pause;
-        sides.into_iter().map(Prefix::first).collect()
+        sides.into_iter().map(|side| (side.first(), asking.get(&side).copied())).collect()
     }
 
     /// Acts on a fresh look at the sibling's side: asks it to pledge, or calls its roll.

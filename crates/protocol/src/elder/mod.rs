@@ -49,8 +49,9 @@ pub(crate) enum Need {
     Decided(Entry),
     /// Catch up: this member is further on.
     Behind(PublicKey, Mark),
-    /// Fetch the section of this address afresh, and call [`Elder::handle_located`].
-    Locate(Address),
+    /// Fetch the section of this address afresh, first from this node of it, and call
+    /// [`Elder::handle_located`].
+    Locate(Address, Option<PublicKey>),
 }
 
 /// A node's duties while its key has a seat.
@@ -69,14 +70,14 @@ pub(crate) struct Elder {
     /// Whether this slot is younger than a tick.
     fresh: bool,
     next_tick: Time,
-    lookups: Vec<Address>,
+    lookups: Vec<(Address, Option<PublicKey>)>,
     /// Whether the findings or the agenda may have changed since the last [`Elder::poll`].
     stirred: bool,
 }
 
 impl Elder {
     pub fn new(cx: &mut Context, log: Vec<Logged>, restarted: bool) -> Self {
-        // One elder's word admits a node, so a new one must know who has been coming and going.
+        // One elder's word admits or promotes, so a new one must know who has to wait.
         let mut admissions = Throttle::new(ADMISSIONS.0, ADMISSIONS.1);
         cx.section.departures.iter().for_each(|gone| admissions.record(cx.now, gone.address));
         // A demotion often frees a seat, and whoever takes it must not undo the demotion at once.
@@ -185,7 +186,7 @@ impl Elder {
     ) {
         match note.notice {
             Notice::Consensus(message) => self.voter.handle_message(cx, from, note.mark, message),
-            Notice::Merge => self.envoy.handle_ask(cx.section, note.mark.prefix),
+            Notice::Merge => self.envoy.handle_ask(cx.section, note.mark.prefix, from),
             _ if !cx.section.knows(&from) => {}
             Notice::Suspect(addresses) => {
                 let at_most = cx.section.members.len();
@@ -330,7 +331,7 @@ impl Elder {
                     self.stirred |= self.agenda.add_ban(cx.network, cx.section, *evidence).is_ok();
                     cx.notify_elders(&Notice::Equivocation(evidence));
                 }
-                None => return self.lookups.pop().map(Need::Locate),
+                None => return self.lookups.pop().map(|(side, asker)| Need::Locate(side, asker)),
             }
         }
     }

@@ -124,16 +124,16 @@ impl Chain {
         sibling.filter(|_| waits).map_or(self.address, |sibling| sibling.first())
     }
 
-    /// Looks the section of `address` up: first at `claimant`, who says that this node is behind.
+    /// Looks the section of `address` up: first at `claimant`, who says that there is news of it.
     pub fn locate(
         &mut self,
         now: Time,
         routes: &Routes,
         address: Address,
+        at_least: Generation,
         claimant: Option<PublicKey>,
     ) {
         let Self { section, navigator, out, .. } = self;
-        let at_least = claimant.map_or(0, |_| section.generation + 1);
         let mut ask_first = Vec::from_iter(claimant.map(|key| navigator.book().peer(key)));
         if !section.prefix().covers(&address) {
             let leads = routes.leads(section, navigator.book(), &address);

@@ -300,7 +300,9 @@ impl Node {
         }
         if now.reached(self.follower.poll_timeout()) {
             let target = chain.successor();
-            chain.locate(now, &self.routes, target, self.follower.start(target));
+            let claimant = self.follower.start(target);
+            let at_least = claimant.map_or(0, |_| chain.section.generation + 1);
+            chain.locate(now, &self.routes, target, at_least, claimant);
         }
         if let Some(elder) = &mut self.elder {
             elder.handle_timeout(&mut chain.cx(now), &mut self.liveness);
@@ -527,7 +529,7 @@ impl Node {
                 continue;
             }
             if let Some(address) = self.custody.poll_lookup() {
-                self.chain.locate(now, &self.routes, address, None);
+                self.chain.locate(now, &self.routes, address, 0, None);
                 continue;
             }
             self.finish_starting(now);
@@ -544,7 +546,9 @@ impl Node {
                     self.take_entry(now, self.chain.key(), &entry, Vec::new())
                 }
                 Some(Need::Behind(from, mark)) => self.notice_mark(now, from, mark),
-                Some(Need::Locate(address)) => self.chain.locate(now, &self.routes, address, None),
+                Some(Need::Locate(address, asker)) => {
+                    self.chain.locate(now, &self.routes, address, 0, asker)
+                }
                 None => break,
             }
         }

@@ -4,7 +4,7 @@ use sectionstore_protocol::Address;
 use sectionstore_protocol::disk::Record;
 use sectionstore_protocol::elder::{self, Logged};
 use sectionstore_protocol::history::{Entry, Vote, VoteKind};
-use sectionstore_protocol::node::Event;
+use sectionstore_protocol::node::{Event, Standing};
 use sectionstore_protocol::wire::{Note, Notice, Request, Response};
 
 use super::{World, require};
@@ -94,7 +94,12 @@ impl World {
                 let line = format_args!("{host:?} is at {:?}", section.mark());
                 self.trace.tell(Detail::Messages, self.now, line);
             }
-            Event::Standing(standing) => self.tell(format_args!("{host:?} is {standing:?}")),
+            Event::Standing(standing) => {
+                self.tell(format_args!("{host:?} is {standing:?}"));
+                if matches!(standing, Standing::Left | Standing::Banned) {
+                    self.watch_service(host);
+                }
+            }
             Event::JoinRefused(why) => self.tell(format_args!("{host:?} is not admitted: {why}")),
             Event::Rivals(_) => require(Err(Violation::FalseAlarm(host))),
         }

@@ -22,6 +22,12 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     }
 }
 
+/// journal/bugs.md says what each of them found.
+#[test]
+fn seeds_that_once_failed() {
+    sweep([22, 99, 119, 141, 248, 281]);
+}
+
 #[test]
 fn a_growing_network_under_churn_breaks_no_promise() {
     let (elders, split_at, merge_at) = (13, 20, 16);
