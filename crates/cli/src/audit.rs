@@ -30,7 +30,11 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        self.access.run(async |client| self.audit(client, console).await).await
+        let audit = async |client: &Client| {
+            let verdict = self.audit(client, console).await;
+            raise_alarm(client).await.and(verdict)
+        };
+        self.access.run(audit).await
     }
 
     async fn audit(&self, client: &Client, console: Console) -> Result<()> {

@@ -31,7 +31,7 @@ pub enum Error {
     Flawed(Address, Flaw),
     #[error("not saved: {0}")]
     NotSaved(WriteError),
-    #[error("{0}: check the ticket and your connection, and try again")]
+    #[error("{0}")]
     Lookup(LookupError),
     #[error("{0}")]
     Call(CallError),

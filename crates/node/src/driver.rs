@@ -24,6 +24,8 @@ const REFRESH: Duration = Duration::from_secs(2);
 /// Every so many of those, free memory is given back, and the status is written even if nothing
 /// but the traffic has changed.
 const TICKS_PER_SWEEP: u64 = 5;
+/// A new node that has heard nothing for this long tells its owner.
+const FIRST_ANSWER: Duration = Duration::from_secs(10);
 /// More would not fit a contact.
 const MAX_SOCKETS: usize = 6;
 
@@ -194,19 +196,20 @@ impl Driver {
                 info!(?standing, "the node's standing has changed");
                 self.report(|status| (status.standing, status.refusal) = (standing, None));
             }
-            Event::JoinRefused(refusal) => {
-                let reason = Some(refusal.to_string());
-                if self.status.borrow().refusal != reason {
-                    warn!("not admitted yet, and still trying: {refusal}");
-                    self.report(|status| status.refusal = reason);
-                }
-            }
+            Event::JoinRefused(refusal) => self.refused(&refusal.to_string()),
             Event::Rivals(rivals) => {
                 let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
                 let alarm = format!("the certified entries {accepted} and {rival} are rivals");
                 error!("ALARM: {alarm}; tell the steward");
                 self.report(|status| status.rivals = Some(alarm));
             }
+        }
+    }
+
+    fn refused(&mut self, reason: &str) {
+        if self.status.borrow().refusal.as_deref() != Some(reason) {
+            warn!("not admitted yet, and still trying: {reason}");
+            self.report(|status| status.refusal = Some(reason.to_owned()));
         }
     }
 
@@ -219,6 +222,13 @@ impl Driver {
     }
 
     fn refresh(&mut self, sweep: bool) {
+        let lost =
+            |s: &Status| (s.standing, s.generation, &s.refusal) == (Standing::Joining, 0, &None);
+        if self.epoch.elapsed() >= FIRST_ANSWER && lost(&self.status.borrow()) {
+            self.refused(
+                "nobody answers: check the connection, or get an invite with a newer ticket",
+            );
+        }
         let sockets = sockets(&self.transport, &self.advertise);
         if !sockets.is_empty() && sockets != self.status.borrow().sockets {
             info!(?sockets, "the node has moved");

@@ -32,7 +32,7 @@ pub struct Status {
     pub prefix: String,
     /// The generation that it has reached.
     pub generation: u64,
-    /// Why an elder last refused to admit it, while it is no member.
+    /// Why it has not been admitted, while it is no member.
     pub refusal: Option<String>,
     /// The alarm, once it has seen two certified histories.
     pub rivals: Option<String>,

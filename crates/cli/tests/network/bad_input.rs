@@ -91,6 +91,8 @@ fn a_folder_in_use_from_another_network_or_of_a_newer_format_is_left_alone() -> 
 fn a_network_that_is_down_is_an_error_and_no_empty_map() -> Result<()> {
     let (shell, ticket) = steward()?;
     shell.refuses(&format!("status --json --ticket {ticket}"), "ticket");
+    let volunteer = format!("node --dir n --invite {}", shell.run("steward invite")?);
+    shell.spawn(&volunteer, "log").says("nobody answers")?;
     Ok(())
 }
 

@@ -75,3 +75,26 @@ fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
     assert!(gateway.end(Signal::TERM)?.success());
     Ok(())
 }
+
+#[test]
+fn two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm() -> Result<()> {
+    let (shell, reader) = (Shell::new(), Shell::new());
+    let ticket = shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    fs::create_dir(shell.path("twin"))?;
+    for file in ["format", "journal.redb"] {
+        fs::copy(shell.path("founder").join(file), shell.path("twin").join(file))?;
+    }
+    let grow = |founder: &str, witness: &Shell| -> Result<[Job; 2]> {
+        let first = shell.spawn(&format!("node --dir {founder}"), "log");
+        let second = join(&shell, &format!("with-{founder}"), &shell.run("steward invite")?);
+        await_adults(witness, &ticket, 2).map(|_| [first, second])
+    };
+    drop(grow("founder", &reader)?);
+    let _rivals = grow("twin", &Shell::new())?;
+    for command in ["status", "audit"] {
+        let output = reader.command(&format!("{command} --ticket {ticket}")).output()?;
+        let error = String::from_utf8(output.stderr)?;
+        assert!(!output.status.success() && error.contains("FORK"), "{command}: {error}");
+    }
+    Ok(())
+}
