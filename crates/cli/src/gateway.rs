@@ -4,6 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sectionstore_client::Client;
 use sectionstore_gateway::{Config, Uploads};
 use serde_json::json;
 
@@ -40,9 +42,14 @@ impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { cache_mib, buffer_mib, .. } = self;
         let config = Config { cache_mib, buffer_mib, uploads: self.uploads()? };
+        allow_many_connections();
         let listener = self.bind()?;
         let url = format!("http://{}", listener.local_addr()?);
-        let serve = async |client: &sectionstore_client::Client| {
+        let serve = async |client: &Client| {
+            if let Some(uploads) = &config.uploads {
+                // A foreign grant is refused before any script is told that the gateway is up.
+                client.publisher(uploads.grant.clone())?;
+            }
             console.report(&json!({ "url": url }), &url)?;
             note(format_args!("Serving files at {url}/a/LINK. Ctrl-C stops it."));
             if config.uploads.is_none() {
@@ -70,6 +77,14 @@ impl Args {
         };
         listener.set_nonblocking(true)?;
         Ok(listener.try_into()?)
+    }
+}
+
+/// Each reader takes a file descriptor, and the usual limit is 1,024 until a process asks.
+fn allow_many_connections() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        note(format_args!("warning: cannot raise the limit on open files: {error}"));
     }
 }
 

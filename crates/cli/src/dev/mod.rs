@@ -3,6 +3,7 @@
 //! It is founded and joined with the steward's and the volunteer's own code. A [`keeper`]
 //! process runs it; the commands here start the keeper, ask it for things, and wait.
 
+mod advice;
 mod control;
 mod keeper;
 mod process;
@@ -129,8 +130,11 @@ async fn down(home: &Home) -> Result<()> {
         }
     };
     let mut roster = Roster::load(home)?;
-    process::end_strays(&mut roster).await?;
-    roster.save(home)
+    if roster.processes().any(|listed| listed.exists()) {
+        process::end_strays(&mut roster).await?;
+        roster.save(home)?;
+    }
+    Ok(())
 }
 
 /// The zone that node `index` is dealt.

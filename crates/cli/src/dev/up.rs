@@ -9,13 +9,12 @@ use std::process::Child;
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::Signal;
 use sectionstore_protocol::Hash;
-use sectionstore_protocol::network::HOLDERS;
 use tokio::time::{Duration, sleep, timeout};
 
 use super::control::{self, Request};
 use super::roster::{Home, Roster, Settings, last_words, typed};
-use super::{POLL, Place, process, ready};
-use crate::console::{Console, count, note, program};
+use super::{POLL, Place, advice, process, ready};
+use crate::console::{Console, count, note};
 use crate::node::Limits;
 use crate::signals::{self, Interrupts};
 use crate::steward::{Founder, Steward};
@@ -174,43 +173,11 @@ impl Up {
             urls.first().map_or(String::new(), |_| format!(" at {}", urls.join(" ")))
         );
         console.report(&roster, summary)?;
-        note(self.advice(home, &roster, link));
+        note(advice::what_next(home, &roster, link, self.detach));
         if !self.detach {
             std::future::pending::<()>().await;
         }
         Ok(())
-    }
-
-    fn advice(&self, home: &Home, roster: &Roster, link: Option<String>) -> String {
-        let (program, file) = (program(), crate::console::quoted(&home.roster()));
-        let mut text = String::new();
-        if let Some(short) = HOLDERS.checked_sub(roster.nodes.len()).filter(|short| *short > 0) {
-            let add = home.command(&format!("dev add {short}"));
-            text += &format!("\nIt takes no writes until it has {HOLDERS} nodes:\n  {add}\n");
-        }
-        text += &format!(
-            "\nTry this{}:\n  \
-             export SECTIONSTORE_TICKET={file}\n  \
-             export SECTIONSTORE_GRANT={file}\n  \
-             LINK=$({program} put README.md)    # any file or folder\n  \
-             {program} get $LINK -o copy.md\n",
-            if self.detach { "" } else { " in another terminal" }
-        );
-        if let (Some(link), Some(gateway)) = (link, roster.gateways.first()) {
-            text += &format!("  curl {0}/a/$LINK\n  curl {0}/a/{link}\n", gateway.url);
-        }
-        text += &format!("  {program} status\n  {program} audit\n");
-        if let [_, .., last] = &roster.nodes[..] {
-            let (pid, index) = (last.process.pid, last.index);
-            let restart = home.command(&format!("dev restart {index}"));
-            text += &format!("\nAnd disturb it:\n  kill -9 {pid}\n  {restart}\n");
-            text += &format!("  {}\n", home.command("dev add 4"));
-        }
-        if self.detach {
-            text + &format!("\nTo stop it:\n  {}", home.command("dev down"))
-        } else {
-            text + "\nCtrl-C stops it."
-        }
     }
 }
 

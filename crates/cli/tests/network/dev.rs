@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::process::Command;
 use std::{fs, thread};
 
 use anyhow::Result;
@@ -181,6 +182,24 @@ fn an_interrupted_start_leaves_no_process_behind() -> Result<()> {
         assert_eq!(processes(&home), []);
     }
     Ok(())
+}
+
+#[test]
+fn what_dev_suggests_works_when_it_is_pasted() -> Result<()> {
+    let shell = Shell::new();
+    let job = shell.spawn("dev --nodes 4", "log");
+    job.says("Ctrl-C stops it")?;
+    let log = fs::read_to_string(shell.path("log"))?;
+    let (advice, _) = log.split_once("To disturb it").unwrap();
+    let script = Vec::from_iter(advice.lines().filter(|line| line.starts_with("  "))).join("\n");
+    let mut pasted = Command::new("sh");
+    pasted.args(["-ec", &script]).current_dir(shell.path(".")).env("HOME", shell.path("."));
+    let output = pasted.env("NO_PROXY", "*").env("no_proxy", "*").output()?;
+    assert!(output.status.success(), "{script}\n{}", String::from_utf8_lossy(&output.stderr));
+    let note = fs::read_to_string(shell.path("note.txt"))?;
+    assert_eq!(fs::read_to_string(shell.path("copy.txt"))?, note);
+    assert!(String::from_utf8(output.stdout)?.contains(&note));
+    job.end(Signal::INT).map(drop)
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! A user at a terminal, in a folder of their own.
 
 use std::fs;
+use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -114,7 +116,10 @@ pub fn is_private(path: &Path) -> bool {
     fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0
 }
 
-/// A port on loopback that nothing uses just now.
+/// A port that nothing uses, below those that the system hands to other tests' nodes.
 pub fn free_port() -> u16 {
-    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let next = || std::process::id() * 8 + TRIED.fetch_add(1, Ordering::Relaxed);
+    let mut ports = std::iter::repeat_with(|| 10_000 + (next() % 20_000) as u16);
+    ports.find(|port| UdpSocket::bind(("127.0.0.1", *port)).is_ok()).unwrap()
 }
