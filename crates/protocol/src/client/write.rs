@@ -61,6 +61,7 @@ pub(super) struct Write {
     confirming: Option<(Signed, BTreeSet<PublicKey>)>,
     /// Whether a lookup has been asked for since the timer last fired.
     refreshed: bool,
+    looking: bool,
     last_lookup: Result<(), LookupError>,
     tries: u32,
 }
@@ -75,6 +76,7 @@ impl Write {
             full: BTreeSet::new(),
             confirming: None,
             refreshed: false,
+            looking: false,
             last_lookup: Err(LookupError::NoAnswer),
             tries: 0,
         }
@@ -95,7 +97,7 @@ impl Write {
             }
             Input::Start | Input::Wake => self.retry(cx)?,
             Input::Reply(id, result) => self.handle_reply(cx, id, result)?,
-            Input::Refreshed(result) => self.last_lookup = result,
+            Input::Refreshed(result) => (self.looking, self.last_lookup) = (false, result),
             Input::Confirmed(confirmed) => {
                 let receipts = self.confirming.take();
                 if let Some(proof) = confirmed.zip(receipts).and_then(|(c, r)| self.proof(c, r)) {
@@ -175,6 +177,8 @@ impl Write {
             match self.holders.get(key) {
                 None if self.ask_first => self.send(cx, *key, Holder::Offered),
                 None => self.send(cx, *key, Holder::Sending),
+                // The lookup may show that it is no holder any more.
+                Some(Holder::Retry) if self.looking && cx.op.ahead.is_some() => {}
                 Some(Holder::Retry) => self.send(cx, *key, Holder::Offered),
                 Some(Holder::Failed) => failed += 1,
                 Some(_) => {}
@@ -202,6 +206,7 @@ impl Write {
 
     fn refresh(&mut self, cx: &mut Cx) {
         if !std::mem::replace(&mut self.refreshed, true) {
+            self.looking = true;
             cx.refresh();
         }
     }

@@ -25,7 +25,11 @@ pub(crate) fn seeds(
         peers
     };
     let (prefix, anchor) = map.anchor(target);
-    let mut seeds = shuffled(members(anchor.last_seen.as_ref(), prefix, book));
+    // If the section has split since, the half with the target still has it.
+    let half = Prefix::of(target, prefix.depth() + 1);
+    let halves = [Some(half), half.sibling().filter(|_| half != prefix)].into_iter().flatten();
+    let mut seeds: Vec<_> =
+        halves.flat_map(|half| shuffled(members(anchor.last_seen.as_ref(), half, book))).collect();
     let others = seeds.split_off(FIRST_MEMBERS.min(seeds.len()));
 
     let siblings = (1..=prefix.depth()).rev().filter_map(|depth| prefix.truncate(depth).sibling());
