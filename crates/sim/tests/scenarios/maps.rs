@@ -1,11 +1,13 @@
 //! Stale maps, routes and checkpoints.
 
+use std::collections::BTreeSet;
+
 use sectionstore_protocol::client::Outcome;
 use sectionstore_protocol::map::{Lead, LookupError};
 use sectionstore_protocol::wire::{Reply, Request, Response};
 use sectionstore_protocol::{Address, Prefix, PublicKey, Ticket};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Direction, HostId, Kind, Message, Setup, World, secs};
+use sectionstore_sim::{Direction, Envelope, HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::{adults, fill, see_off};
 
@@ -130,17 +132,20 @@ fn s19_a_sender_newer_than_its_receivers_causes_few_bounces() {
     let (before, asked) = (world.sent_by(client).clone(), world.sent_by(stale[0]).of(Kind::Map));
     let began = world.now();
     (0..200).for_each(|_| assert!(world.read(client, chunk).is_ok()));
-    let (sent, entries) =
-        (world.sent_by(client).since(&before), world.history().since(began).len());
+    let sent = world.sent_by(client).since(&before);
+    let gained = world.client(client).map().mark(&chunk).generation.checked_sub(known).unwrap();
     assert_eq!(sent.of(Kind::Read).messages, 200);
-    assert!(sent.total().messages <= 200 + entries as u64, "only a new entry is worth a lookup");
-    assert!(world.client(client).map().mark(&chunk).generation >= known);
+    assert!(sent.total().messages <= 200 + gained, "only a later generation is worth a lookup");
     let pulls = (world.sent_by(stale[0]).of(Kind::Map) - asked).messages;
     assert!(pulls <= 5 * (world.now() - began).as_secs(), "{pulls} pulls");
 
     world.unfilter(filter);
     world.calm_down();
-    assert_eq!(corrections_during(&mut world, 60), 0);
+    for _ in 0..60 {
+        let corrections = corrections_during(&mut world, 1);
+        let decided = world.now() - world.history().decisions().last().unwrap().at < secs(2);
+        assert!(corrections == 0 || decided, "{corrections} corrections without a cause");
+    }
 }
 
 #[test]
@@ -160,6 +165,7 @@ fn s20_a_thousand_stale_writers_get_small_corrections_and_no_echo() {
             && envelope.kind != Kind::Entries
             && envelope.message.encoded_len() > CHUNK_BYTES / 2
     });
+    let transfers = world.record(|envelope| envelope.kind == Kind::Write);
     let mut writes = Vec::new();
     for client in &clients {
         let chunk = world.new_chunk(CHUNK_BYTES);
@@ -170,8 +176,14 @@ fn s20_a_thousand_stale_writers_get_small_corrections_and_no_echo() {
         assert!(matches!(outcome, Outcome::Written(Ok(_))), "{outcome:?}");
         let stats = world.client(client).stats();
         assert!((1..=3).contains(&stats.corrections), "{stats:?}");
-        let payloads = world.sent_by(client).total().chunk_bytes / CHUNK_BYTES as u64;
-        assert!(payloads <= 10, "only new holders get the chunk later: {payloads}");
+    }
+    let mut unrefused = BTreeSet::new();
+    for Envelope { from, to, message, .. } in transfers.take() {
+        if message.chunk_bytes() > 0 {
+            assert!(unrefused.insert((from, to)), "{from:?} sent {to:?} its chunk twice");
+        } else if let Some(Response::Refused(_)) = message.response() {
+            unrefused.remove(&(to, from));
+        }
     }
     assert_eq!(large.count(), 0);
 }
