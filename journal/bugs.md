@@ -27,6 +27,11 @@ ranks the member last, which is how a new elder recognises it, and keeps it from
 other side's routes led to, so the elders who were asked could not look it up, although it was talking to them. They now
 ask the sender of the request first.
 
+**Elders that left took their last entry with them** (sweep seeds 163, 285, 327, 329). A section stopped for good. Its
+elders were leaving; they decided the handover or seal, said that they had left, and were stopped before anyone else had
+the entry. Too few remained to decide it again. Such an elder now stays until a quorum of its successors shows the new
+generation, or the seal is absorbed. Test: `s16_elders_that_leave_stay_until_their_successors_know`.
+
 ## In the simulator
 
 **A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker

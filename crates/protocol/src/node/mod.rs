@@ -10,6 +10,7 @@
 //! | `archive` | the entries on disk |
 //! | `directory` | how to reach the members |
 //! | `applicant`, `member` | what the node asks of the elders |
+//! | `farewell` | when an elder that has left may stop |
 //! | [`Routes`] | leads into other sections |
 //! | `Liveness` | who answers |
 //! | [`Custody`] | the chunks |
@@ -19,6 +20,7 @@ mod applicant;
 mod archive;
 mod chain;
 mod directory;
+mod farewell;
 mod follower;
 mod member;
 mod outside;
@@ -30,6 +32,7 @@ use applicant::Applicant;
 use archive::Archive;
 use chain::Chain;
 use directory::Directory;
+use farewell::Farewell;
 use follower::Follower;
 use member::Member;
 pub use outside::{Boot, Event, Standing};
@@ -59,6 +62,8 @@ enum Phase {
     },
     Joining(Box<Applicant>),
     Member(Member),
+    /// It has left, but its successors may still need the entry that ended its seat.
+    Parting(Farewell),
     /// It has left, or is banned.
     Out,
 }
@@ -256,6 +261,10 @@ impl Node {
             if let Ok(Reply { response: Response::Contacts(contacts), .. }) = result {
                 self.learn(now, contacts);
             }
+        } else if let Phase::Parting(farewell) = &mut self.phase
+            && farewell.awaits(id)
+        {
+            farewell.handle_reply(id, &result);
         } else if let Phase::Joining(applicant) = &mut self.phase
             && let Some(elder) = applicant.asked(id)
         {
@@ -318,6 +327,7 @@ impl Node {
             Phase::Starting { patience, .. } => *patience,
             Phase::Joining(applicant) => Some(applicant.poll_timeout()),
             Phase::Member(member) => member.poll_timeout(),
+            Phase::Parting(farewell) => Some(farewell.poll_timeout()),
             Phase::Out => None,
         }
     }
@@ -342,6 +352,7 @@ impl Node {
                     }
                 }
             }
+            Phase::Parting(farewell) => farewell.ask(cx),
             Phase::Out => {}
         }
     }
@@ -396,6 +407,7 @@ impl Node {
         match self.phase {
             Phase::Starting { .. } => Standing::Starting,
             _ if self.elder.is_some() => Standing::Elder,
+            Phase::Parting(_) => Standing::Elder,
             Phase::Joining(_) => Standing::Joining,
             Phase::Member(_) if section.members[address].role == Role::Adult => Standing::Adult,
             Phase::Member(_) => Standing::Newcomer,
@@ -513,7 +525,12 @@ impl Node {
                 elder.handle_section(cx, before, &mut self.liveness);
                 self.elder = Some(elder);
             }
-            (Some(elder), false) => elder.retire(cx),
+            (Some(elder), false) => {
+                elder.retire(cx);
+                if self.leaving && !is_member {
+                    self.phase = Phase::Parting(Farewell::new(cx));
+                }
+            }
             (None, true) => self.elder = Some(Elder::new(cx, log, restarted)),
             (None, false) => {}
         }
@@ -551,6 +568,9 @@ impl Node {
                 }
                 None => break,
             }
+        }
+        if matches!(&self.phase, Phase::Parting(f) if f.is_over(&self.chain.section)) {
+            self.phase = Phase::Out;
         }
         if let Phase::Member(member) = &mut self.phase {
             let promote = self.custody.has_share().then_some(Wish::Promote);

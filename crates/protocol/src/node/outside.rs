@@ -38,7 +38,7 @@ pub enum Standing {
     Newcomer,
     /// It stores.
     Adult,
-    /// It has a seat.
+    /// It has a seat, or is leaving one whose successors have yet to hear.
     Elder,
     /// It has left at its own wish, and can be stopped.
     Left,

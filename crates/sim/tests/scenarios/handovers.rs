@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::Notice;
 use sectionstore_sim::liar::{NeverReady, Silent};
-use sectionstore_sim::{Direction, Fate, Kind, World, millis, secs};
+use sectionstore_sim::{Direction, Fate, HostId, Kind, World, millis, secs};
 
 use crate::words::*;
 
@@ -177,18 +178,34 @@ fn s16_the_best_candidates_never_say_ready() {
     assert!(candidates.iter().any(|node| root(&world).unfit.contains_key(&world.address(*node))));
 }
 
-#[test]
-fn s16_five_elders_ask_to_leave_at_once() {
-    let mut world = one_section(16, 7, 16);
-    let leavers = &elders(&world)[..5];
+/// Stops each at the first moment at which it says that it may be.
+fn leave_and_stop_at_once(world: &mut World, leavers: &[HostId]) {
     leavers.iter().for_each(|elder| world.leave(*elder));
-    // Each is stopped at the first moment at which it says that it may be.
     for _ in leavers {
         let has_left =
             |w: &World| leavers.iter().find(|e| w.standing(**e) == Some(Standing::Left)).copied();
         world.step_until("one has left", secs(30), |w| has_left(w).is_some());
-        world.kill(has_left(&world).unwrap());
+        world.kill(has_left(world).unwrap());
     }
+}
+
+#[test]
+fn s16_five_elders_ask_to_leave_at_once() {
+    let mut world = one_section(16, 7, 16);
+    let leavers = &elders(&world)[..5];
+    leave_and_stop_at_once(&mut world, leavers);
     world.run_for(millis(100));
+    assert_sound_elders(&mut world);
+}
+
+#[test]
+fn s16_elders_that_leave_stay_until_their_successors_know() {
+    let mut world = one_section(16, 4, 12);
+    let leavers = elders(&world);
+    let announces = |e: &sectionstore_sim::Envelope| matches!(notice(e), Some(Notice::Decided { entry, .. }) if is_handover(&entry.change));
+    let unheard = world.record(announces);
+    world.drop_messages(announces);
+    leave_and_stop_at_once(&mut world, &leavers);
+    assert!(unheard.count() > 0);
     assert_sound_elders(&mut world);
 }

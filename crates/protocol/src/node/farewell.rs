@@ -1,0 +1,63 @@
+//! An elder that leaves stays until the entry that ended its seat can do without it.
+//!
+//! The first to decide that entry may be the only ones who have it, and if they stop, too few of
+//! the old elders may be left to decide it again. So the node shows its mark to its successors
+//! until a quorum of them has caught up. A seal has no successors, and is safe once it is absorbed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::history::{Generation, Section};
+use crate::io::{CallId, CallResult, Context};
+use crate::wire::Request;
+use crate::{PublicKey, Time};
+
+/// Time for a successor to pull the entry after it has seen the mark.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub struct Farewell {
+    /// The first generation in which the node has no seat.
+    generation: Generation,
+    informed: BTreeSet<PublicKey>,
+    calls: BTreeMap<CallId, PublicKey>,
+    next: Time,
+}
+
+impl Farewell {
+    pub fn new(cx: &Context) -> Self {
+        let (informed, calls) = Default::default();
+        Self { generation: cx.section.generation, informed, calls, next: cx.now }
+    }
+
+    /// Whether the node may stop. A later entry shows that others have this one.
+    pub fn is_over(&self, section: &Section) -> bool {
+        let known = !section.sealed && self.informed.len() >= section.authority.quorum();
+        known || section.generation > self.generation
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.next
+    }
+
+    pub fn ask(&mut self, cx: &mut Context) {
+        for seat in &cx.section.authority.seats {
+            let asked =
+                self.informed.contains(&seat.key) || self.calls.values().any(|k| *k == seat.key);
+            if !asked && seat.key != cx.key.public() {
+                self.calls.insert(cx.call(seat.key, Request::Ping, ASK_TIMEOUT), seat.key);
+            }
+        }
+        self.next = cx.now + ASK_EVERY;
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.calls.contains_key(&id)
+    }
+
+    pub fn handle_reply(&mut self, id: CallId, result: &CallResult) {
+        let has_entry = result.as_ref().is_ok_and(|reply| reply.mark.generation >= self.generation);
+        self.informed.extend(self.calls.remove(&id).filter(|_| has_entry));
+    }
+}
