@@ -14,9 +14,11 @@ use sectionstore_protocol::{PublicKey, Reach, wire};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 use tracing::debug;
 
-use crate::frame::{Fault, Header};
+use crate::fault::Fault;
+use crate::frame::Header;
 use crate::inbound::{self, Delivery};
 use crate::link::{Line, Link};
 use crate::pacer::Pacer;
@@ -69,6 +71,8 @@ pub struct Hub {
     pub upload: Pacer,
     pub download: Pacer,
     pub stop: CancellationToken,
+    /// Our notes that are on their way.
+    pub notes: TaskTracker,
     pub member_keys: Mutex<BTreeSet<PublicKey>>,
     /// The bytes are only those of closed connections.
     pub counted: Mutex<Stats>,
@@ -93,6 +97,7 @@ impl Hub {
             upload: Pacer::new(config.upload),
             download: Pacer::new(config.download),
             stop: CancellationToken::new(),
+            notes: TaskTracker::new(),
             member_keys: Mutex::default(),
             counted: Mutex::default(),
             config,

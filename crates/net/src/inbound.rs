@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use iroh::endpoint::{RecvStream, SendStream};
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Origin;
 use sectionstore_protocol::wire::{Call, Note, Priority, Reply};
@@ -12,10 +13,12 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use crate::endpoint::{CALL_STREAMS, NOTE_STREAMS};
-use crate::frame::{BUSY, Fault, Frame, Receiver, Sender};
+use crate::fault::{BUSY, Fault};
+use crate::frame::Frame;
 use crate::hub::{Hub, lock};
 use crate::link::{InUse, Line, Link};
 use crate::room::Claim;
+use crate::stream::{Receiver, Sender};
 
 /// How long a peer that does not read can make us hold a reply. A chunk takes under a minute at
 /// 20 KB/s, and an honest caller gives up sooner.
@@ -57,13 +60,13 @@ pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
             Some(_) = notes.join_next() => {}
             next = line.connection.accept_uni(), if notes.len() < NOTE_STREAMS as usize => {
                 match next {
-                    Ok(stream) => notes.spawn(caller().note(Receiver::wary(stream))),
+                    Ok(stream) => notes.spawn(caller().note(stream)),
                     Err(error) => break error,
                 };
             }
             next = line.connection.accept_bi(), if calls.len() < CALL_STREAMS as usize => {
                 match next {
-                    Ok((to, from)) => calls.spawn(caller().call(Sender::new(to), Receiver::wary(from))),
+                    Ok((to, from)) => calls.spawn(caller().call(to, from)),
                     Err(error) => break error,
                 };
             }
@@ -81,7 +84,8 @@ struct Caller {
 }
 
 impl Caller {
-    async fn note(self, mut from: Receiver) {
+    async fn note(self, from: RecvStream) {
+        let mut from = Receiver::wary(from);
         let delivered = async {
             let header = from.header(self.hub.max_message_bytes).await?;
             if header.priority != Priority::Agreement {
@@ -96,7 +100,8 @@ impl Caller {
         }
     }
 
-    async fn call(self, mut to: Sender, mut from: Receiver) {
+    async fn call(self, to: SendStream, from: RecvStream) {
+        let (mut to, mut from) = (Sender::new(to), Receiver::wary(from));
         let ended = to.ended();
         let answered = async {
             let frame = self.request(&mut from).await?;

@@ -12,11 +12,13 @@
 //!   arrive twice.
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
 //!   answered with `Refusal::Busy`, and never reaches the machine.
-//! - Only the sockets in a peer's `Reach` are ever dialled. No public service is contacted.
+//! - Packets go only to peers: to the sockets in their `Reach`, and to those that they name once
+//!   connected. No public service is contacted.
 
 mod config;
 mod congestion;
 mod endpoint;
+mod fault;
 mod frame;
 mod hub;
 mod inbound;
@@ -25,6 +27,7 @@ mod outbound;
 mod pacer;
 mod room;
 mod stats;
+mod stream;
 mod transport;
 
 pub use config::{Config, Role, listen_near};

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
-use crate::frame::Fault;
+use crate::fault::Fault;
 use crate::hub::{Hub, lock};
 use crate::room::Room;
 

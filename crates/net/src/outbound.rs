@@ -12,10 +12,12 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use crate::endpoint::NODE_STREAM_WINDOW;
-use crate::frame::{Fault, Frame, Receiver, SMALL_BYTES, Sender};
+use crate::fault::Fault;
+use crate::frame::{Frame, SMALL_BYTES};
 use crate::hub::{Hub, lock};
 use crate::inbound::{self, Delivery};
 use crate::link::Link;
+use crate::stream::{Receiver, Sender};
 
 /// By then a note is out of date, and its sender has repeated it if it mattered.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -73,13 +75,13 @@ pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
         return;
     };
     let sender = hub.clone();
-    hub.spawn(async move {
+    hub.spawn(hub.notes.track_future(async move {
         let sent = timeout(NOTE_TIMEOUT, notify_peer(&sender, &link, &to, note)).await;
         if let Err(fault) = sent.unwrap_or(Err(Fault::Slow)) {
             debug!(peer = ?to.key, "a note is lost: {fault}");
         }
         drop(turn);
-    });
+    }));
 }
 
 async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) -> Result<(), Fault> {

@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sectionstore_protocol::wire::Priority;
 
-use crate::frame::{Fault, Header, SMALL_BYTES};
+use crate::fault::Fault;
+use crate::frame::{Header, SMALL_BYTES};
 
 /// A number of bytes that frames share.
 #[derive(Debug)]
@@ -47,5 +48,24 @@ impl Room {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.room.used.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lower_priorities_leave_room_and_small_frames_need_none() {
+        let room = Room::new(80_000);
+        let claim =
+            |priority, payload_len| room.claim(Header { priority, message_len: 0, payload_len });
+        let fill =
+            |priority| -> Vec<_> { std::iter::from_fn(|| claim(priority, 10_000).ok()).collect() };
+        let held = [Priority::Spare, Priority::Reader, Priority::Agreement].map(fill);
+        assert_eq!(held.each_ref().map(Vec::len), [4, 3, 1]);
+        assert!(claim(Priority::Scrub, SMALL_BYTES).is_ok());
+        drop(held);
+        assert_eq!(fill(Priority::Agreement).len(), 8);
     }
 }

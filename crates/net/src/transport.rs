@@ -17,7 +17,7 @@ use crate::hub::{Hub, Queues, lock};
 use crate::inbound::{Asker, Delivery};
 use crate::{BindError, Config, Stats, endpoint, outbound};
 
-/// The goodbyes go out at once. The rest is waiting for peers that may be dead.
+/// How long last notes, and then goodbyes, wait for peers that may be dead.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What a transport has for its state machine.
@@ -117,8 +117,12 @@ impl Transport {
         self.hub.stats()
     }
 
-    /// Tells every peer that we have gone.
+    /// Lets the last notes out, and tells every peer that we have gone.
     pub async fn close(self) {
+        self.hub.notes.close();
+        if timeout(CLOSE_TIMEOUT, self.hub.notes.wait()).await.is_err() {
+            debug!("not every last note has arrived");
+        }
         if timeout(CLOSE_TIMEOUT, self.hub.endpoint.close()).await.is_err() {
             debug!("not every peer has answered our goodbye");
         }

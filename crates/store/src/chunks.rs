@@ -61,9 +61,8 @@ impl Chunks {
     /// Stores a chunk that has been verified, in place of any file of that name.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
-        let disk = rustix::fs::statvfs(&self.dir).map_err(|error| fail(&path)(error.into()))?;
-        let headroom = HEADROOM_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 16);
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < headroom + chunk.bytes.len() as u64 {
+        let (free, total) = files::space(&self.dir).map_err(fail(&path))?;
+        if free < HEADROOM_BYTES.min(total / 16) + chunk.bytes.len() as u64 {
             return Err(DiskError::Full);
         }
         let temporary = self.tmp.join(self.puts.fetch_add(1, Ordering::Relaxed).to_string());

@@ -34,3 +34,14 @@ pub fn remove(path: &Path) -> io::Result<bool> {
         removed => removed.map(|()| true),
     }
 }
+
+/// Makes a file that takes up `len` bytes, without writing them.
+pub fn allocate(path: &Path, len: u64) -> io::Result<()> {
+    Ok(rustix::fs::fallocate(File::create(path)?, rustix::fs::FallocateFlags::empty(), 0, len)?)
+}
+
+/// The free and the total bytes of the disk that `path` is on.
+pub fn space(path: &Path) -> io::Result<(u64, u64)> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok((disk.f_bavail.saturating_mul(disk.f_frsize), disk.f_blocks.saturating_mul(disk.f_frsize)))
+}

@@ -26,7 +26,7 @@ type Log = TableDefinition<'static, u64, &'static [u8]>;
 /// The journal is read once and then only written, and the system caches the file anyway.
 const CACHE_BYTES: usize = 128 * 1024;
 /// Enough for a hundred entries after someone else has filled the disk.
-const RESERVE_BYTES: usize = 1 << 20;
+const RESERVE_BYTES: u64 = 1 << 20;
 
 /// The node's key, its votes and its section's history. They share one file, so that a node
 /// which has lost its votes has also lost the key with which it could contradict them.
@@ -113,6 +113,7 @@ impl JournalFile {
         let next = self.next;
         self.with(|database| write(database, records, next))?;
         self.next += records.len() as u64;
+        self.keep_reserve();
         Ok(())
     }
 
@@ -167,16 +168,15 @@ impl JournalFile {
         self.path.with_file_name("reserve")
     }
 
+    /// Sets the reserve aside if it is gone and the disk can easily spare it.
     fn keep_reserve(&self) {
         let reserve = self.reserve();
-        if fs::metadata(&reserve).is_ok_and(|file| file.len() == RESERVE_BYTES as u64) {
+        if reserve.exists()
+            || files::space(&self.path).is_ok_and(|(free, _)| free < 4 * RESERVE_BYTES)
+        {
             return;
         }
-        let allocate = || {
-            let flags = rustix::fs::FallocateFlags::empty();
-            Ok(rustix::fs::fallocate(File::create(&reserve)?, flags, 0, RESERVE_BYTES as u64)?)
-        };
-        allocate().unwrap_or_else(|error: std::io::Error| {
+        files::allocate(&reserve, RESERVE_BYTES).unwrap_or_else(|error| {
             warn!("the journal has no reserve against a full disk: {error}");
         });
     }
