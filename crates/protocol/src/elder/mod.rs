@@ -153,6 +153,10 @@ impl Elder {
         join: Join,
         contact: Contact,
     ) -> Result<(), Refusal> {
+        // One who asks again before it has seen its admission is no second user of the invite.
+        if cx.section.is_member(&join.invitation.address(cx.network), &join.key) {
+            return Err(Refusal::Invalid(Invalid::Stale));
+        }
         let address = cx.section.joiner(cx.network, &join).map_err(Refusal::Invalid)?;
         let observed = Zone::of_ip(from.ip);
         if from.key != join.key {

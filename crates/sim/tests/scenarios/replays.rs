@@ -136,6 +136,17 @@ fn s17_a_flapping_member_starves_nobody_and_its_old_joins_admit_nobody() {
     assert!(!root(&world).members.contains_key(&world.address(flapper)));
 }
 
+#[test]
+fn a_member_that_repeats_its_join_is_not_told_that_its_invite_is_in_use() {
+    let mut world = one_section(17, 4, 6);
+    let joins = world.record(|e| e.kind == Kind::Join && is_no_reply(e));
+    let joiner = world.add_node();
+    world.run_until("it is in", secs(60), |w| w.is_adult(joiner));
+    let (join, elder) = (joins.take().remove(0), elders(&world)[0]);
+    let response = world.ask(elder, join.message.request().unwrap().clone()).unwrap().response;
+    assert_eq!(response, Response::Refused(Refusal::Invalid(Invalid::Stale)));
+}
+
 /// Starts a node with `invite`, and gives what the elders refuse it with.
 fn refusals_of(world: &mut World, replies: &Recording, invite: Invite) -> Vec<Refusal> {
     let ticket = Ticket { peers: world.ticket().peers, ..invite.ticket.clone() };
