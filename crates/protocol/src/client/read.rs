@@ -24,15 +24,18 @@ use super::op::{Cx, Input};
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
-use crate::wire::{Reply, Request, Response};
+use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, PublicKey};
 
 /// About as long as an HTTP client waits.
 const MAX_TIME: Duration = Duration::from_secs(30);
 /// Lets a whole chunk through at 0.4 Mbit/s. Nobody waits for it, thanks to the hedge.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
-/// With their pauses these take five seconds, which outlasts a handover or a node's restart.
+/// With their pauses these take five seconds, which outlasts a handover or a node's restart. A read
+/// goes on beyond them only while some node has yet to answer.
 const PASSES: u32 = 8;
+/// A busy node may well have the chunk. Asking the whole section at once would feed the overload.
+const PASSES_WHILE_BUSY: u32 = 3;
 /// A spare gets its copy later than the holders, so it is asked only if they are this much slower.
 const SPARE_HANDICAP: u32 = 3;
 /// One miss may be the fifth holder or a liar. Two mean that the chunk or the map is amiss.
@@ -69,7 +72,7 @@ struct Pass {
     asked: BTreeSet<PublicKey>,
     /// Calls that brought no bytes, or were late.
     misses: usize,
-    /// Whether one of them was anything but a denial.
+    /// Whether one of them suggests that the chunk may be further out.
     doubt: bool,
     refresh: Errand,
     confirm: Errand,
@@ -118,10 +121,9 @@ impl Read {
         if self.is_denied(cx) {
             return Some(Err(ReadError::NotFound));
         }
-        if ask_another && self.waiting != Waiting::NextPass && !self.ask(cx) {
-            self.exhausted(cx);
-        }
-        let spent = self.passes >= PASSES && cx.op.calls.is_empty();
+        let exhausted = ask_another && self.waiting != Waiting::NextPass && !self.ask(cx);
+        let spent =
+            exhausted && self.end_pass(cx) && self.passes >= PASSES && cx.op.calls.is_empty();
         let deadline = cx.op.began + MAX_TIME;
         cx.op.due = Some(cx.op.due.map_or(deadline, |due| due.min(deadline)));
         (spent || cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable))
@@ -159,12 +161,16 @@ impl Read {
     fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) -> Option<Bytes> {
         let (sent, address) = (cx.receive(id, &result), cx.op.address);
         let (now, speeds) = (cx.shared.now, &mut cx.shared.speeds);
-        let mut denied = false;
+        let mut doubt = true;
         match result {
             Err(_) => speeds.failed(now, sent.to),
-            Ok(Reply { response: Response::Refused(_), .. }) => speeds.refused(now, sent.to),
+            Ok(Reply { response: Response::Refused(refusal), .. }) => {
+                speeds.refused(now, sent.to);
+                doubt = refusal != Refusal::Busy || self.passes >= PASSES_WHILE_BUSY;
+            }
             Ok(Reply { response: Response::Absent { denies }, mark }) => {
-                denied = denies && mark.prefix.covers(&address);
+                let denied = denies && mark.prefix.covers(&address);
+                doubt = !denied;
                 self.denials.extend(denied.then_some((sent.to, mark.generation)));
                 self.lacking.insert(sent.to);
             }
@@ -180,7 +186,7 @@ impl Read {
             },
         }
         self.pass.misses += 1;
-        self.pass.doubt |= !denied;
+        self.pass.doubt |= doubt;
         None
     }
 
@@ -283,18 +289,20 @@ impl Read {
         }
     }
 
-    /// Nobody is left to ask. The pass ends once nothing more can be expected of it.
-    fn exhausted(&mut self, cx: &mut Cx) {
+    /// Nobody is left to ask. Ends the pass if nothing more can be expected of it, and says so.
+    fn end_pass(&mut self, cx: &mut Cx) -> bool {
         if !self.is_idle(cx) || self.pass.confirm == Errand::Pending {
-            return;
+            return false;
         }
         self.refresh(cx);
-        if self.pass.refresh == Errand::Done {
+        let over = self.pass.refresh == Errand::Done;
+        if over {
+            let pause = cx.backoff(self.passes);
+            cx.wake_after(pause);
             self.passes += 1;
             self.waiting = Waiting::NextPass;
-            let pause = if self.passes < PASSES { cx.backoff(self.passes - 1) } else { MAX_TIME };
-            cx.wake_after(pause);
         }
+        over
     }
 }
 

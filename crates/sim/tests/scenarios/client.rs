@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::{BadProof, Proof, ReadError, WriteError};
-use sectionstore_protocol::wire::{Reply, Request, Response};
+use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Address, Hash, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Fate, HostId, Kind, Setup, World, millis, secs};
@@ -58,8 +58,35 @@ fn a_read_hedges_past_hung_holders_and_then_avoids_them() {
     assert!((1..=8).contains(&world.client(client).stats().hedges));
 }
 
+#[test]
+fn a_read_outlasts_an_outage_that_swallows_its_calls() {
+    let (mut world, client, chunk) = stocked(11);
+    let outage = world.drop_messages(|envelope| envelope.kind == Kind::Read);
+    let read = world.begin_read(client, chunk, None);
+    world.run_for(secs(10));
+    world.unfilter(outage);
+    world.finish(read);
+    assert!(world.succeeded(read));
+}
+
+#[test]
+fn busy_holders_do_not_send_a_read_round_the_whole_section() {
+    let (mut world, client, chunk) = stocked(12);
+    let copies = world.sections()[0].closest(&chunk, 7);
+    let keepers: Vec<_> = copies.iter().map(|(address, _)| world.node_at(address)).collect();
+    keepers.iter().for_each(|keeper| world.corrupt(*keeper, Misleads::AsBusy));
+    let read = world.begin_read(client, chunk, None);
+    let asked = world.record(move |e| e.from == client && e.kind == Kind::Read);
+    world.run_for(millis(700));
+    keepers.iter().for_each(|keeper| world.reform(*keeper));
+    world.finish(read);
+    assert!(world.succeeded(read));
+    assert!(asked.take().iter().all(|envelope| keepers.contains(&envelope.to)));
+}
+
 #[derive(Debug)]
 enum Misleads {
+    AsBusy,
     WithWrongBytes,
     WithAnInflatedMark,
 }
@@ -69,6 +96,9 @@ impl Liar for Misleads {
         match (self, request) {
             (Self::WithWrongBytes, Request::Read { .. }) => {
                 reply.response = Response::Whole(vec![0; 1024].into());
+            }
+            (Self::AsBusy, Request::Read { .. }) => {
+                reply.response = Response::Refused(Refusal::Busy)
             }
             (Self::WithAnInflatedMark, Request::Read { .. }) => reply.mark.generation = u64::MAX,
             _ => {}
