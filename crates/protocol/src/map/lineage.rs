@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use super::Correction;
 use crate::history::{Certified, Generation, Section, Slot};
-use crate::{Contact, Hash};
+use crate::wire::MAX_CONTROL_BYTES;
+use crate::{Contact, Hash, codec};
 
 /// About 200 KiB with 13 elders, and within one message with the most that are allowed.
 pub(super) const STEPS_PER_CORRECTION: usize = 96;
@@ -49,6 +50,11 @@ impl Lineage {
             steps.truncate(STEPS_PER_CORRECTION);
             return Correction { steps, section: None, contacts: Vec::new() };
         }
-        Correction { steps, section: Some(section.clone()), contacts: contacts() }
+        let whole = Correction { steps, section: Some(section.clone()), contacts: contacts() };
+        if whole.steps.is_empty() || codec::encoded_len(&whole) <= MAX_CONTROL_BYTES / 2 {
+            return whole;
+        }
+        // With the largest sections allowed, the state needs a message to itself.
+        Correction { section: None, contacts: Vec::new(), ..whole }
     }
 }

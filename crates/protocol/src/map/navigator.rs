@@ -274,9 +274,9 @@ impl Navigator {
         correction: Correction,
     ) -> Option<Hop> {
         self.received.corrections += 1;
-        let terms = self.map.ended_terms();
+        let steps = self.map.fresh_steps();
         let verdict = self.map.correct(&self.network, &correction);
-        if self.map.ended_terms() >= terms + STEPS_PER_CORRECTION / 2 {
+        if self.map.fresh_steps() >= steps + STEPS_PER_CORRECTION / 2 {
             lookup.walk.renew(now, &ask.hop);
         }
         if self.follow_up(&mut ask, &correction, verdict) && lookup.walk.repeat(&ask.hop) {

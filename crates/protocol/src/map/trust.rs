@@ -14,6 +14,10 @@ use super::Correction;
 use crate::history::{BadCertificate, Certified, Generation, Header, Mark, Section};
 use crate::{Address, Hash, Network, Prefix};
 
+/// Ended terms serve only to recognise a rival past. This many take 2.5 MB, and are three days'
+/// handovers in 400 sections. A rival from before them is refused, but raises no alarm.
+const MAX_ENDED: usize = 32 * 1024;
+
 /// The latest that is known of one prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchor {
@@ -140,9 +144,9 @@ impl Map {
         std::mem::take(&mut self.fresh_steps)
     }
 
-    /// How many terms the map has seen end. It grows with every step accepted.
-    pub(super) fn ended_terms(&self) -> usize {
-        self.ended.len()
+    /// How many steps [`Self::take_steps`] would give.
+    pub(super) fn fresh_steps(&self) -> usize {
+        self.fresh_steps.len()
     }
 
     /// The generation before the earliest step accepted. No rival can be told from before it.
@@ -288,6 +292,14 @@ impl Map {
         self.anchors.range(first..).take_while(move |(other, _)| other.overlaps(prefix))
     }
 
+    fn forget_oldest_terms(&mut self) {
+        if self.ended.len() > MAX_ENDED {
+            let mut ends: Vec<_> = self.ended.values().map(|end| end.generation).collect();
+            let (_, &mut oldest, _) = ends.select_nth_unstable(MAX_ENDED / 4);
+            self.ended.retain(|_, end| end.generation > oldest);
+        }
+    }
+
     fn advance(&mut self, certified: &Arc<Certified>, signer: Hash, head: Hash) {
         let header = &certified.header;
         let generation = header.generation;
@@ -302,6 +314,7 @@ impl Map {
                 self.ended.insert(term, End { generation, entry: head, absorbed: term != signer });
             }
             self.fresh_steps.push(certified.clone());
+            self.forget_oldest_terms();
         }
         for outcome in &header.outcomes {
             let last_seen = last_seen.clone().filter(|old| old.prefix().contains(outcome.prefix));

@@ -37,6 +37,20 @@ fn a_correction_carries_only_the_missing_steps() {
 }
 
 #[test]
+fn a_large_section_travels_apart_from_its_steps() {
+    let past = aged(1);
+    let contact = Contact::new(past.network(), &key("node", 0), <_>::default(), 1);
+    let mut lineage = Lineage::default();
+    past.steps.iter().for_each(|step| lineage.insert(step));
+    let answer = |since| {
+        lineage.correction(past.section(&anywhere()), since, || vec![contact.clone(); 3000])
+    };
+    let page = answer(0);
+    assert_eq!((&page.steps, &page.section), (&past.steps, &None));
+    assert!(answer(page.steps[1].header.generation).section.is_some());
+}
+
+#[test]
 fn a_proof_that_lacks_any_step_is_rejected() {
     let past = aged(3);
     let whole = past.correction(&anywhere(), 0);
