@@ -39,7 +39,7 @@ impl Reader {
         let get = Get {
             reader: self,
             root: link,
-            window: Window::new(self.window_bytes),
+            window: self.window(),
             meter: Meter::new(link.bytes(), &progress),
         };
         // A link that leads nowhere should leave nothing behind.
@@ -115,7 +115,7 @@ impl Get<'_> {
         let name = Hash::of("partial file", &(self.root, path.file_name()));
         let hidden = path.with_file_name(format!(".sectionstore-{name:.16}.part"));
 
-        let room = self.window.admit(link.bytes.min(shape.chunk_bytes as u64) as usize).await;
+        let room = self.window.admit(link.bytes).await;
         let wanted = link.clone();
         let opened = blocking(move || {
             let whole = plain_file_bytes(&path)? == Some(wanted.bytes)
@@ -129,7 +129,7 @@ impl Get<'_> {
         drop(room);
 
         let spans = self.reader.data_spans(&link, 0..link.bytes);
-        let ahead = self.window.fits(shape.chunk_bytes);
+        let ahead = self.window.most_chunks();
         let filled = spans.try_for_each_concurrent(ahead, |span| self.fill(&partial, span)).await;
         blocking(move || match filled {
             Ok(()) => partial.finish(link.bytes),
@@ -139,12 +139,12 @@ impl Get<'_> {
     }
 
     async fn fill(&self, partial: &Arc<Partial>, span: Span) -> Result<(), Error> {
-        let _room = self.window.admit(span.bytes as usize).await;
+        let mut room = self.window.admit(span.bytes).await;
         let (checked, written) = (partial.clone(), partial.clone());
         if span.offset + span.bytes > partial.found_bytes
             || !blocking(move || checked.has(&span)).await?
         {
-            let bytes = self.reader.data(&span, &(0..u64::MAX)).await?;
+            let bytes = room.carry(self.reader.data(&span, &(0..u64::MAX))).await?;
             blocking(move || written.io(|file| file.write_all_at(&bytes, span.offset))).await?;
         }
         self.meter.advance(span.bytes);

@@ -53,7 +53,7 @@ impl Publisher {
         Self { sink, window_bytes: WINDOW_BYTES }
     }
 
-    /// Sets how many bytes each transfer has unacknowledged, which bounds its memory. The default
+    /// Sets the most that each transfer has unacknowledged, which bounds its memory. The default
     /// is 12 MiB, and one chunk always fits.
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
@@ -100,15 +100,14 @@ impl Publisher {
         ask_first: bool,
         saved: impl Fn(u64),
     ) -> Result<(), Error> {
-        let (window, saved) = (&Window::new(self.window_bytes), &saved);
+        let (window, saved) = (&Window::new(self.window_bytes, self.sink.chunk_bytes()), &saved);
         chunks
             .then(|(address, chunk)| async move {
-                Ok((window.admit(chunk.len()).await, address, chunk))
+                Ok((window.admit(chunk.len() as u64).await, address, chunk))
             })
-            .try_for_each_concurrent(None, |(room, address, chunk)| async move {
+            .try_for_each_concurrent(None, |(mut room, address, chunk)| async move {
                 let bytes = chunk.len() as u64;
-                self.sink.write(address, chunk, ask_first).await?;
-                drop(room);
+                room.carry(self.sink.write(address, chunk, ask_first)).await?;
                 saved(bytes);
                 Ok(())
             })

@@ -40,7 +40,7 @@ pub trait Source: Send + Sync {
 #[derive(Clone)]
 pub struct Reader {
     source: Arc<dyn Source>,
-    pub(crate) window_bytes: usize,
+    window_bytes: usize,
 }
 
 impl Reader {
@@ -49,7 +49,7 @@ impl Reader {
         Self { source, window_bytes: WINDOW_BYTES }
     }
 
-    /// Sets how many bytes each transfer asks for ahead, which bounds its memory. The default is
+    /// Sets the most that each transfer asks for ahead, which bounds its memory. The default is
     /// 16 MiB, and one chunk always fits.
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
@@ -64,11 +64,15 @@ impl Reader {
         range: Range<u64>,
     ) -> BoxStream<'static, Result<Bytes, Error>> {
         let reader = self.clone();
-        let ahead = Window::new(self.window_bytes).fits(self.shape().chunk_bytes);
+        let window = Arc::new(self.window());
+        let ahead = window.most_chunks();
         self.data_spans(file, range.clone())
             .map(move |span| {
-                let (reader, range) = (reader.clone(), range.clone());
-                async move { reader.data(&span?, &range).await }
+                let (reader, range, window) = (reader.clone(), range.clone(), window.clone());
+                async move {
+                    let span = span?;
+                    window.admit(span.bytes).await.carry(reader.data(&span, &range)).await
+                }
             })
             .buffered(ahead)
             .boxed()
@@ -151,6 +155,10 @@ impl Reader {
                 }
             },
         })
+    }
+
+    pub(crate) fn window(&self) -> Window {
+        Window::new(self.window_bytes, self.source.chunk_bytes())
     }
 
     pub(crate) fn shape(&self) -> Shape {

@@ -1,33 +1,107 @@
 //! The bound on the chunks that one transfer has under way.
+//!
+//! Every read and write has a deadline, so on a slow link a wide window would make them all late
+//! together. A window therefore starts narrow. It doubles with each round of chunks that are
+//! prompt, up to its limit, and halves with each round of those that are not.
+
+use std::sync::Mutex;
+use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 /// What any chunk counts as, since a small one still costs calls to several nodes.
 const LEAST_BYTES: usize = 64 * 1024;
+/// A typical record goes in the first round.
+const FIRST_BYTES: usize = 4 << 20;
+/// Many round trips, so that links stay full; but a tenth of the time that a call is given.
+const PROMPT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Window {
-    bytes: usize,
+    /// One chunk.
+    least_bytes: usize,
+    most_bytes: usize,
+    bytes: Mutex<usize>,
     free: Semaphore,
 }
 
 impl Window {
-    pub fn new(bytes: usize) -> Self {
-        let bytes = bytes.clamp(1, Semaphore::MAX_PERMITS);
-        Self { bytes, free: Semaphore::new(bytes) }
+    pub fn new(most_bytes: usize, chunk_bytes: usize) -> Self {
+        let least_bytes = chunk_bytes.max(LEAST_BYTES);
+        let most_bytes = most_bytes.clamp(least_bytes, Semaphore::MAX_PERMITS);
+        let bytes = FIRST_BYTES.clamp(least_bytes, most_bytes);
+        Self { least_bytes, most_bytes, bytes: Mutex::new(bytes), free: Semaphore::new(bytes) }
     }
 
-    /// How many chunks of this size fit; at least one.
-    pub fn fits(&self, chunk_bytes: usize) -> usize {
-        self.bytes / self.cost(chunk_bytes)
+    /// The most full chunks that it will ever admit at once.
+    pub fn most_chunks(&self) -> usize {
+        self.most_bytes / self.least_bytes
     }
 
-    /// Waits for room for a chunk, and keeps it until the permit is dropped.
-    pub async fn admit(&self, chunk_bytes: usize) -> SemaphorePermit<'_> {
-        let cost = self.cost(chunk_bytes) as u32;
-        self.free.acquire_many(cost).await.expect("a window is never closed")
+    /// Waits for room for so many bytes of one chunk. Callers are admitted in turn.
+    pub async fn admit(&self, bytes: u64) -> Room<'_> {
+        let cost = bytes.clamp(LEAST_BYTES as u64, self.least_bytes as u64) as u32;
+        let permit = self.free.acquire_many(cost).await.expect("a window is never closed");
+        Room { window: self, permit }
+    }
+}
+
+/// A chunk's place in a window, until this is dropped.
+pub(crate) struct Room<'a> {
+    window: &'a Window,
+    permit: SemaphorePermit<'a>,
+}
+
+impl Room<'_> {
+    /// Awaits the chunk's way over the network, and sizes the window by how long that takes.
+    pub async fn carry<T>(&mut self, transfer: impl Future<Output = T>) -> T {
+        let start = Instant::now();
+        let result = transfer.await;
+        let (window, cost) = (self.window, self.permit.num_permits());
+        let mut bytes = window.bytes.lock().expect("nothing panics under this lock");
+        if start.elapsed() < PROMPT {
+            let more = cost.min(window.most_bytes - *bytes);
+            window.free.add_permits(more);
+            *bytes += more;
+        } else {
+            let less = (cost / 2).min(*bytes - window.least_bytes);
+            self.permit.split(less).expect("it is part of the permit").forget();
+            *bytes -= less;
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// The longest that any of 200 chunks takes over a link that carries one at a time.
+    async fn slowest(each: Duration) -> Duration {
+        let (window, link) = (Window::new(16 * MIB, MIB), Semaphore::new(1));
+        let slowest = Cell::new(Duration::ZERO);
+        let transfer = async || {
+            let start = Instant::now();
+            let _turn = link.acquire().await.unwrap();
+            tokio::time::sleep(each).await;
+            slowest.set(slowest.get().max(start.elapsed()));
+        };
+        join_all((0..200).map(async |_| window.admit(MIB as u64).await.carry(transfer()).await))
+            .await;
+        slowest.get()
     }
 
-    fn cost(&self, chunk_bytes: usize) -> usize {
-        chunk_bytes.max(LEAST_BYTES).min(self.bytes)
+    #[tokio::test(start_paused = true)]
+    async fn a_window_opens_fully_only_on_a_fast_link() {
+        let [fast, middling, slow] = [10, 500, 5000].map(Duration::from_millis);
+        assert_eq!(slowest(fast).await, 16 * fast);
+        assert!(slowest(middling).await <= 2 * PROMPT);
+        assert_eq!(slowest(slow).await, 4 * slow);
     }
 }

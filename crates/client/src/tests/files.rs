@@ -81,9 +81,9 @@ async fn a_range_fetches_only_its_bytes_and_the_manifests_above_them() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_record_takes_one_round_trip_and_a_larger_file_two() {
+async fn a_record_takes_one_round_trip_and_a_larger_file_few() {
     let round_trip = Duration::from_millis(60);
-    for (len, round_trips) in [(2 * MIB, 1), (4 * MIB, 1), (16 * MIB, 2)] {
+    for (len, round_trips) in [(2 * MIB, 1), (4 * MIB, 1), (5 * MIB, 3), (12 * MIB, 3)] {
         let memory = Memory::new(MIB);
         let file = save(&memory, &random(len)).await;
         memory.state().delay = round_trip;
