@@ -85,10 +85,11 @@ impl Args {
             None => self.up.run(console).await,
             Some(Command::Add { count, zone, wait, place }) => {
                 let home = Home::open(&place.dir)?;
-                let nodes =
+                let mut nodes =
                     control::ask(&home, &Request::Add { count: count.into(), zone }).await?;
                 if wait {
-                    ready::adults(&home, &nodes).await?;
+                    ready::grow(&home, &mut nodes, count.into()).await?;
+                    ready::settle(&home, &nodes).await?;
                 }
                 report(console, &nodes)
             }

@@ -1,4 +1,4 @@
-//! Waiting until a local network is fit for use: by its nodes' own word, and then as any client sees it.
+//! Growing a local network, and waiting until it is fit for use: by its nodes' own word, and then as any client sees it.
 
 use std::collections::HashSet;
 
@@ -10,6 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
+use super::control::{self, Request};
 use super::roster::{Home, Node, Process, Roster, State, last_words};
 use crate::console;
 
@@ -21,12 +22,12 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const LOOK: Duration = Duration::from_secs(15);
 const WELCOME: &str = "Hello from Sectionstore.\n";
 
-/// Waits until these nodes are adults and their sections have the elders that they should.
-/// A node that is killed or paused meanwhile is no longer waited for. Gives the sections.
-pub async fn adults(home: &Home, nodes: &[Node]) -> Result<Vec<Section>> {
+/// Waits until `nodes` take themselves for adults, and adds more until there are `total`.
+/// A node that is killed or paused meanwhile is no longer waited for.
+pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()> {
     let bar = console::progress("{spinner} {pos} of {len} nodes are adults {wide_bar} {elapsed}");
-    bar.set_length(nodes.len() as u64);
-    let mut waiting = running(home, nodes)?;
+    bar.set_length(nodes.len().max(total) as u64);
+    let mut waiting = nodes.clone();
     let mut deadline = Instant::now() + STALL;
     while let Some(late) = waiting.first() {
         pause(late, deadline).await?;
@@ -36,9 +37,30 @@ pub async fn adults(home: &Home, nodes: &[Node]) -> Result<Vec<Section>> {
         if waiting.len() < before {
             deadline = Instant::now() + STALL;
         }
-        bar.set_position((nodes.len() - waiting.len()) as u64);
-    }
+        let adults = nodes.len() - waiting.len();
+        bar.set_position(adults as u64);
 
+        let room = joiners(adults).saturating_sub(waiting.len());
+        let count = room.min(total.saturating_sub(nodes.len()));
+        if count > 0 {
+            let added = control::ask(home, &Request::Add { count, zone: None }).await?;
+            waiting.extend_from_slice(&added);
+            nodes.extend(added);
+        }
+    }
+    Ok(())
+}
+
+/// How many nodes may be joining at once. Each first turns to the few that its invite names, and
+/// those take only so many strangers.
+fn joiners(adults: usize) -> usize {
+    if adults == 0 { 0 } else { (adults / 2).clamp(64, 256) }
+}
+
+/// Waits until the verified map has `nodes` as adults, in sections that have the elders that they
+/// should. Gives the sections.
+pub async fn settle(home: &Home, nodes: &[Node]) -> Result<Vec<Section>> {
+    let deadline = Instant::now() + STALL;
     let client = Client::connect(&Roster::load(home)?.ticket.parse()?, None).await?;
     loop {
         // A failed look is as good as an empty map: there will be another.

@@ -151,13 +151,8 @@ impl Up {
     /// Returns once the network is ready if it is to be left running, and else only on a failure.
     async fn attend(&self, home: &Home, console: Console) -> Result<()> {
         let mut nodes = control::ask(home, &Request::List).await?;
-        let missing = Roster::load(home)?.settings.nodes.saturating_sub(nodes.len());
-        if missing > 0 {
-            // Their invites must name a member that is up, and it may have found its port taken.
-            ready::adults(home, &nodes).await?;
-            nodes.extend(control::ask(home, &Request::Add { count: missing, zone: None }).await?);
-        }
-        let sections = ready::adults(home, &nodes).await?;
+        ready::grow(home, &mut nodes, Roster::load(home)?.settings.nodes).await?;
+        let sections = ready::settle(home, &nodes).await?;
         // Only now, so that they start with a ticket that names many peers.
         control::ask(home, &Request::Open).await?;
         let writable = sections.iter().all(|section| section.takes_writes());
