@@ -26,8 +26,10 @@ use crate::Content;
 pub(crate) static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Runtime::new().expect("the machine can start threads"));
 
-/// Requests under way when many files are saved or checked: enough to overlap the fsyncs.
-const PARALLEL: usize = 32;
+/// Requests under way when many files are saved or checked. Writes share their confirmations, so
+/// small ones gain from a crowd, but large ones would only queue in the gateway.
+const PARALLEL: (usize, usize) = (16, 192);
+const PARALLEL_BYTES: u64 = 16 << 20;
 /// Tries at saving a file that a run cannot do without. Each waits for the gateway's own retries.
 const SAVE_ATTEMPTS: usize = 5;
 
@@ -127,7 +129,8 @@ impl Gateway {
         };
         let saves = stream::iter(contents.iter().enumerate())
             .map(async |(index, content)| insist(content).await.map(|record| (index, record)));
-        let mut saved: Vec<_> = RUNTIME.block_on(saves.buffer_unordered(PARALLEL).try_collect())?;
+        let mut saved: Vec<_> =
+            RUNTIME.block_on(saves.buffer_unordered(parallel(contents)).try_collect())?;
         saved.sort_unstable_by_key(|(index, _)| *index);
         Ok(saved.into_iter().map(|(_, record)| record).collect())
     }
@@ -135,7 +138,7 @@ impl Gateway {
     /// Reads each record once, and gives the failures.
     pub fn check(&self, records: &[Record]) -> Vec<Failure> {
         let reads = stream::iter(records).map(|record| self.read(record, None));
-        RUNTIME.block_on(reads.buffer_unordered(PARALLEL).filter_map(async |r| r.err()).collect())
+        RUNTIME.block_on(reads.buffer_unordered(PARALLEL.0).filter_map(async |r| r.err()).collect())
     }
 
     pub(crate) async fn write(&self, content: Content) -> Result<Record, Failure> {
@@ -206,6 +209,11 @@ impl Gateway {
         let limit = Duration::from_secs_f64(self.routes.timeout);
         tokio::time::timeout(limit, work).await.map_err(miss)?
     }
+}
+
+fn parallel(contents: &[Content]) -> usize {
+    let largest = contents.iter().map(|content| content.len).fold(1, u64::max);
+    ((PARALLEL_BYTES / largest) as usize).clamp(PARALLEL.0, PARALLEL.1)
 }
 
 /// The body of a success, or else a miss that quotes it.
