@@ -102,3 +102,27 @@ impl Tracked {
         ensure(!lost || self.failures >= RECEIPTS, Violation::Lost(chunk, self.failures))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    /// The verdict when so many of a saved chunk's four copies fail, and the rest are deleted.
+    fn lose(failures: u8) -> Verdict {
+        let history = History::new(&Cast::new(Params::default()).network);
+        let (mut copies, chunk) = (Copies::default(), Address([9; 32]));
+        (0..4).for_each(|node| copies.gained(&history, chunk, Address([node; 32])));
+        copies.acknowledged(Time::default(), chunk, 0)?;
+        (0..failures).try_for_each(|node| copies.failed(&history, chunk, Address([node; 32])))?;
+        (failures..4).try_for_each(|node| copies.deleted(&history, chunk, Address([node; 32])))
+    }
+
+    #[test]
+    fn a_loss_is_excused_by_four_failures_and_not_by_three() {
+        assert!(lose(4).is_ok());
+        assert!(matches!(lose(3), Err(Violation::Lost(_, 3))));
+    }
+}

@@ -46,3 +46,28 @@ impl Votes {
         self.0.entry((vote.slot, vote.round, vote.kind)).or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::history::{Section, Vote};
+    use sectionstore_protocol::testing::{Cast, key};
+
+    use super::*;
+
+    #[test]
+    fn two_votes_in_one_step_are_caught_even_if_both_are_on_disk() {
+        let network = Cast::new(Params::default()).network;
+        let (slot, kind) = (Section::genesis(&network).slot(), VoteKind::Prevote);
+        let mut votes = Votes::default();
+        let verdicts = [None, None, Some(Hash([1; 32]))].map(|value| {
+            let vote =
+                SignedVote::new(&network, &key("node", 0), Vote { slot, round: 0, kind, value });
+            votes.logged(&vote);
+            let verdict = votes.check(HostId(0), &vote);
+            votes.sent(&vote);
+            verdict
+        });
+        assert!(matches!(verdicts, [Ok(()), Ok(()), Err(Violation::HonestEquivocation(..))]));
+    }
+}

@@ -1,0 +1,65 @@
+# The simulator
+
+## The problem
+
+The failures that matter need a split, a handover and a power cut within one second of each other, in one of 400 sections.
+Real processes reach that rarely and never twice. So the protocol is a pure state machine, and `crates/sim` is a second
+driver for it: one thread, one queue of events, one seed. What it has found is in [bugs.md](bugs.md).
+
+    cargo run --profile sim --bin sim -- sweep --seeds 1000      # small networks, random faults
+    cargo run --profile sim --bin sim -- sweep --seed 22 --trace  # one of them, as a story
+    cargo run --profile sim --bin sim -- churn --help             # large networks
+    SIM_SEED=5 SIM_TRACE=messages cargo test -p sectionstore-sim s09_ -- --nocapture
+
+## Choices
+
+These are by reasoning unless they have a figure.
+
+**The checkers watch the wire and the disks.** They keep their own history, built from the entries that nodes write down,
+and their own count of receipts and votes. A client's proof of saving is verified too, but a write passes only if the
+checker has itself seen four holders send receipts with the chunk on their disks. A generation ends at the moment at which
+a quorum has *sent* precommits for the next, whether or not anybody has counted them. `tests/scenarios/checkers.rs`
+breaks one assumption at a time and demands the alarm: f+1 equivocators fork, and a quorum of stale elders gets a write
+acknowledged.
+
+**A liar is a real node behind a filter.** It needs no second implementation, and stays up to date with the section for
+free. The price is that it lies only about what its node says or hears. Two whole nodes with one key would equivocate in
+more ways; the voter's own tests do that.
+
+**Signatures are the digest and the public key, side by side.** They have the real size and fit one key and statement. A
+certificate takes 0.4 ms with Ed25519 (trials before the code), and every member checks every entry. Real signatures are
+tested in the protocol crate and on real processes.
+
+**Links are fluid, and each is shared alone.** A transfer flows through its sender's uplink and its receiver's downlink at
+once and ends when both have carried it. Packets would cost an event for each 1.4 KB, and true max-min sharing a pass over
+the whole network for each change. No link ever carries more than its rate. But a downlink can run ahead of a slow sender,
+and there is no congestion control, handshake or queueing delay, so simulated latencies are a floor.
+
+**Loss drops whole messages**, which is what the protocol must tolerate and much harsher than the same loss of packets.
+
+**The sweep's faults may stop a section, but never for good.** Passing faults (power cuts of a whole section or zone,
+partitions, pauses) have no limit. Lasting ones (liars, lost keys, old disks) are at most f among a section's members, and
+among all that it is about to merge with; if shrinking or merging would break that, liars turn honest. Liars go on lying
+after the other faults stop. Without that rule most runs would end, rightly, in a lost quorum, and show nothing.
+
+**Calm is a demand of our own.** After the faults, the promise is repair within 180 s. The sweep also demands that within
+10 minutes every running node is an adult, nothing is due, and a new client can read everything and write. Every bug in
+the protocol so far was found by that, or by a scenario's own assertion; none by a safety checker.
+
+## What it does not check
+
+- Rot is shown to its node by a read when the faults stop. Nothing promises that scrubbing finds it in 180 s.
+- For the promise on loss, any copy that fails counts, a spare's too, and so does a node that leaves politely.
+- "No healthy node is removed" spares a node for 30 s after its own trouble, or a partition from most elders.
+- The transport's own limits (`Refused(Busy)`, rate limits, connection counts) and the store's code are not in it.
+- Clocks have offsets and jump forwards, but do not drift.
+
+## Speed
+
+The first profile was a wrong guess put right. We had taken care over the queue and the timers, and those were 3% of the
+time. Most of it was the protocol encoding and hashing 13 seats again for every header, slot and signature, into a vector
+that grew byte by byte. A `Term` now keeps its id, a header's hash covers that id, a quorum's statement is hashed once,
+`encode` measures first, and 32-byte values compare inline. With that and mimalloc, `sim churn` with default sections went
+from 35 µs an event (64 sections, before repair existed) to 13 µs (32 sections, with repair), both on a machine that was
+several times oversubscribed. The profile is now flat. An entry costs each member about 0.2 ms, so large runs are
+dominated by growth, and `churn` grows in waves to keep the entries few.
