@@ -32,6 +32,13 @@ elders were leaving; they decided the handover or seal, said that they had left,
 the entry. Too few remained to decide it again. Such an elder now stays until a quorum of its successors shows the new
 generation, or the seal is absorbed. Test: `s16_elders_that_leave_stay_until_their_successors_know`.
 
+**...and then one waited for ever** (sweep seed 555). Its only successor had left too. A parting elder now also looks its
+section up, and any later entry releases it.
+
+**One lost message held a survey up for 90 s** (sweep seeds 278, 844). With 5% loss, newcomers waited minutes for
+promotion, and a chunk whose last copy was on one of them was not repaired in 180 s. Every list had the timeout of a full
+page on a slow link. A short list now has that of a digest.
+
 ## In the simulator
 
 **A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker

@@ -32,6 +32,10 @@ impl Tally {
     pub fn add_world(&mut self, world: &World) {
         self.add_entries(world.history().decisions());
         self.add_operations(world);
+        let nodes = world.nodes();
+        let hashes = world.history().decisions().iter().map(|d| d.entry.header().hash());
+        let gone = hashes.filter(|hash| !nodes.iter().any(|n| world.disk(*n).has_entry(hash)));
+        self.add("entry: any, that no running node has", gone.count() as u64);
         self.add("simulated: seconds", world.now().0.as_secs());
         self.add("simulated: events", world.events());
     }

@@ -32,7 +32,8 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Compare(Prefix),
-    List(Prefix, Option<Address>),
+    /// After which address, and how long to wait.
+    List(Prefix, Option<Address>, Duration),
 }
 
 /// One pass over the share.
@@ -189,8 +190,8 @@ impl Pass {
                 let compare = Request::Compare { share, prefix, salt: self.salt, doubts };
                 neighbour.call(cx, compare, COMPARE_TIMEOUT)
             }
-            Step::List(prefix, after) => {
-                neighbour.call(cx, Request::ListShare { share, prefix, after }, LIST_TIMEOUT)
+            Step::List(prefix, after, timeout) => {
+                neighbour.call(cx, Request::ListShare { share, prefix, after }, timeout)
             }
         }
     }
@@ -215,10 +216,10 @@ impl Pass {
                     self.compare(catalog, (flag, &duty), part, digest);
                 }
             }
-            (Step::List(prefix, after), Response::List { chunks, more }) => {
+            (Step::List(prefix, after, _), Response::List { chunks, more }) => {
                 (chunks.len() <= PAGE).then_some(())?;
                 if more {
-                    self.steps.push(Step::List(prefix, Some(chunks.last()?.0)));
+                    self.steps.push(Step::List(prefix, Some(chunks.last()?.0), LIST_TIMEOUT));
                 }
                 if after.is_none() {
                     catalog.reclaim(flag, prefix, |_, _| false);
@@ -259,6 +260,8 @@ impl Pass {
             (Digest::count(theirs), Digest::count(before).max(Digest::count(expected)));
         let mostly_news = count / 2 > guessed;
         let listed = count <= SHORT_LIST || mostly_news || parts(part).is_empty();
-        self.steps.push(if listed { Step::List(part, None) } else { Step::Compare(part) });
+        // A request that is lost holds the survey up for all of its timeout.
+        let timeout = if count <= SHORT_LIST { COMPARE_TIMEOUT } else { LIST_TIMEOUT };
+        self.steps.push(if listed { Step::List(part, None, timeout) } else { Step::Compare(part) });
     }
 }

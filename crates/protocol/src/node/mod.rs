@@ -576,8 +576,10 @@ impl Node {
             let promote = self.custody.has_share().then_some(Wish::Promote);
             member.set_wish(now, if self.leaving { Some(Wish::Leave) } else { promote });
         }
-        let deaf =
-            self.chain.section.sealed || self.chain.is_superseded() || self.liveness.is_alone();
+        let deaf = self.chain.section.sealed
+            || self.chain.is_superseded()
+            || self.liveness.is_alone()
+            || matches!(self.phase, Phase::Parting(_));
         if deaf && !matches!(self.phase, Phase::Starting { .. }) {
             self.follower.poll(now);
         }
