@@ -2,8 +2,7 @@
 //!
 //! Every read and write has a deadline, so on a slow link a wide window would make them all late
 //! together. A window therefore starts narrow. It doubles with each round of chunks that are
-//! prompt, up to its limit, and halves with each round of those that are not. It never gets
-//! narrower than it began: the slow links may be the holders', and then only breadth helps.
+//! prompt, up to its limit, and halves with each round of those that are not.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -19,7 +18,7 @@ const FIRST_BYTES: usize = 4 << 20;
 const PROMPT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Window {
-    chunk_bytes: usize,
+    /// One chunk.
     least_bytes: usize,
     most_bytes: usize,
     bytes: Mutex<usize>,
@@ -28,21 +27,20 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn new(most_bytes: usize, chunk_bytes: usize) -> Self {
-        let chunk_bytes = chunk_bytes.max(LEAST_BYTES);
-        let most_bytes = most_bytes.clamp(chunk_bytes, Semaphore::MAX_PERMITS);
-        let least_bytes = FIRST_BYTES.clamp(chunk_bytes, most_bytes);
-        let (bytes, free) = (Mutex::new(least_bytes), Semaphore::new(least_bytes));
-        Self { chunk_bytes, least_bytes, most_bytes, bytes, free }
+        let least_bytes = chunk_bytes.max(LEAST_BYTES);
+        let most_bytes = most_bytes.clamp(least_bytes, Semaphore::MAX_PERMITS);
+        let bytes = FIRST_BYTES.clamp(least_bytes, most_bytes);
+        Self { least_bytes, most_bytes, bytes: Mutex::new(bytes), free: Semaphore::new(bytes) }
     }
 
     /// The most full chunks that it will ever admit at once.
     pub fn most_chunks(&self) -> usize {
-        self.most_bytes / self.chunk_bytes
+        self.most_bytes / self.least_bytes
     }
 
     /// Waits for room for so many bytes of one chunk. Callers are admitted in turn.
     pub async fn admit(&self, bytes: u64) -> Room<'_> {
-        let cost = bytes.clamp(LEAST_BYTES as u64, self.chunk_bytes as u64) as u32;
+        let cost = bytes.clamp(LEAST_BYTES as u64, self.least_bytes as u64) as u32;
         let permit = self.free.acquire_many(cost).await.expect("a window is never closed");
         Room { window: self, permit }
     }
