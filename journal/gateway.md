@@ -1,0 +1,62 @@
+# The gateway
+
+Measured with release builds on loopback, on a shared and busy machine, once each.
+
+## The cache: quick_cache
+
+Crawlers read everything once, and must not push out what people read. A throwaway trial made a
+million requests to a cache of 512 equal items: readers drew from 100,000 records by Zipf's law, and
+a crawler never repeated itself. The share of the readers' requests that hit:
+
+| crawler's share of requests | **quick_cache** | moka (TinyLFU) | moka (LRU) |
+|---|---|---|---|
+| none | 55.3% | 52.7% | 44.3% |
+| half | 54.8% | 47.3% | 36.1% |
+| 90% | 44.1% | 33.8% | 21.7% |
+| half, and all favourites change every 10,000 requests | 36.5% | 38.1% | 35.6% |
+
+Concurrent reads are merged by our own table and not by the cache's, for two reasons (reasoned, not
+measured). Merging must work with the cache off. And a library's loader runs in the first reader's
+future, which the server stops polling when that reader's socket is full, so one slow reader would
+stall all the others. Ours is a shared future that any of them drives.
+
+With the cache off, 1,000 readers of one new 2 MiB record all got 200, and cost 4 to 5 MiB of fetches
+in three runs, not 2: only 512 fit the buffers at once, and the rest came after the first fetch had ended.
+
+## Memory is reserved before fetching
+
+A response reserves its read-ahead from one budget, and each piece keeps the reservation until the
+socket has taken it. The alternative was to count chunks as they arrive. That is more exact when
+readers share them, but it runs out in the middle of responses, where the only answer left is to
+cut the connection.
+
+The bound held, but the first version was easy to shut down. Of 400 readers that opened a 2 GiB file
+and then stopped reading, 204 filled the 1 GiB budget and the other 196 got 503, as would anyone who
+wanted a large file in the next minute. Now a request that lacks room cuts off the reader that has
+been stalled longest, if that is over 2 s.
+
+| 400 stalled readers | answered 200 | peak RSS |
+|---|---|---|
+| a fixed 60 s timeout | 204 | 595 MiB |
+| **cut off when room is wanted** | 400 | 652 MiB |
+
+Still open: one party can take all 8,192 connections, or open stalled readers faster than 100 a
+second. There is no limit for each address.
+
+Uploads have a budget of their own. A 2 GiB upload peaked at 118 MiB of RSS. Of 256 uploads of 2 MiB,
+all were saved when sent 64 at a time; sent all at once, 77 got 503.
+
+## Smaller decisions
+
+- We drive hyper ourselves, and not through `axum::serve`, for the limits on connections and for a
+  lingering close. An uploader without the token is often still sending, and a reset could cost it the 401.
+- A bare link has no name, so its type is sniffed. For a range from the middle that takes a second,
+  parallel read of the first KiB. If that fails, the range is sent without a type.
+- A folder's address without a final slash is listed at once, with longer relative links, and not
+  redirected. Scripts get their listing without following anything.
+
+## A wrong guess
+
+A test deleted every copy of a saved chunk and waited for 404. It got 503 for ever. The nodes were
+right: they remember a chunk that they have lost, and a saved chunk is never "not found". The test now
+demands 503 there, and 404 for a link that was never saved.
