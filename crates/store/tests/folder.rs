@@ -230,3 +230,12 @@ fn a_full_disk_refuses_the_chunk_and_harms_no_other() {
     assert_eq!(fs::read_dir(dir.path().join("tmp")).unwrap().count(), 0);
     assert_eq!(chunks.get(address), Ok(chunk));
 }
+
+#[test]
+fn a_reserve_that_was_given_up_comes_back_with_the_next_append() {
+    let (dir, mut store) = fresh();
+    let reserve = dir.path().join("reserve");
+    fs::remove_file(&reserve).unwrap();
+    store.journal.append(&[Record::Leads(vec![])]).unwrap();
+    assert_eq!(fs::metadata(&reserve).unwrap().len(), 1 << 20);
+}
