@@ -116,10 +116,15 @@ impl Catalog {
         }
     }
 
-    /// Forgets the missing chunks outside `share`; and, if half the room is used up, those that
-    /// none of `trusted` claims.
+    /// Whether half the room for missing chunks is used up.
+    pub fn is_crowded(&self) -> bool {
+        self.missing.len() > MAX_MISSING / 2
+    }
+
+    /// Forgets the missing chunks outside `share`; and, if it is crowded, those that none of
+    /// `trusted` claims.
     pub fn prune(&mut self, share: &Share, trusted: Flags) {
-        let crowded = self.missing.len() > MAX_MISSING / 2;
+        let crowded = self.is_crowded();
         self.missing.retain(|address| {
             let keep =
                 share.covers(address) && (!crowded || self.chunks[address].claims & trusted != 0);

@@ -21,11 +21,12 @@ use crate::{Address, Hash, PublicKey, Time};
 
 /// Open inquiries, each of which may hold a chunk: in all, and on one member's word.
 const MAX_OPEN: (usize, usize) = (8, 2);
-/// The time between attempts, and for an answer that needs no chunk to travel.
+/// The time between attempts, and for the first answer.
 const PAUSE: Duration = Duration::from_secs(8);
 /// Long enough for a chunk on a slow, busy link.
 const TIMEOUT: Duration = Duration::from_secs(45);
-/// The strikes that convict. A full disk gets one for an attempt, so it takes over a minute.
+/// The strikes that convict. An attempt that finds the holder full, busy or starting gives one,
+/// so those must last over a minute.
 const STRIKES: u32 = 9;
 /// Any other failure gets this many.
 const STRIKES_FOR_REFUSAL: u32 = 3;
@@ -37,6 +38,8 @@ const CENSUS_LASTS: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 enum Stage {
     Pause(Time),
+    /// Asks for a receipt, without the chunk.
+    Ask(CallId, Hash),
     Write(CallId, Hash),
     Fetch(CallId),
 }
@@ -126,17 +129,17 @@ impl Inquiries {
             let responsible = cx.section.prefix().covers(&address)
                 && cx.section.holders(&address).contains(&(*holder, inquiry.accused.key));
             if responsible {
-                let write = wire::Request::Write { address, nonce, chunk: inquiry.chunk.clone() };
-                let timeout = if inquiry.chunk.is_some() { TIMEOUT } else { PAUSE };
-                inquiry.stage = Stage::Write(cx.call(inquiry.accused.key, write, timeout), nonce);
+                let ask = wire::Request::Write { address, nonce, chunk: None };
+                // Each attempt waits longer, so that a holder is not convicted for being slow.
+                let timeout = PAUSE * (1 + inquiry.strikes * 2 / STRIKES_FOR_REFUSAL);
+                inquiry.stage = Stage::Ask(cx.call(inquiry.accused.key, ask, timeout), nonce);
             }
             responsible
         });
     }
 
     fn accused(&self, id: CallId) -> Option<Address> {
-        let waits =
-            |i: &Inquiry| matches!(i.stage, Stage::Write(c, _) | Stage::Fetch(c) if c == id);
+        let waits = |i: &Inquiry| matches!(i.stage, Stage::Ask(c, _) | Stage::Write(c, _) | Stage::Fetch(c) if c == id);
         self.open.iter().find(|(_, inquiry)| waits(inquiry)).map(|(address, _)| *address)
     }
 
@@ -157,9 +160,10 @@ impl Inquiries {
         };
         let (address, key) = (inquiry.address, inquiry.accused.key);
         let strikes = match (&inquiry.stage, said(result)) {
-            (&Stage::Write(_, nonce), Ok(wire::Response::Receipt(signature)))
-                if cx.network.verify(&key, &Receipt { address, nonce }, &signature) =>
-            {
+            (
+                &(Stage::Ask(_, nonce) | Stage::Write(_, nonce)),
+                Ok(wire::Response::Receipt(signature)),
+            ) if cx.network.verify(&key, &Receipt { address, nonce }, &signature) => {
                 return self.conclude(cx.now, holder, &inquiry, false);
             }
             (Stage::Fetch(_), Ok(Custody(Response::Chunk(chunk))))
@@ -170,7 +174,13 @@ impl Inquiries {
                 return;
             }
             (Stage::Fetch(_), _) => return self.fetch(cx, holder, inquiry),
-            (_, Ok(Absent { .. })) if inquiry.chunk.is_none() => {
+            (&Stage::Ask(_, nonce), Ok(Absent { .. })) if inquiry.chunk.is_some() => {
+                let write = wire::Request::Write { address, nonce, chunk: inquiry.chunk.clone() };
+                inquiry.stage = Stage::Write(cx.call(key, write, TIMEOUT), nonce);
+                self.open.insert(holder, inquiry);
+                return;
+            }
+            (Stage::Ask(..), Ok(Absent { .. })) => {
                 return self.fetch(cx, holder, inquiry);
             }
             (_, Ok(Refused(Refusal::Full))) => match self.others_have_room(cx) {
@@ -178,6 +188,7 @@ impl Inquiries {
                 Some(true) => 1,
                 None => 0,
             },
+            (_, Ok(Refused(Refusal::Busy | Refusal::Starting))) => 1,
             _ => STRIKES_FOR_REFUSAL,
         };
         inquiry.strikes += strikes;

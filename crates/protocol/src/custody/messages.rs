@@ -78,6 +78,7 @@ pub enum Response {
     Digests {
         parts: Vec<Option<Digest>>,
         full: bool,
+        leaving: bool,
     },
     Chunk(Box<Chunk>),
     Noted {

@@ -4,8 +4,8 @@
 //! of which it is a keeper, and its *neighbours* are the adults whose shares overlap its own.
 //!
 //! - **Keeping.** A node wants a chunk if fewer *usable* adults than there are keepers are closer
-//!   to it. An adult is not usable if it is unreachable, fails challenges, or is full and lacks
-//!   the chunk. An extra copy is always safe, so this needs no agreement and no quorum.
+//!   to it. An adult is not usable if it is unreachable, is leaving, fails challenges, or is
+//!   full and lacks the chunk. An extra copy is always safe, so this needs no agreement or quorum.
 //! - **Deleting.** Only an unwanted copy, and only once the five holders have proved theirs. They
 //!   are all closer, and XOR order has no cycles, so nodes cannot delete on each other's word.
 //! - **Repair is level-triggered.** A node compares what it wants with what its neighbours have,
@@ -18,6 +18,7 @@
 //! | `share`, `neighbours` | the rule for keeping, and who is usable |
 //! | `survey`, `watch`, `scrub` | what neighbours have; whether that is true; whether it is here |
 //! | `fetch`, `spread`, `sweep` | pulling; offering; the rule for deleting |
+//! | `farewell` | when a leaving node may go |
 //! | `repair` | when each of those runs |
 //! | `inquiry` | an elder's test of an adult that is said not to store |
 //!
@@ -46,6 +47,7 @@
 //! that has not reconciled by then keeps asking it. A copy that is found damaged stays known.
 
 mod catalog;
+mod farewell;
 mod fetch;
 mod inquiry;
 mod messages;
@@ -122,6 +124,7 @@ pub struct Custody {
     /// While the node is a member.
     repair: Option<Box<Repair>>,
     inquiries: Inquiries,
+    leaving: bool,
     totals: Stats,
     wake: Option<Time>,
 }
@@ -136,6 +139,7 @@ impl Custody {
             server: Server::new(limits.upload),
             repair: None,
             inquiries: Inquiries::default(),
+            leaving: false,
             totals: Stats::default(),
             wake: None,
         }
@@ -151,6 +155,9 @@ impl Custody {
                 Repair::new(cx, shelf, *limits, Nonces::new(nonces.draw().0)).into()
             });
             repair.handle_section(cx, shelf);
+            if self.leaving {
+                repair.leave(cx.now);
+            }
         }
         self.inquiries.handle_section(cx);
         self.drive(cx);
@@ -206,7 +213,7 @@ impl Custody {
                 }
                 let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();
-                return Ok(Response::Digests { parts, full });
+                return Ok(Response::Digests { parts, full, leaving: self.leaving });
             }
             Request::Offer { chunks, fresh } => {
                 let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
@@ -337,6 +344,18 @@ impl Custody {
         self.repair
             .as_ref()
             .is_some_and(|repair| repair.neighbours.is_adult() || repair.has_share())
+    }
+
+    /// The node's owner wants it to leave.
+    pub fn leave(&mut self, cx: &mut Context) {
+        self.leaving = true;
+        self.repair.iter_mut().for_each(|repair| repair.leave(cx.now));
+        self.drive(cx);
+    }
+
+    /// Whether a leaving node's chunks are safe with others, or have been waited for long enough.
+    pub fn may_leave(&self) -> bool {
+        self.repair.as_ref().is_none_or(|repair| repair.may_leave())
     }
 
     /// The adults that this elder has itself found to answer but not store.

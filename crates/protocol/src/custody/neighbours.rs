@@ -39,8 +39,9 @@ pub struct Neighbour {
     pub failing: bool,
     /// That claim, while it keeps it up.
     pub unproved: Option<Address>,
-    /// Its own word.
+    /// Its own word, as is `leaving`.
     pub full: bool,
+    pub leaving: bool,
     doubted_at: Option<Time>,
 }
 
@@ -57,10 +58,10 @@ impl Neighbour {
 
     /// Whether its copies count.
     pub fn is_sound(&self) -> bool {
-        self.answers() && !self.failing
+        self.answers() && !self.failing && !self.leaving
     }
 
-    fn takes_copies(&self) -> bool {
+    pub fn takes_copies(&self) -> bool {
         self.is_sound() && !self.full
     }
 }
@@ -86,6 +87,7 @@ pub struct Neighbours {
     grown_at: Generation,
     /// Whether every witness has been heard since `duty` last grew.
     reconciled: bool,
+    leaving: bool,
     /// Whether a neighbour's state has changed since the last review.
     stirred: bool,
 }
@@ -112,6 +114,7 @@ impl Neighbours {
             away: away.map(|address| (*address, cx.now + RETURN_WAIT)).collect(),
             grown_at: 0,
             reconciled: false,
+            leaving: false,
             stirred: true,
         }
     }
@@ -135,9 +138,10 @@ impl Neighbours {
     /// Records something that has been found out about a neighbour.
     pub fn note(&mut self, address: &Address, change: impl FnOnce(&mut Neighbour)) {
         let Some(neighbour) = self.table.get_mut(address) else { return };
-        let before = (neighbour.answers(), neighbour.failing, neighbour.full);
+        let state = |n: &Neighbour| (n.answers(), n.is_sound(), n.full);
+        let before = state(neighbour);
         change(neighbour);
-        self.stirred |= before != (neighbour.answers(), neighbour.failing, neighbour.full);
+        self.stirred |= before != state(neighbour);
         self.check_reconciled();
     }
 
@@ -152,10 +156,18 @@ impl Neighbours {
         news
     }
 
+    /// The node is leaving. What the neighbours said before, they said without knowing that.
+    pub fn leave(&mut self) {
+        self.leaving = true;
+        self.table.values_mut().for_each(|neighbour| neighbour.heard = false);
+    }
+
     /// What to tell the others, who may have to stand in.
     pub fn doubts(&self) -> Vec<Doubt> {
         let unusable = self.iter().filter(|(_, neighbour)| !neighbour.takes_copies());
-        unusable.map(|(a, n)| Doubt { member: *a, chunk: n.unproved }).take(MAX_DOUBTS).collect()
+        let own = self.leaving.then_some(Doubt { member: self.own, chunk: None });
+        let others = unusable.map(|(address, n)| Doubt { member: *address, chunk: n.unproved });
+        own.into_iter().chain(others).take(MAX_DOUBTS).collect()
     }
 
     pub fn is_adult(&self) -> bool {
@@ -264,13 +276,11 @@ impl Neighbours {
     /// Decides who is kept in view.
     fn choose(&mut self, cx: &Context, catalog: &mut Catalog) {
         let by_age: Vec<_> = cx.section.adults().map(|(a, member)| (*a, member.since)).collect();
-        let usable = |address| self.table.get(address).is_none_or(Neighbour::takes_copies);
-        // One that takes no copies displaces nobody, like one that has only just come.
-        let by_use: Vec<_> = by_age.iter().map(|(a, _)| (*a, u64::from(!usable(a)))).collect();
-        let takers: Vec<_> = by_use.iter().filter(|(_, idle)| *idle == 0).copied().collect();
-        let mut close = companions(&self.own, &takers, self.copies);
-        let idle = by_use.iter().filter(|(_, idle)| *idle == 1).map(|(address, _)| *address);
-        close.extend(idle);
+        let usable = |address: &_| self.table.get(address).is_none_or(Neighbour::takes_copies);
+        let (takers, idle): (Vec<_>, Vec<_>) = by_age.iter().map(|(a, _)| *a).partition(usable);
+        let takers: Vec<_> = takers.into_iter().map(|address| (address, 0)).collect();
+        // Those that take no copies stay in view, so that their recovery is noticed.
+        let close = [companions(&self.own, &takers, self.copies), idle].concat();
         let mut witnesses = Vec::new();
         if self.is_adult() && !self.reconciled {
             witnesses = companions(&self.own, &by_age, self.copies);
@@ -311,6 +321,7 @@ impl Neighbours {
                 failing: false,
                 unproved: None,
                 full: false,
+                leaving: false,
                 doubted_at: None,
             };
             self.table.insert(address, neighbour);

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::Limits;
+use super::farewell::Farewell;
 use super::fetch::{Fetcher, Needs};
 use super::messages::Doubt;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
@@ -55,6 +56,7 @@ pub struct Repair {
     patience: Option<Time>,
     reunion: Option<Time>,
     demoted: bool,
+    farewell: Option<Farewell>,
 }
 
 impl Repair {
@@ -77,6 +79,7 @@ impl Repair {
             patience: None,
             reunion: returned.then_some(cx.now + REUNION),
             demoted: false,
+            farewell: None,
         }
     }
 
@@ -96,6 +99,18 @@ impl Repair {
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }
 
+    pub fn leave(&mut self, now: Time) {
+        if self.farewell.is_none() {
+            self.farewell = Some(Farewell::new(now));
+            self.neighbours.leave();
+            self.request_surveys(now, true);
+        }
+    }
+
+    pub fn may_leave(&self) -> bool {
+        !self.neighbours.is_adult() || matches!(self.farewell, Some(Farewell::Done))
+    }
+
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
         self.sweeper.hurry();
@@ -107,7 +122,7 @@ impl Repair {
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
         self.fetcher.prune(cx, &self.neighbours);
-        self.plan(shelf);
+        self.plan(cx.now, shelf);
     }
 
     fn request_surveys(&mut self, now: Time, all: bool) {
@@ -128,8 +143,11 @@ impl Repair {
         self.stale_since.get_or_insert(now);
     }
 
-    fn plan(&mut self, shelf: &mut Shelf) {
+    fn plan(&mut self, now: Time, shelf: &mut Shelf) {
         self.stale_since = None;
+        if let Some(farewell) = &mut self.farewell {
+            return farewell.review(now, &shelf.catalog, &self.neighbours);
+        }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
     }
 
@@ -171,7 +189,10 @@ impl Repair {
         chunks: impl Iterator<Item = (Address, u32)>,
         fresh: bool,
     ) {
-        let Some((_, neighbour)) = self.neighbours.with_key(from) else { return };
+        let Some((_, neighbour)) = self.neighbours.with_key(from).filter(|(_, n)| !n.failing)
+        else {
+            return;
+        };
         let mut chunks = chunks.filter(|(chunk, _)| self.neighbours.share().covers(chunk));
         // What there is no room to remember now, a later survey brings.
         chunks.all(|chunk| shelf.catalog.claim(neighbour.flag, chunk, fresh));
@@ -238,7 +259,7 @@ impl Repair {
                 self.surveys.handle_reply(cx, &mut shelf.catalog, neighbours, callee, result);
             // What one neighbour alone has brought to light, the others have a word on too.
             if progress == (Progress::Ended { news: true }) && self.visit.1 == Some(callee) {
-                self.ask_around(cx.now, callee);
+                self.ask_around(cx.now, Some(callee));
             }
             self.stir(cx.now);
         } else {
@@ -247,11 +268,11 @@ impl Repair {
         None
     }
 
-    fn ask_around(&mut self, now: Time, except: Address) {
+    fn ask_around(&mut self, now: Time, except: Option<Address>) {
         for (address, neighbour) in self.neighbours.iter() {
             if neighbour.close
                 && neighbour.answers()
-                && *address != except
+                && Some(*address) != except
                 && !self.surveys.is_pending(address)
             {
                 self.surveys.request(now, *address);
@@ -266,12 +287,16 @@ impl Repair {
         if self.reunion.take_if(|until| *until <= now).is_some() {
             self.stir(now);
         }
+        if self.farewell.as_mut().is_some_and(|farewell| farewell.take_due(now)) {
+            self.ask_around(now, None);
+            self.stir(now);
+        }
         if self.visit.0 <= now {
             self.visit(cx, shelf);
         } else if now.reached(self.neighbours.review_at()) {
             self.review(cx, shelf);
         } else if now.reached(self.plan_at()) {
-            self.plan(shelf);
+            self.plan(now, shelf);
         }
         self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
@@ -283,6 +308,7 @@ impl Repair {
             Some(self.visit.0),
             self.patience,
             self.reunion,
+            self.farewell.and_then(|farewell| farewell.poll_timeout()),
             self.plan_at(),
             self.neighbours.review_at(),
             self.surveys.poll_timeout(),

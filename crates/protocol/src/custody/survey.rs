@@ -208,8 +208,8 @@ impl Pass {
         let flag = neighbours.get(&from)?.flag;
         let wire::Response::Custody(response) = response else { return None };
         match (self.steps.pop()?, response) {
-            (Step::Compare(prefix), Response::Digests { parts: digests, full }) => {
-                neighbours.note(&from, |neighbour| neighbour.full = full);
+            (Step::Compare(prefix), Response::Digests { parts: digests, full, leaving }) => {
+                neighbours.note(&from, |n| (n.full, n.leaving) = (full, leaving));
                 let (parts, duty) = (parts(prefix), neighbours.duty_of(cx, from));
                 (digests.len() == parts.len()).then_some(())?;
                 for (part, digest) in parts.into_iter().zip(digests) {
@@ -228,6 +228,8 @@ impl Pass {
                 for chunk in chunks.into_iter().filter(|c| neighbours.share().covers(&c.0)) {
                     let news = catalog.get(&chunk.0).is_none();
                     self.news |= news && sound;
+                    // A liar must not use up the room that honest claims need.
+                    (sound || !news || !catalog.is_crowded()).then_some(())?;
                     catalog.claim(flag, chunk, false).then_some(())?;
                 }
             }

@@ -366,6 +366,7 @@ impl Node {
     /// Asks to leave. The node goes on serving and voting until its standing is [`Standing::Left`].
     pub fn leave(&mut self, now: Time) {
         self.leaving = true;
+        self.custody.leave(&mut self.chain.cx(now));
         if let Phase::Joining(_) = self.phase {
             self.phase = Phase::Out;
         }
@@ -573,8 +574,9 @@ impl Node {
             self.phase = Phase::Out;
         }
         if let Phase::Member(member) = &mut self.phase {
+            let leave = self.custody.may_leave().then_some(Wish::Leave);
             let promote = self.custody.has_share().then_some(Wish::Promote);
-            member.set_wish(now, if self.leaving { Some(Wish::Leave) } else { promote });
+            member.set_wish(now, if self.leaving { leave } else { promote });
         }
         let deaf = self.chain.section.sealed
             || self.chain.is_superseded()

@@ -268,3 +268,21 @@ fn a_dead_neighbour_does_not_hold_a_newcomer_up() {
     world.run_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
     assert!(world.is_member(dead) && world.disk(newcomer).files().count() > 50);
 }
+
+#[test]
+fn holders_that_leave_together_hand_their_chunks_over_first() {
+    let storm = Storm { nodes: 30, chunks_each: 40, ..STORM };
+    let (mut world, chunks) = storm.world(9, Detail::Nothing);
+    let leavers = world.keepers(&chunks[0]);
+    leavers.iter().for_each(|node| world.leave(*node));
+    let mut running = leavers.clone();
+    while !running.is_empty() {
+        world.run_until("one has left", secs(180), |w| {
+            running.iter().any(|n| !w.is_member(*n) && !w.is_elder(*n))
+        });
+        let left = running.extract_if(.., |n| !world.is_member(*n) && !world.is_elder(*n));
+        left.collect::<Vec<_>>().into_iter().for_each(|node| world.kill(node));
+        assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 4));
+    }
+    world.settle();
+}
