@@ -31,6 +31,9 @@ pub struct Storm {
     /// Nodes that are killed, evenly over a minute.
     #[arg(long, default_value_t = 30)]
     pub kills: usize,
+    /// So many of them are keepers of one chunk. The rest are drawn at random.
+    #[arg(long, default_value_t = 0)]
+    pub together: usize,
     /// Spares for each chunk.
     #[arg(long, default_value_t = Params::default().spares)]
     pub spares: u8,
@@ -66,6 +69,8 @@ impl Storm {
         let (mut world, chunks) = self.world(seed, detail);
         let mut victims = world.nodes();
         world.dice.shuffle(&mut victims);
+        let neighbours = &world.keepers(&chunks[0])[..self.together];
+        victims.sort_by_key(|node| !neighbours.contains(node));
         victims.truncate(self.kills);
         let mut readers = Readers::new(&mut world, &chunks, self.reads);
         let to_holders = missing(&world, &chunks, &victims, HOLDERS);
@@ -104,9 +109,9 @@ impl Storm {
 /// As options on the command line.
 impl std::fmt::Display for Storm {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, chunks_each, kills, spares, reads } = self;
+        let Self { nodes, chunks_each, kills, together, spares, reads } = self;
         write!(f, "--nodes {nodes} --chunks-each {chunks_each} --kills {kills} ")?;
-        write!(f, "--spares {spares} --reads {reads}")
+        write!(f, "--together {together} --spares {spares} --reads {reads}")
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Limits;
 use super::catalog::Flags;
-use super::messages::{Request, Response, said};
+use super::messages::{Need, Request, Response, said};
 use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
 use super::shelf::{Purpose, Shelf, Work};
 use crate::io::{CallId, CallResult, Context};
@@ -35,7 +35,7 @@ const DISK_REST: Duration = Duration::from_secs(30);
 struct Lot {
     spare: bool,
     /// Sound neighbours that have these chunks. If there are none, the sources are failing ones.
-    copies: u32,
+    copies: u8,
     sources: Flags,
 }
 
@@ -49,7 +49,7 @@ struct Transfer {
 
 /// What is left to fetch, as of the last plan.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Needs {
+pub struct Shortfall {
     /// Chunks that the node wants and lacks.
     pub wanted: u64,
     /// Those of which it knows fewer than five copies.
@@ -60,7 +60,7 @@ pub struct Needs {
 
 #[derive(Debug)]
 pub struct Fetcher {
-    pub needs: Needs,
+    pub shortfall: Shortfall,
     queue: BTreeMap<Lot, Vec<Address>>,
     transfers: BTreeMap<CallId, Transfer>,
     storing: BTreeSet<Address>,
@@ -76,7 +76,7 @@ impl Fetcher {
         // Until there is a measurement, take the sources to be as slow as this node.
         let rate = limits.upload.into_iter().chain(limits.download).min().unwrap_or(u64::MAX);
         Self {
-            needs: Needs::default(),
+            shortfall: Shortfall::default(),
             queue: BTreeMap::new(),
             transfers: BTreeMap::new(),
             storing: BTreeSet::new(),
@@ -107,26 +107,27 @@ impl Fetcher {
         let (wants, room) = (neighbours.wants(), [shelf.room(false), shelf.room(true)]);
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         self.queue.clear();
-        self.needs = Needs::default();
+        self.shortfall = Shortfall::default();
         for (chunk, known) in shelf.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
-            let (spare, copies) = (!acts_as_holder(rank), (known.claims & sound).count_ones());
-            let short = (copies as usize) < HOLDERS;
-            self.needs.wanted += 1;
-            self.needs.short += u64::from(short);
+            let (spare, copies) =
+                (!acts_as_holder(rank), (known.claims & sound).count_ones() as u8);
+            let short = usize::from(copies) < HOLDERS;
+            self.shortfall.wanted += 1;
+            self.shortfall.short += u64::from(short);
             let sources = known.claims & if copies > 0 { sound } else { answering };
             let can_wait = !known.fresh && (spare || unhurried && !short);
             if sources == 0 || can_wait && neighbours.is_reserved(chunk) {
                 continue;
             } else if u64::from(known.len) > room[usize::from(spare)] {
-                self.needs.cramped |= copies > 0;
+                self.shortfall.cramped |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
                 self.queue.entry(Lot { spare, copies, sources }).or_default().push(*chunk);
             }
         }
         // Nodes that lack the same chunks start on different ones, and then serve each other.
         self.queue.values_mut().for_each(|chunks| rng.shuffle(chunks));
-        if self.needs.cramped {
+        if self.shortfall.cramped {
             shelf.turned_away();
         }
     }
@@ -159,7 +160,9 @@ impl Fetcher {
             if shelf.expects(&address) || coming + len(&address) > shelf.room(lot.spare) {
                 continue;
             }
-            let fetch = Request::Fetch { address, urgent: !lot.spare && neighbours.is_adult() };
+            let urgent = Need::Urgent { copies: lot.copies };
+            let need = if lot.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
+            let fetch = Request::Fetch { address, need };
             let transfer = Transfer { chunk: address, lot, source, began: cx.now };
             self.transfers.insert(neighbour.call(cx, fetch, self.timeout()), transfer);
         }

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::messages::{Request, Response, said};
+use super::messages::{Need, Request, Response, said};
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::history::{Member, Role};
@@ -202,7 +202,9 @@ impl Inquiries {
     /// Asks the next source. If nobody has the chunk, there is nothing to find out.
     fn fetch(&mut self, cx: &mut Context, holder: Address, mut inquiry: Inquiry) {
         if let Some(source) = inquiry.sources.pop() {
-            let fetch = Request::Fetch { address: inquiry.address, urgent: true };
+            // The chunk is unsaved, and writes are held up.
+            let need = Need::Urgent { copies: 1 };
+            let fetch = Request::Fetch { address: inquiry.address, need };
             inquiry.stage = Stage::Fetch(cx.call(source, fetch.into(), TIMEOUT));
             self.open.insert(holder, inquiry);
         }

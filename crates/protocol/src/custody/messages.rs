@@ -30,7 +30,7 @@ pub enum Request {
     /// Like [`Request::List`], within `share`.
     ListShare { share: Share, prefix: Prefix, after: Option<Address> },
     /// A chunk with its stamp. Gives [`Response::Chunk`] or [`Response::Missing`].
-    Fetch { address: Address, urgent: bool },
+    Fetch { address: Address, need: Need },
     /// The caller has just stored these chunks, which are `fresh` if a writer brought them.
     /// Gives [`Response::Noted`].
     Offer { chunks: Vec<(Address, u32)>, fresh: bool },
@@ -40,6 +40,18 @@ pub enum Request {
     Room,
 }
 
+/// Why a chunk is fetched, the most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// For a holder.
+    Urgent {
+        /// The copies that it knows of.
+        copies: u8,
+    },
+    /// For a spare or a newcomer.
+    Spare,
+}
+
 impl Request {
     /// Where this request and its reply stand on the link.
     pub fn priority(&self) -> Priority {
@@ -47,8 +59,8 @@ impl Request {
             // These are tiny, and "not found" waits for them.
             Self::Compare { .. } | Self::Complain { .. } | Self::Room => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } => Priority::Urgent,
-            Self::Fetch { urgent: true, .. } => Priority::Urgent,
-            Self::Fetch { urgent: false, .. } | Self::List { .. } => Priority::Spare,
+            Self::Fetch { need: Need::Urgent { .. }, .. } => Priority::Urgent,
+            Self::Fetch { need: Need::Spare, .. } | Self::List { .. } => Priority::Spare,
             Self::Prove { .. } => Priority::Scrub,
         }
     }

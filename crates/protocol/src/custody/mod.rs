@@ -66,7 +66,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use inquiry::Inquiries;
-pub use messages::{Digest, Doubt, MAX_PROOF_BYTES, PAGE, Request, Response};
+pub use messages::{Digest, Doubt, MAX_PROOF_BYTES, Need, PAGE, Request, Response};
 use repair::{Repair, Report};
 use serde::{Deserialize, Serialize};
 use serve::{Ask, Question, Server};
@@ -179,9 +179,7 @@ impl Custody {
             wire::Request::Custody(Request::Prove { address, range }) => {
                 (address, Ask::Proof(range))
             }
-            wire::Request::Custody(Request::Fetch { address, urgent }) => {
-                (address, Ask::Copy { urgent })
-            }
+            wire::Request::Custody(Request::Fetch { address, need }) => (address, Ask::Copy(need)),
             other => {
                 let response = self.respond(cx, from, other);
                 cx.out.reply(id, response.map_or_else(wire::Response::Refused, Into::into));
@@ -366,8 +364,8 @@ impl Custody {
     /// The counters.
     pub fn stats(&self) -> Stats {
         let (chunks, bytes) = self.shelf.catalog.usage();
-        let needs = self.repair.as_ref().map(|repair| repair.needs()).unwrap_or_default();
-        let (wanted, short, damaged) = (needs.wanted, needs.short, self.shelf.damaged);
+        let lack = self.repair.as_ref().map(|repair| repair.shortfall()).unwrap_or_default();
+        let (wanted, short, damaged) = (lack.wanted, lack.short, self.shelf.damaged);
         Stats { chunks, bytes, wanted, short, damaged, ..self.totals }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Limits;
 use super::farewell::Farewell;
-use super::fetch::{Fetcher, Needs};
+use super::fetch::{Fetcher, Shortfall};
 use super::messages::Doubt;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
 use super::scrub::Scrubber;
@@ -83,8 +83,8 @@ impl Repair {
         }
     }
 
-    pub fn needs(&self) -> Needs {
-        self.fetcher.needs
+    pub fn shortfall(&self) -> Shortfall {
+        self.fetcher.shortfall
     }
 
     /// Whether the node has all of its share that it can get. One that has no room for the rest may
@@ -94,7 +94,7 @@ impl Repair {
         let awaited = |address| self.patience.is_some() || self.surveys.is_advancing(address);
         self.stale_since.is_none()
             && self.fetcher.is_done()
-            && !(self.demoted && self.needs().cramped)
+            && !(self.demoted && self.shortfall().cramped)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::messages::{self, MAX_PROOF_BYTES};
+use super::messages::{self, MAX_PROOF_BYTES, Need};
 use super::neighbours::Neighbours;
 use super::shelf::{Job, Purpose, Shelf, Work};
 use crate::chunk::Chunk;
@@ -20,8 +20,7 @@ const MAX_STORING_BYTES: usize = 16 << 20;
 /// answers, so a flood from strangers must not make a node look as if it refused.
 const JOBS_FOR_A_MEMBER: usize = 1;
 /// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
-/// Each promised chunk waits in memory, and the puller may have an idler source. Spares get half,
-/// so that urgent chunks go first.
+/// Each promised chunk waits in memory, and the puller may have an idler source.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
 /// A request that waits for the disk.
@@ -38,7 +37,7 @@ pub enum Ask {
     Read(Option<Range<u32>>),
     Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
     Proof(Range<u32>),
-    Copy { urgent: bool },
+    Copy(Need),
 }
 
 #[derive(Debug)]
@@ -46,11 +45,13 @@ pub struct Server {
     upload: Option<u64>,
     /// When the upload limit will have let through the copies promised so far.
     backlog_ends: Time,
+    /// The most pressing need of late, and until when it goes before the others.
+    keenest: (Need, Time),
 }
 
 impl Server {
     pub fn new(upload: Option<u64>) -> Self {
-        Self { upload, backlog_ends: Time::default() }
+        Self { upload, backlog_ends: Time::default(), keenest: (Need::Spare, Time::default()) }
     }
 
     /// Answers at once, or gives the disk work. `place` is none while the node is no member.
@@ -106,19 +107,26 @@ impl Server {
                 }
                 Work::Store(Chunk::clone(chunk))
             }
-            Ask::Copy { urgent } => {
+            Ask::Copy(need) => {
                 let len = shelf.catalog.get(address).map_or(0, |known| known.len);
-                ensure(self.promise(cx.now, len, *urgent), Refusal::Busy)?;
+                ensure(self.promise(cx.now, len, *need), Refusal::Busy)?;
                 Work::Check
             }
         }))
     }
 
-    fn promise(&mut self, now: Time, len: u32, urgent: bool) -> bool {
+    /// Whether to send a copy now. Pullers do not know of each other, so it is here that a last
+    /// copy gets ahead of another puller's fifth: that is sent only if the link would be idle.
+    fn promise(&mut self, now: Time, len: u32, need: Need) -> bool {
         let Some(upload) = self.upload else { return true };
         let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
+        let longest = MAX_BACKLOG.max(sending);
+        let outranked = need > self.keenest.0 && now < self.keenest.1;
+        if !outranked {
+            self.keenest = (need, now + 2 * longest);
+        }
         let affordable =
-            self.backlog_ends - now <= MAX_BACKLOG.max(sending) / if urgent { 1 } else { 2 };
+            self.backlog_ends - now <= if outranked { Duration::ZERO } else { longest };
         if affordable {
             self.backlog_ends = self.backlog_ends.max(now) + sending;
         }
@@ -132,9 +140,7 @@ pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
         (Ask::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
         (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
         (Ask::Proof(_), Ok(Done::Slice(slice))) => messages::Response::Proof(slice).into(),
-        (Ask::Copy { .. }, Ok(Done::Chunk(chunk))) => {
-            messages::Response::Chunk(chunk.into()).into()
-        }
+        (Ask::Copy(_), Ok(Done::Chunk(chunk))) => messages::Response::Chunk(chunk.into()).into(),
         (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
@@ -149,7 +155,7 @@ pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
 fn absent(asks: &Ask, denies: bool) -> Response {
     match asks {
         Ask::Read(_) | Ask::Receipt { .. } => Response::Absent { denies },
-        Ask::Proof(_) | Ask::Copy { .. } => messages::Response::Missing.into(),
+        Ask::Proof(_) | Ask::Copy(_) => messages::Response::Missing.into(),
     }
 }
 

@@ -11,7 +11,8 @@ use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World
 
 use crate::words::*;
 
-const STORM: Storm = Storm { nodes: 300, chunks_each: 150, kills: 30, spares: 2, reads: 10 };
+const STORM: Storm =
+    Storm { nodes: 300, chunks_each: 150, kills: 30, together: 0, spares: 2, reads: 10 };
 
 /// Whether each chunk is on its holders and spares, and nowhere else.
 fn is_placed(world: &World, chunks: &[Address]) -> bool {
@@ -35,9 +36,11 @@ fn neighbourhood(world: &World, count: usize) -> Vec<HostId> {
 
 #[test]
 fn s26_a_storm_loses_nothing_evicts_nobody_and_moves_little_more_than_is_missing() {
-    for spares in [2, 0] {
-        let tally = Storm { spares, ..STORM }.run(26, Detail::Nothing);
-        assert!(tally.get("copies: missing from holders") > 100, "{tally}");
+    for (spares, together) in [(2, 0), (2, 3), (0, 0)] {
+        let tally = Storm { spares, together, ..STORM }.run(26, Detail::Nothing);
+        // Spares may cover all who die at random, but not three neighbours.
+        let uncovered = tally.get("copies: missing from holders");
+        assert!(uncovered > 100 || usize::from(spares) > together, "{tally}");
         assert!(tally.get("seconds: last kill to five holders") <= 180, "{tally}");
         let missing = tally.get("copies: missing from holders and spares");
         assert!(tally.get("copies: sent by repair") * 10 <= missing * 11, "{tally}");
