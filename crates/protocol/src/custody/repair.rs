@@ -146,7 +146,7 @@ impl Repair {
     fn plan(&mut self, now: Time, shelf: &mut Shelf) {
         self.stale_since = None;
         if let Some(farewell) = &mut self.farewell {
-            return farewell.review(now, &shelf.catalog, &self.neighbours);
+            farewell.review(now, &shelf.catalog, &self.neighbours);
         }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
     }

@@ -22,9 +22,11 @@ use crate::{Address, Hash, Prefix, Time};
 const SHORT_LIST: u32 = 128;
 /// Enough for a million chunks. It ends the survey of a liar that always has more.
 const MAX_STEPS: u32 = 1024;
-const COMPARE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A page waits behind urgent chunks, on what may be a slow link.
-const LIST_TIMEOUT: Duration = Duration::from_secs(90);
+/// The time for an answer. It grows with each failure, up to `MAX_PATIENCE` times as much.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PATIENCE: u32 = 6;
+/// And for each address in a list, which may get a kilobyte a second of a slow and busy link.
+const TIME_TO_LIST: Duration = Duration::from_millis(40);
 /// The first wait before another try, and the longest. Most failures are a neighbour that has
 /// not yet had the latest entry.
 const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));
@@ -32,8 +34,12 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Compare(Prefix),
-    /// After which address, and how long to wait.
-    List(Prefix, Option<Address>, Duration),
+    /// With about how many addresses it will bring.
+    List {
+        prefix: Prefix,
+        after: Option<Address>,
+        count: u32,
+    },
 }
 
 /// One pass over the share.
@@ -46,6 +52,8 @@ struct Pass {
     /// The last is under way.
     steps: Vec<Step>,
     taken: u32,
+    /// Passes that have failed since one succeeded.
+    failures: u32,
     /// Whether the share may have grown, or something else has happened, since the pass began.
     outdated: bool,
     news: bool,
@@ -54,7 +62,7 @@ struct Pass {
 #[derive(Debug)]
 enum Survey {
     Due { at: Time, failures: u32 },
-    Running { call: CallId, pass: Box<Pass>, failures: u32 },
+    Running { call: CallId, pass: Box<Pass> },
 }
 
 /// What a reply has led to.
@@ -87,11 +95,13 @@ impl Surveys {
     /// Whether `neighbour` has begun to answer, and has not been failing.
     pub fn is_advancing(&self, neighbour: &Address) -> bool {
         matches!(self.0.get(neighbour),
-            Some(Survey::Running { pass, failures: 0, .. }) if pass.taken > 1)
+            Some(Survey::Running { pass, .. }) if pass.failures == 0 && pass.taken > 1)
     }
 
     pub fn any_running(&self) -> bool {
-        self.0.values().any(|survey| matches!(survey, Survey::Running { failures: 0, .. }))
+        self.0
+            .values()
+            .any(|survey| matches!(survey, Survey::Running { pass, .. } if pass.failures == 0))
     }
 
     /// Whom this call went to.
@@ -130,11 +140,11 @@ impl Surveys {
                     since: neighbours.grown_at(),
                     salt: nonces.draw(),
                     taken: 0,
+                    failures,
                     outdated: false,
                     news: false,
                 });
-                *survey =
-                    Survey::Running { call: pass.ask(cx, neighbours, address), pass, failures };
+                *survey = Survey::Running { call: pass.ask(cx, neighbours, address), pass };
             }
         }
     }
@@ -147,7 +157,7 @@ impl Surveys {
         from: Address,
         result: CallResult,
     ) -> Progress {
-        let Some(Survey::Running { mut pass, failures, .. }) = self.0.remove(&from) else {
+        let Some(Survey::Running { mut pass, .. }) = self.0.remove(&from) else {
             return Progress::Going;
         };
         if let Ok(Reply { response: wire::Response::Refused(why), .. }) = result
@@ -162,13 +172,13 @@ impl Surveys {
         }
         let taken = result.ok().and_then(|reply| pass.take(cx, catalog, neighbours, from, reply));
         if taken.is_none() {
-            let wait = RETRY.0.saturating_mul(2u32.saturating_pow(failures)).min(RETRY.1);
-            let failures = failures.saturating_add(1);
+            let wait = RETRY.0.saturating_mul(2u32.saturating_pow(pass.failures)).min(RETRY.1);
+            let failures = pass.failures.saturating_add(1);
             self.0.insert(from, Survey::Due { at: cx.now + wait, failures });
             return Progress::Failed;
         } else if !pass.steps.is_empty() {
             let call = pass.ask(cx, neighbours, &from);
-            self.0.insert(from, Survey::Running { call, pass, failures });
+            self.0.insert(from, Survey::Running { call, pass });
             return Progress::Going;
         } else if pass.outdated {
             self.request(cx.now, from);
@@ -184,13 +194,15 @@ impl Pass {
         let neighbour = neighbours.get(whom).expect("surveys are pruned with the neighbours");
         let share = self.share.clone();
         self.taken += 1;
+        let timeout = TIMEOUT * MAX_PATIENCE.min(self.failures.saturating_add(1));
         match *self.steps.last().expect("the pass has not ended") {
             Step::Compare(prefix) => {
                 let doubts = if self.taken == 1 { neighbours.doubts() } else { Vec::new() };
                 let compare = Request::Compare { share, prefix, salt: self.salt, doubts };
-                neighbour.call(cx, compare, COMPARE_TIMEOUT)
+                neighbour.call(cx, compare, timeout)
             }
-            Step::List(prefix, after, timeout) => {
+            Step::List { prefix, after, count } => {
+                let timeout = timeout + TIME_TO_LIST * count.min(PAGE as u32);
                 neighbour.call(cx, Request::ListShare { share, prefix, after }, timeout)
             }
         }
@@ -210,16 +222,13 @@ impl Pass {
         match (self.steps.pop()?, response) {
             (Step::Compare(prefix), Response::Digests { parts: digests, full, leaving }) => {
                 neighbours.note(&from, |n| (n.full, n.leaving) = (full, leaving));
-                let (parts, duty) = (parts(prefix), neighbours.duty_of(cx, from));
-                (digests.len() == parts.len()).then_some(())?;
-                for (part, digest) in parts.into_iter().zip(digests) {
-                    self.compare(catalog, (flag, &duty), part, digest);
-                }
+                (digests.len() == parts(prefix).len()).then_some(())?;
+                self.compare(catalog, (flag, &neighbours.duty_of(cx, from)), prefix, digests);
             }
-            (Step::List(prefix, after, _), Response::List { chunks, more }) => {
+            (Step::List { prefix, after, count }, Response::List { chunks, more }) => {
                 (chunks.len() <= PAGE).then_some(())?;
                 if more {
-                    self.steps.push(Step::List(prefix, Some(chunks.last()?.0), LIST_TIMEOUT));
+                    self.steps.push(Step::List { prefix, after: Some(chunks.last()?.0), count });
                 }
                 if after.is_none() {
                     catalog.reclaim(flag, prefix, |_, _| false);
@@ -238,32 +247,54 @@ impl Pass {
         (mark.generation >= self.since && self.taken < MAX_STEPS).then_some(())
     }
 
+    /// Takes the digest of each part of `prefix`, and adds the steps for those that are news.
     fn compare(
         &mut self,
+        catalog: &mut Catalog,
+        neighbour: (Flags, &Share),
+        prefix: Prefix,
+        digests: Vec<Option<Digest>>,
+    ) {
+        let (mut steps, mut all, mut listed) = (Vec::new(), 0u32, 0u32);
+        for (part, theirs) in parts(prefix).into_iter().zip(digests) {
+            let count = Digest::count(theirs);
+            all = all.saturating_add(count);
+            let Err(guessed) = self.guess(catalog, neighbour, part, theirs) else { continue };
+            if count <= SHORT_LIST || count / 2 > guessed || parts(part).is_empty() {
+                listed = listed.saturating_add(count);
+                steps.push(Step::List { prefix: part, after: None, count });
+            } else {
+                steps.push(Step::Compare(part));
+            }
+        }
+        // One list of all saves round trips, if it is not much longer.
+        if steps.len() > 1 && all / 2 <= listed.max(SHORT_LIST / 2) {
+            steps = vec![Step::List { prefix, after: None, count: all }];
+        }
+        self.steps.extend(steps);
+    }
+
+    /// Records the guess that fits. If none does, gives the size of the larger.
+    fn guess(
+        &self,
         catalog: &mut Catalog,
         (flag, duty): (Flags, &Share),
         part: Prefix,
         theirs: Option<Digest>,
-    ) {
+    ) -> Result<(), u32> {
         let believed =
             |a: &Address, known: &Known| known.claims & flag != 0 && self.share.covers(a);
-        let dutiful = |a: &Address, _: &Known| duty.covers(a) && self.share.covers(a);
         let before = catalog.digest(&self.salt, part, believed);
         if theirs == before {
-            return;
-        } else if theirs.is_none() {
-            return catalog.reclaim(flag, part, |_, _| false);
+            return Ok(());
         }
+        let dutiful =
+            |a: &Address, _: &Known| theirs.is_some() && duty.covers(a) && self.share.covers(a);
         let expected = catalog.digest(&self.salt, part, dutiful);
-        if theirs == expected {
-            return catalog.reclaim(flag, part, dutiful);
+        if theirs != expected {
+            return Err(Digest::count(before).max(Digest::count(expected)));
         }
-        let (count, guessed) =
-            (Digest::count(theirs), Digest::count(before).max(Digest::count(expected)));
-        let mostly_news = count / 2 > guessed;
-        let listed = count <= SHORT_LIST || mostly_news || parts(part).is_empty();
-        // A request that is lost holds the survey up for all of its timeout.
-        let timeout = if count <= SHORT_LIST { COMPARE_TIMEOUT } else { LIST_TIMEOUT };
-        self.steps.push(if listed { Step::List(part, None, timeout) } else { Step::Compare(part) });
+        catalog.reclaim(flag, part, dutiful);
+        Ok(())
     }
 }
