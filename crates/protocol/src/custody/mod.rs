@@ -18,7 +18,7 @@
 //! | `share`, `neighbours` | the rule for keeping, and who is usable |
 //! | `survey`, `watch`, `scrub` | what neighbours have; whether that is true; whether it is here |
 //! | `fetch`, `spread`, `sweep` | pulling; offering; the rule for deleting |
-//! | `farewell` | when a leaving node may go |
+//! | `bequest` | when a leaving node may go |
 //! | `repair` | when each of those runs |
 //! | `inquiry` | an elder's test of an adult that is said not to store |
 //!
@@ -46,8 +46,8 @@
 //! holders change. A merge only adds adults. A split can put a witness in the other section; a node
 //! that has not reconciled by then keeps asking it. A copy that is found damaged stays known.
 
+mod bequest;
 mod catalog;
-mod farewell;
 mod fetch;
 mod inquiry;
 mod messages;

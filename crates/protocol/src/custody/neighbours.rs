@@ -158,7 +158,7 @@ impl Neighbours {
 
     /// The node is leaving. What the neighbours said before, they said without knowing that.
     pub fn leave(&mut self) {
-        self.leaving = true;
+        (self.leaving, self.stirred) = (true, true);
         self.table.values_mut().for_each(|neighbour| neighbour.heard = false);
     }
 
@@ -278,7 +278,8 @@ impl Neighbours {
         let by_age: Vec<_> = cx.section.adults().map(|(a, member)| (*a, member.since)).collect();
         let usable = |address: &_| self.table.get(address).is_none_or(Neighbour::takes_copies);
         let (takers, idle): (Vec<_>, Vec<_>) = by_age.iter().map(|(a, _)| *a).partition(usable);
-        let takers: Vec<_> = takers.into_iter().map(|address| (address, 0)).collect();
+        let stays = |address: &Address| *address != self.own || !self.leaving;
+        let takers: Vec<_> = takers.into_iter().filter(stays).map(|address| (address, 0)).collect();
         // Those that take no copies stay in view, so that their recovery is noticed.
         let close = [companions(&self.own, &takers, self.copies), idle].concat();
         let mut witnesses = Vec::new();

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::Limits;
-use super::farewell::Farewell;
+use super::bequest::Bequest;
 use super::fetch::{Fetcher, Shortfall};
 use super::messages::Doubt;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
@@ -56,7 +56,7 @@ pub struct Repair {
     patience: Option<Time>,
     reunion: Option<Time>,
     demoted: bool,
-    farewell: Option<Farewell>,
+    bequest: Option<Bequest>,
 }
 
 impl Repair {
@@ -79,7 +79,7 @@ impl Repair {
             patience: None,
             reunion: returned.then_some(cx.now + REUNION),
             demoted: false,
-            farewell: None,
+            bequest: None,
         }
     }
 
@@ -100,15 +100,14 @@ impl Repair {
     }
 
     pub fn leave(&mut self, now: Time) {
-        if self.farewell.is_none() {
-            self.farewell = Some(Farewell::new(now));
+        if self.bequest.is_none() {
+            self.bequest = Some(Bequest::new(now));
             self.neighbours.leave();
-            self.request_surveys(now, true);
         }
     }
 
     pub fn may_leave(&self) -> bool {
-        !self.neighbours.is_adult() || matches!(self.farewell, Some(Farewell::Done))
+        !self.neighbours.is_adult() || matches!(self.bequest, Some(Bequest::Done))
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
@@ -145,8 +144,8 @@ impl Repair {
 
     fn plan(&mut self, now: Time, shelf: &mut Shelf) {
         self.stale_since = None;
-        if let Some(farewell) = &mut self.farewell {
-            farewell.review(now, &shelf.catalog, &self.neighbours);
+        if let Some(bequest) = &mut self.bequest {
+            bequest.review(now, &shelf.catalog, &self.neighbours);
         }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
     }
@@ -287,7 +286,7 @@ impl Repair {
         if self.reunion.take_if(|until| *until <= now).is_some() {
             self.stir(now);
         }
-        if self.farewell.as_mut().is_some_and(|farewell| farewell.take_due(now)) {
+        if self.bequest.as_mut().is_some_and(|bequest| bequest.take_due(now)) {
             self.ask_around(now, None);
             self.stir(now);
         }
@@ -308,7 +307,7 @@ impl Repair {
             Some(self.visit.0),
             self.patience,
             self.reunion,
-            self.farewell.and_then(|farewell| farewell.poll_timeout()),
+            self.bequest.and_then(|bequest| bequest.poll_timeout()),
             self.plan_at(),
             self.neighbours.review_at(),
             self.surveys.poll_timeout(),

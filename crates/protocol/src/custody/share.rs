@@ -88,7 +88,8 @@ pub fn parting(a: &Address, b: &Address) -> Option<u8> {
 }
 
 /// Those of `others` that may be among the `count` closest to some address together with `owner`.
-/// Each comes with a number, and only nodes whose number is no higher can have displaced it.
+/// Each comes with a number, and only nodes whose number is no higher can have displaced it. The
+/// owner displaces them too, if it is among the `others`.
 ///
 /// Two nodes that part at some bit share nothing if each side of that bit has `count` nodes.
 pub fn companions(owner: &Address, others: &[(Address, u64)], count: usize) -> Vec<Address> {
@@ -98,7 +99,8 @@ pub fn companions(owner: &Address, others: &[(Address, u64)], count: usize) -> V
             parted.entry(bit).or_default().push(*other);
         }
     }
-    let (mut own_side, mut found) = (Vec::new(), Vec::new());
+    let own = others.iter().filter(|(address, _)| address == owner).map(|(_, number)| *number);
+    let (mut own_side, mut found) = (Vec::from_iter(own), Vec::new());
     for far_side in parted.values().rev() {
         own_side.sort_unstable();
         let displaced = |number| own_side.get(count - 1).is_some_and(|nth| *nth <= number);
@@ -129,7 +131,7 @@ mod tests {
             let mut others: Vec<_> = nodes.into_iter().map(Address).collect();
             let owner = others.remove(owner.index(others.len()));
             let share = Share::new(owner, Prefix::ROOT, &others, 7);
-            let peers: Vec<_> = others.iter().map(|other| (*other, 0)).collect();
+            let peers: Vec<_> = others.iter().chain([&owner]).map(|node| (*node, 0)).collect();
             let companions = companions(&owner, &peers, 7);
             let mut fewer = others.clone();
             fewer.remove(gone.index(others.len()));
@@ -140,7 +142,8 @@ mod tests {
                 let own = rank(&owner, &others, &chunk);
                 prop_assert_eq!(share.rank(&chunk), (own < 7).then_some(own));
                 prop_assert!(grown.covers(&chunk) == (own < 7) || grown.may_exceed(&share));
-                for other in others.iter().filter(|other| own < 7 && rank(other, &others, &chunk) < 6) {
+                let all = [&others[..], &[owner]].concat();
+                for other in others.iter().filter(|o| own < 7 && rank(o, &all, &chunk) < 7) {
                     prop_assert!(companions.contains(other));
                 }
             }

@@ -17,12 +17,12 @@ const LONGEST: Duration = Duration::from_secs(600);
 const ASK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
-pub enum Farewell {
+pub enum Bequest {
     Waiting { until: Time, ask_at: Time },
     Done,
 }
 
-impl Farewell {
+impl Bequest {
     pub fn new(now: Time) -> Self {
         Self::Waiting { until: now + LONGEST, ask_at: now }
     }
