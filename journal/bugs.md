@@ -32,12 +32,17 @@ elders were leaving; they decided the handover or seal, said that they had left,
 the entry. Too few remained to decide it again. Such an elder now stays until a quorum of its successors shows the new
 generation, or the seal is absorbed. Test: `s16_elders_that_leave_stay_until_their_successors_know`.
 
-**...and then one waited for ever** (sweep seed 555). Its only successor had left too. A parting elder now also looks its
+**...and then one waited for ever** (sweep seeds 555, 1094, 1257, 1271). Its only successor had left too. A parting elder now also looks its
 section up, and any later entry releases it.
 
 **One lost message held a survey up for 90 s** (sweep seeds 278, 844). With 5% loss, newcomers waited minutes for
 promotion, and a chunk whose last copy was on one of them was not repaired in 180 s. Every list had the timeout of a full
 page on a slow link. A short list now has that of a digest.
+
+**Three nodes lived on in a section that was gone** (sweep seed 844, once the above was fixed). They lost power together,
+and every other member left meanwhile. Back again, they answered each other's probes, so none thought itself alone, and
+their chunks were out of everyone's reach. A node that suspects most of those it watches now asks other sections for a
+later generation. Test: `nodes_that_return_together_find_a_section_that_has_turned_over`.
 
 ## In the simulator
 

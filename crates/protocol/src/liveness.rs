@@ -130,9 +130,10 @@ impl Liveness {
         self.watches.iter().all(|(key, w)| !w.waiting && self.answered.contains_key(key))
     }
 
-    /// Whether there are members to watch, and all of them are suspected.
-    pub fn is_alone(&self) -> bool {
-        !self.watches.is_empty() && self.watches.values().all(Watch::is_suspect)
+    /// Whether most of the watched members are suspected. The few that answer may be as far
+    /// behind as this node, if they were away together while the section moved on.
+    pub fn is_stranded(&self) -> bool {
+        2 * self.suspects().count() > self.watches.len()
     }
 
     /// The members that have missed a few probes.

@@ -135,8 +135,11 @@ impl Chain {
     ) {
         let Self { section, navigator, out, .. } = self;
         let mut ask_first = Vec::from_iter(claimant.map(|key| navigator.book().peer(key)));
-        if !section.prefix().covers(&address) {
-            let leads = routes.leads(section, navigator.book(), &address);
+        // News that no member claims to have is best sought from outside.
+        let outside = section.prefix().sibling().filter(|_| at_least > 0 && claimant.is_none());
+        let abroad = Some(address).filter(|address| !section.prefix().covers(address));
+        if let Some(towards) = abroad.or(outside.map(|sibling| sibling.first())) {
+            let leads = routes.leads(section, navigator.book(), &towards);
             ask_first.extend(leads.into_iter().map(|lead| lead.peer));
         }
         navigator.refresh(now, out, address, at_least, ask_first);

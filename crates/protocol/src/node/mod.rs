@@ -310,7 +310,8 @@ impl Node {
         if now.reached(self.follower.poll_timeout()) {
             let target = chain.successor();
             let claimant = self.follower.start(target);
-            let at_least = claimant.map_or(0, |_| chain.section.generation + 1);
+            let expects_news = claimant.is_some() || self.liveness.is_stranded();
+            let at_least = if expects_news { chain.section.generation + 1 } else { 0 };
             chain.locate(now, &self.routes, target, at_least, claimant);
         }
         if let Some(elder) = &mut self.elder {
@@ -580,7 +581,7 @@ impl Node {
         }
         let deaf = self.chain.section.sealed
             || self.chain.is_superseded()
-            || self.liveness.is_alone()
+            || self.liveness.is_stranded()
             || matches!(self.phase, Phase::Parting(_));
         if deaf && !matches!(self.phase, Phase::Starting { .. }) {
             self.follower.poll(now);

@@ -212,3 +212,19 @@ fn s15_seals_and_requests_from_an_earlier_life_are_rejected() {
     assert_works(&mut world);
     assert_eq!(prefixes(&world), [Prefix::ROOT]);
 }
+
+#[test]
+fn nodes_that_return_together_find_a_section_that_has_turned_over() {
+    let mut world = shaped(39, &[("0", 12), ("1", 12)]);
+    let (side, old) = (prefix("1"), world.sections()[1].clone());
+    let away = &world.plain_adults(&old)[..3];
+    away.iter().for_each(|node| world.cut_power(*node));
+    (0..10).for_each(|_| _ = world.add_node_under(side));
+    world.calm_down();
+    let others: Vec<_> = world.members(&old).into_iter().filter(|n| !away.contains(n)).collect();
+    see_off(&mut world, &others);
+    assert!(world.sections()[1].keys().is_disjoint(&old.keys()));
+
+    away.iter().for_each(|node| world.restart(*node));
+    world.run_until("they are back", secs(120), |w| away.iter().all(|node| w.is_adult(*node)));
+}
