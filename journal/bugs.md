@@ -46,6 +46,10 @@ later generation. Test: `nodes_that_return_together_find_a_section_that_has_turn
 
 ## In the simulator
 
+**A removal was judged too late** (sweep seed 22, on a later commit). A node was down, its removal was proposed and
+precommitted, and then the section was without a quorum for 50 s, in which the node came back. Locked elders must finish
+their entry. Health is now judged when an entry is first proposed, so later trouble is no excuse any more either.
+
 **A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker
 demanded repair from a copy that only a banned node had. A node that is out now counts as failed.
 

@@ -25,11 +25,17 @@ const TICK: Duration = millis(100);
 
 /// Runs the seed, and counts what happened. Panics if a promise is broken.
 pub fn run(seed: u32, detail: Detail) -> Tally {
+    run_after(seed, detail, |_| ())
+}
+
+/// The same, with something done to the calm network first.
+pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) -> Tally {
     let mut dice = Rng::with_seed(!u64::from(seed));
     let setup = Setup { seed, detail, ..draw_setup(&mut dice) };
     let split_at = usize::from(setup.params.split_at);
     let mut world = World::grown(setup, dice.usize(split_at..=4 * split_at));
     world.tell(format_args!("{setup:?}"));
+    prepare(&mut world);
     let mut chaos = Chaos {
         load: Load::new(&mut world, 2),
         mix: Fault::ALL.into_iter().filter(|_| dice.bool()).chain([Fault::Crash]).collect(),

@@ -2,6 +2,9 @@
 //!
 //! A member is healthy if it is honest, and for a while it has been running at its normal pace
 //! and able to talk with enough honest elders that the rest are no quorum. Loss is no excuse.
+//!
+//! An entry is judged at the moment at which it is first proposed. Elders that have locked on it
+//! must finish it, however long their quorum is away and whatever has become of the member.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,13 +12,13 @@ use std::time::Duration;
 use sectionstore_protocol::history::{Change, Finding, Section};
 use sectionstore_protocol::{PublicKey, Time};
 
-use super::{Decision, Verdict, Violation, ensure};
+use super::{Verdict, Violation, ensure};
 use crate::host::{Host, Pace};
 use crate::world::Cut;
 use crate::{HostId, secs};
 
-/// A node that has recovered may still be removed on evidence from before. Removing a dead one
-/// takes up to 20 s, and a height that was begun then may need some rounds.
+/// A node that has recovered may still be removed on evidence from before. Finding a dead one
+/// takes up to 20 s, and a quorum's reports may then be slow to meet.
 const GRACE: Duration = secs(30);
 
 /// What is known of everyone's health.
@@ -27,16 +30,16 @@ pub struct Witnesses<'a> {
 }
 
 impl Witnesses<'_> {
-    pub fn check(&self, decision: &Decision) -> Verdict {
-        let Change::Batch(batch) = decision.change() else { return Ok(()) };
+    pub fn check(&self, section: &Section, change: &Change) -> Verdict {
+        let Change::Batch(batch) = change else { return Ok(()) };
         for host in batch.bans.iter().map(|ban| self.host(&ban.voter())) {
             ensure(host.may_equivocate(), Violation::HonestBanned(host.id))?;
         }
         for finding in &batch.findings {
             if let Finding::Unreachable(address) = finding {
-                let key = &decision.before.members[address].key;
+                let key = &section.members[address].key;
                 let violation = Violation::HealthyRemoved(self.host(key).id, *finding);
-                ensure(!self.is_healthy(key, &decision.before), violation)?;
+                ensure(!self.is_healthy(key, section), violation)?;
             }
         }
         Ok(())

@@ -23,7 +23,7 @@ pub use net::{Direction, Fate, FilterId};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::io::{CallError, CallId, DiskId};
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::{Address, Grant, Network, PublicKey, Time};
+use sectionstore_protocol::{Address, Grant, Hash, Network, PublicKey, Time};
 
 use crate::check::{Copies, History, Verdict, Votes, Writes};
 use crate::host::{Host, HostId};
@@ -55,6 +55,8 @@ pub struct World {
     /// The bytes of every chunk that has been made.
     contents: BTreeMap<Address, Bytes>,
     history: History,
+    /// The verdict on each undecided entry that removes members, from when it was first proposed.
+    proposed: BTreeMap<Hash, Verdict>,
     votes: Votes,
     writes: Writes,
     copies: Copies,
@@ -102,6 +104,7 @@ impl World {
             ops: BTreeMap::new(),
             contents: BTreeMap::new(),
             history: History::new(&cast.network),
+            proposed: BTreeMap::new(),
             votes: Votes::default(),
             writes: Writes::default(),
             copies: Copies::default(),

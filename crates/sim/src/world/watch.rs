@@ -3,7 +3,7 @@
 use sectionstore_protocol::Address;
 use sectionstore_protocol::disk::Record;
 use sectionstore_protocol::elder::{self, Logged};
-use sectionstore_protocol::history::{Entry, Vote, VoteKind};
+use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::node::{Event, Standing};
 use sectionstore_protocol::wire::{Note, Notice, Request, Response};
 
@@ -50,8 +50,26 @@ impl World {
                 trace::describe(self.network(), &entry.change, name),
             ));
         }
-        let (hosts, by_key, cuts) = (&self.hosts[..], &self.by_key, &self.net.cuts[..]);
-        require(Witnesses { now: self.now, hosts, by_key, cuts }.check(decision));
+        let proposed = self.proposed.remove(&entry.header().hash());
+        require(
+            proposed.unwrap_or_else(|| self.witnesses().check(&decision.before, &entry.change)),
+        );
+    }
+
+    /// An honest elder puts `draft` forward.
+    fn watch_draft(&mut self, Draft { header, change }: &Draft) {
+        let section = self.history.section(&header.authority.prefix.first());
+        if matches!(&**change, Change::Batch(batch) if !batch.findings.is_empty())
+            && section.head() == header.parent
+            && !self.proposed.contains_key(&header.hash())
+        {
+            let verdict = self.witnesses().check(section, change);
+            self.proposed.insert(header.hash(), verdict);
+        }
+    }
+
+    fn witnesses(&self) -> Witnesses<'_> {
+        Witnesses { now: self.now, hosts: &self.hosts, by_key: &self.by_key, cuts: &self.net.cuts }
     }
 
     /// A disk has made `records` durable.
@@ -106,7 +124,17 @@ impl World {
     }
 
     pub(super) fn watch_note(&mut self, from: HostId, note: &Note) {
-        let Notice::Consensus(elder::Message::Votes(votes)) = &note.notice else { return };
+        match &note.notice {
+            Notice::Consensus(elder::Message::Votes(votes)) => self.watch_votes(from, votes),
+            Notice::Consensus(
+                elder::Message::Work(draft)
+                | elder::Message::Proposal(elder::Proposal { draft, .. }),
+            ) if !self.is_liar(from) => self.watch_draft(draft),
+            _ => {}
+        }
+    }
+
+    fn watch_votes(&mut self, from: HostId, votes: &[SignedVote]) {
         let host = &self.hosts[from.index()];
         for signed in votes.iter().filter(|signed| signed.voter == host.key) {
             if !host.may_equivocate() {

@@ -1,5 +1,6 @@
 //! Random runs. `sim sweep` runs many more.
 
+use sectionstore_sim::liar::NeverReady;
 use sectionstore_sim::{Churn, Detail, Load, Setup, Tally, World, chaos, millis};
 
 /// Runs the seeds side by side, each in a thread that is named after the command that replays it.
@@ -16,7 +17,17 @@ fn sweep(seeds: impl IntoIterator<Item = u32>) -> Tally {
 
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
-    let tally = sweep(0..24);
+    let mut tally = sweep(0..24);
+    // Few seeds pick a liar who must be ranked last, so some runs are given one.
+    for seed in 24..28 {
+        tally.merge(chaos::run_after(seed, Detail::Nothing, |world| {
+            let elders = world.sections().into_iter().map(|section| world.elders(&section)[0]);
+            elders
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|elder| world.corrupt(elder, NeverReady));
+        }));
+    }
     for path in ["entry: split", "entry: absorb", "member: removed", "member: ranked last"] {
         assert!(tally.get(path) > 0, "no run reached {path}");
     }
