@@ -284,7 +284,7 @@ impl Neighbours {
         let close = [companions(&self.own, &takers, self.copies), idle].concat();
         let mut witnesses = Vec::new();
         if self.is_adult() && !self.reconciled {
-            witnesses = close.clone();
+            witnesses = companions(&self.own, &by_age, self.copies);
         }
 
         let owed = catalog.missing().fold(0, |flags, (_, known)| flags | known.claims);
