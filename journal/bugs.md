@@ -44,6 +44,9 @@ and every other member left meanwhile. Back again, they answered each other's pr
 their chunks were out of everyone's reach. A node that suspects most of those it watches now asks other sections for a
 later generation. Test: `nodes_that_return_together_find_a_section_that_has_turned_over`.
 
+**A section lost its way into half of the network for good** (sweep seed 99), and **a distant client could not confirm a
+busy section**. See [maps.md](maps.md) and [confirmation.md](confirmation.md).
+
 ## In the simulator
 
 **A removal was judged too late** (sweep seed 22, on a later commit). A node was down, its removal was proposed and

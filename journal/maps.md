@@ -1,0 +1,79 @@
+# Maps, lookups and routes
+
+## The problem
+
+Nobody can follow 400 sections, so every map is stale. Corrections must stay small and must not cause each other, and one
+live contact has to be enough to find any section, although any node may lie about the way.
+
+## Decided before the code
+
+Every message names the generation that its sender knows, and whoever is behind gets only the missing steps of the proof.
+A node keeps live leads for each bit of its prefix; a client keeps all that it learns. How to reach a member is its own
+signed record, outside the history. Proofs grow with age and retired elders could sign a rival past, so a ticket may name a
+checkpoint. The first plan had the node that is ahead *send* a correction. Now the one behind *pulls*, which makes
+loops and echoed payloads impossible instead of merely forbidden.
+
+## Figures
+
+In the simulator, at about 04248f0, one seed each. Every second a node leaves, half of them killed, and others join.
+
+    cargo run --profile sim --bin sim -- maps --elders 7 --split-at 12 --merge-at 9    # A, 5 minutes
+    cargo run --profile sim --bin sim -- maps --sections 40 --joins 1                  # B, 3 minutes
+
+| | A: 412 small sections, 7,329 nodes | B: 41 default sections, 2,889 nodes |
+|---|---|---|
+| messages for 2,000 reads at 200 a second: map 10 minutes old, current map | 2,575, 2,037 (1.26 times) | 2,088, 2,034 |
+| the same at 2,000 a second | 2,574, 2,015 (1.28 times) | 2,116, 2,009 |
+| reads that failed, or waited for more than 2 corrections | none | none |
+| most bytes for a new client to reach a section, from a checkpoint 10 minutes old | 46,649 | 42,140 |
+| the same from the genesis, which is only 20 minutes old | 66,296 | 120,485 |
+| an idle node's bytes an hour, and with 4 sections | 257,182 and 249,329 | 252,477 and 242,127 |
+
+In A the old map costs the same at either load. Its ratio moves only because the faster run with a current map meets less
+churn. Bytes are those of our messages, without the transport's handshakes, and the idle nodes hold no chunks.
+
+A read rarely waits for a correction at all: it goes to a holder of the section as last seen, which mostly still has the
+chunk, and the mark on the reply starts a lookup in the background, at most one for a section in 2 s.
+
+## Lookups that a liar cannot starve
+
+From reasoning. The usual search keeps one list of candidates, sorted by distance. Our leads are unproved, so one liar could
+fill that list with invented nodes right at the target. Instead each starting point has its own *trail* of at most 12
+questions, and a late answer also starts the next trail (the idea of S/Kademlia's disjoint paths). Stale answers end a lookup
+after three, but count once for each trail, or a liar could end it by naming three stale friends.
+
+A node of a rival branch sends only what is later than our map, which looks like a forgery and raises no alarm. So a node
+whose proof does not connect is asked once more, from the first step that the map ever accepted.
+
+After a merge the proof comes through the other side, and may start *before* a checkpoint of that side. The map first
+rejected such steps as unconnected, for good. It now skips them.
+
+## Routes under churn
+
+Each route is checked in turn, one check every 15 s whatever the depth, so idle traffic does not grow with the network.
+We guessed that three leads for each bit would be plenty, and at 4% an hour they are. They were not in
+`one_contact_reaches_every_section_after_every_first_node_has_gone`, which replaces all 240 nodes in ten minutes, oldest
+first: new nodes copy their leads from old ones, so the leads die together. Three remedies went in, and we then switched
+them off by hand, on seeds 1 to 10 (`SIM_SEED`):
+
+| checks come sooner as members leave | a spare lead from the last answer | ask a caller to prove a section | seeds passed |
+|---|---|---|---|
+| no | no | no | 1 |
+| no | no | yes | 4 |
+| no | yes | yes | 7 |
+| yes | no | no | 10 |
+| yes | yes | yes | 10 |
+
+The first does most of the work. The third is for a case that the others cannot mend, found by sweep seed 99: every node
+that one section knew of its sibling left within 18 s. The sibling still called it, but leads are never taken from
+callers. Now the caller is asked to *prove* a section there, and the leads are that section's members.
+
+## Limits
+
+- A stranger cannot plant a lead, but a lying node that has become a lead keeps that route for as long as it answers, and new
+  members copy leads. So liars who stay for months could slowly gain routes. That can delay a lookup and never falsify one.
+  We have not measured it. The cure is a lead that proves its address with its invitation.
+- A stale node that learns from a client's request that it is behind asks that client first, and loses half a second.
+- A checkpoint moves a saved map forwards by generation alone. A map that has already followed a longer rival past stays on
+  it, with an alarm as soon as it meets an honest node.
+- A client whose checkpoint cannot be fetched does nothing, rather than fall back to the genesis.
