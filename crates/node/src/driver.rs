@@ -18,6 +18,7 @@ use crate::Config;
 use crate::disk::Disk;
 use crate::memory;
 use crate::status::{self, Status};
+use crate::tap::{Honest, Tap};
 
 /// How often the counters and the interfaces are looked at.
 const REFRESH: Duration = Duration::from_secs(2);
@@ -49,8 +50,18 @@ pub async fn run(
     leave: impl Future<Output = ()>,
     stop: impl Future<Output = ()>,
 ) -> Result<(), Error> {
+    run_tapped(config, |_| Honest, leave, stop).await
+}
+
+/// Like [`run`], with the node's traffic passing through what `tap` makes.
+pub async fn run_tapped<T: Tap>(
+    config: Config,
+    tap: impl FnOnce(&Boot) -> T,
+    leave: impl Future<Output = ()>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
     memory::use_one_arena();
-    let mut driver = Driver::start(&config).await?;
+    let mut driver = Driver::start(&config, tap).await?;
     let publisher = tokio::spawn(status::publish(config.dir, driver.status.subscribe()));
     let outcome = driver.drive(leave, stop).await;
     driver.report(|_| {});
@@ -63,8 +74,9 @@ pub async fn run(
     outcome
 }
 
-struct Driver {
+struct Driver<T> {
     node: Node,
+    tap: T,
     transport: Transport,
     disk: Disk,
     status: watch::Sender<Status>,
@@ -73,8 +85,8 @@ struct Driver {
     epoch: Instant,
 }
 
-impl Driver {
-    async fn start(config: &Config) -> Result<Self, Error> {
+impl<T: Tap> Driver<T> {
+    async fn start(config: &Config, tap: impl FnOnce(&Boot) -> T) -> Result<Self, Error> {
         let (dir, invite) = (config.dir.clone(), config.invite.clone());
         let (store, port, journal, chunks) = blocking(move || {
             let mut store = Store::open(&dir, invite.as_ref())?;
@@ -109,6 +121,7 @@ impl Driver {
         let (limits, reach) = (config.limits, Reach { sockets, relay: None });
         let boot = Boot { network, identity, journal, chunks, limits, reach, seed };
         let mut driver = Self {
+            tap: tap(&boot),
             node: Node::new(Time::default(), boot),
             transport,
             disk: Disk::new(store.journal, store.chunks),
@@ -144,7 +157,7 @@ impl Driver {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
-                incoming = self.transport.next() => self.receive(incoming),
+                incoming = self.tap.next(&mut self.transport, &self.node) => self.receive(incoming),
                 finished = self.disk.next() => {
                     let (id, result) = finished?;
                     self.node.handle_disk(self.now(), id, result);
@@ -182,7 +195,7 @@ impl Driver {
             self.disk.execute(id, op);
         }
         while let Some(op) = self.node.poll_net() {
-            self.transport.execute(op);
+            self.tap.execute(&mut self.transport, &self.node, op);
         }
         while let Some(event) = self.node.poll_event() {
             self.observe(event);

@@ -9,8 +9,10 @@ mod disk;
 mod driver;
 mod memory;
 mod status;
+mod tap;
 
 pub use config::Config;
-pub use driver::{Error, run};
+pub use driver::{Error, run, run_tapped};
 pub use sectionstore_store::{Store, StoreError};
 pub use status::Status;
+pub use tap::Tap;

@@ -1,4 +1,6 @@
 //! Byzantine nodes. Each is a real node whose traffic a [`Liar`] rewrites, with the node's key.
+//!
+//! They know nothing of the simulator, and the `liar` binary runs them as real processes.
 
 mod elders;
 mod holders;
@@ -44,11 +46,12 @@ pub struct Lies<'a> {
     pub key: &'a SecretKey,
     /// The node's section, once it has one.
     pub section: Option<&'a Section>,
-    /// The world's randomness.
+    /// Its randomness.
     pub rng: &'a mut fastrand::Rng,
     /// How long the reply is held back.
     pub delay: Duration,
-    pub(crate) extra: Vec<(PublicKey, Message)>,
+    /// What it sends besides, and to whom.
+    pub extra: Vec<(PublicKey, Message)>,
 }
 
 impl Lies<'_> {
