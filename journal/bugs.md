@@ -49,6 +49,10 @@ busy section**. See [maps.md](maps.md) and [confirmation.md](confirmation.md).
 
 ## In the simulator
 
+**More than f elders were at fault** (sweep seed 1562). A section stopped for good with two lost keys and one equivocator
+among seven. The equivocator had been made honest and no longer counted, but it abstained from the slot in which it had
+lied, as it must. A former liar now goes on counting.
+
 **A removal was judged too late** (sweep seed 22, on a later commit). A node was down, its removal was proposed and
 precommitted, and then the section was without a quorum for 50 s, in which the node came back. Locked elders must finish
 their entry. Health is now judged when an entry is first proposed, so later trouble is no excuse any more either.

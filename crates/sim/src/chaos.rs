@@ -130,7 +130,7 @@ struct Chaos {
     fault_chance: f64,
     undo: Vec<(Time, Undo)>,
     backups: Vec<(HostId, Disk)>,
-    /// Keys that are lost or have had an old disk, and nodes that have gone for good.
+    /// Keys that are lost or have had an old disk, or have lied, or are gone for good.
     spent: BTreeSet<PublicKey>,
     leaving: BTreeSet<HostId>,
     tally: Tally,
@@ -310,6 +310,8 @@ impl Chaos {
                 let keys: Vec<_> = self.merging_with(&section).flat_map(|s| s.keys()).collect();
                 let Some(key) = keys.iter().find(|key| self.lies_with(key)) else { break };
                 self.world.reform(self.world.host_with(key));
+                // It still counts: shown a vote that it never cast, it rightly abstains.
+                self.spent.insert(*key);
             }
         }
     }
