@@ -35,9 +35,12 @@ generation, or the seal is absorbed. Test: `s16_elders_that_leave_stay_until_the
 **...and then one waited for ever** (sweep seeds 555, 1094, 1257, 1271). Its only successor had left too. A parting elder now also looks its
 section up, and any later entry releases it.
 
+**...and one did not wait at all** (sweep seed 1936). It decided a seal alone, and was asked to leave only afterwards.
+Whether a node must stay now follows from who decided the last entry, and not from the moment at which its seat ends.
+
 **One lost message held a survey up for 90 s** (sweep seeds 278, 844). With 5% loss, newcomers waited minutes for
 promotion, and a chunk whose last copy was on one of them was not repaired in 180 s. Every list had the timeout of a full
-page on a slow link. A short list now has that of a digest.
+page on a slow link. Short lists now have a short timeout.
 
 **Three nodes lived on in a section that was gone** (sweep seed 844, once the above was fixed). They lost power together,
 and every other member left meanwhile. Back again, they answered each other's probes, so none thought itself alone, and

@@ -18,7 +18,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Farewell {
-    /// The first generation in which the node has no seat.
+    /// That of the last entry that the node had a say in.
     generation: Generation,
     informed: BTreeSet<PublicKey>,
     calls: BTreeMap<CallId, PublicKey>,
@@ -26,9 +26,11 @@ pub struct Farewell {
 }
 
 impl Farewell {
-    pub fn new(cx: &Context) -> Self {
+    /// None unless `key` is among the elders who decided the last entry of `section`.
+    pub fn owed(now: Time, section: &Section, key: &PublicKey) -> Option<Self> {
+        section.certified.as_ref()?.header.authority.index_of(key)?;
         let (informed, calls) = Default::default();
-        Self { generation: cx.section.generation, informed, calls, next: cx.now }
+        Some(Self { generation: section.generation, informed, calls, next: now })
     }
 
     /// Whether the node may stop. A later entry shows that others have this one.

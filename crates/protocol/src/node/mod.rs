@@ -68,6 +68,13 @@ enum Phase {
     Out,
 }
 
+impl Phase {
+    /// For a node that wants to go, and is no member.
+    fn after_leaving(now: Time, chain: &Chain) -> Self {
+        Farewell::owed(now, &chain.section, &chain.key()).map_or(Self::Out, Self::Parting)
+    }
+}
+
 /// A node. After any `handle_*`, drain every `poll_*`.
 pub struct Node {
     chain: Chain,
@@ -369,7 +376,7 @@ impl Node {
         self.leaving = true;
         self.custody.leave(&mut self.chain.cx(now));
         if let Phase::Joining(_) = self.phase {
-            self.phase = Phase::Out;
+            self.phase = Phase::after_leaving(now, &self.chain);
         }
         self.settle(now);
     }
@@ -505,11 +512,11 @@ impl Node {
     fn take_place(&mut self, now: Time, before: &Section, log: Vec<Logged>) {
         let (is_member, is_seated) = (self.chain.is_member(), self.chain.is_seated());
         let Chain { section, address, identity, .. } = &self.chain;
-        let out = self.leaving || section.banned.contains(address);
         self.phase = match (std::mem::replace(&mut self.phase, Phase::Out), is_member) {
             (Phase::Member(member), true) => Phase::Member(member),
             (_, true) => Phase::Member(Member::default()),
-            (_, false) if out => Phase::Out,
+            (_, false) if section.banned.contains(address) => Phase::Out,
+            (_, false) if self.leaving => Phase::after_leaving(now, &self.chain),
             (Phase::Joining(mut applicant), false) => {
                 applicant.handle_section(now, section.authority != before.authority);
                 Phase::Joining(applicant)
@@ -527,12 +534,7 @@ impl Node {
                 elder.handle_section(cx, before, &mut self.liveness);
                 self.elder = Some(elder);
             }
-            (Some(elder), false) => {
-                elder.retire(cx);
-                if self.leaving && !is_member {
-                    self.phase = Phase::Parting(Farewell::new(cx));
-                }
-            }
+            (Some(elder), false) => elder.retire(cx),
             (None, true) => self.elder = Some(Elder::new(cx, log, restarted)),
             (None, false) => {}
         }

@@ -36,7 +36,9 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 /// journal/bugs.md says what each of them found.
 #[test]
 fn seeds_that_once_failed() {
-    sweep([22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 844, 1094, 1257, 1271, 1562]);
+    sweep([
+        22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 844, 1094, 1257, 1271, 1562, 1936,
+    ]);
 }
 
 #[test]
