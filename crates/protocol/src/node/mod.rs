@@ -467,6 +467,8 @@ impl Node {
         let (header, generation) = (entry.header(), self.chain.section.generation);
         if header.generation <= generation {
             self.chain.compare(entry);
+            // An elder can decide a join that it never saw, and then lacks the contact.
+            self.learn(now, contacts);
         } else if self.chain.apply(entry).is_err() {
             self.follower.behind(now, from);
         } else {
