@@ -55,6 +55,8 @@ pub(super) struct Write {
     receipt: Receipt,
     chunk: Chunk,
     ask_first: bool,
+    /// Whether a holder has said that it lacks the chunk.
+    is_new: bool,
     holders: BTreeMap<PublicKey, Holder>,
     full: BTreeSet<PublicKey>,
     /// The receipts that a round is confirming, with their signers' keys.
@@ -72,6 +74,7 @@ impl Write {
             receipt: Receipt { address, nonce },
             chunk,
             ask_first,
+            is_new: false,
             holders: BTreeMap::new(),
             full: BTreeSet::new(),
             confirming: None,
@@ -101,6 +104,7 @@ impl Write {
             Input::Confirmed(confirmed) => {
                 let receipts = self.confirming.take();
                 if let Some(proof) = confirmed.zip(receipts).and_then(|(c, r)| self.proof(c, r)) {
+                    self.stop_offering(cx);
                     cx.release_calls(self.chunk.bytes.len());
                     return Ok(Some(proof));
                 }
@@ -150,6 +154,7 @@ impl Write {
                 self.full.remove(&key);
             }
             Ok(Response::Absent { .. }) if before == Some(Holder::Offered) => {
+                self.is_new = true;
                 self.send(cx, key, Holder::Sending);
             }
             Ok(Response::Refused(Refusal::Full)) => {
@@ -202,6 +207,16 @@ impl Write {
         let timeout = CALL_TIMEOUT + Duration::from_secs(bytes) / BYTES_PER_SECOND;
         cx.call(key, Request::Write { address, nonce, chunk }, timeout);
         self.holders.insert(key, how);
+    }
+
+    /// Nobody will be left to act on a late answer to an offer, so a slow fifth holder gets a
+    /// new chunk unasked.
+    fn stop_offering(&mut self, cx: &mut Cx) {
+        let offered =
+            self.holders.iter().filter(|(_, how)| self.is_new && **how == Holder::Offered);
+        for key in Vec::from_iter(offered.map(|(key, _)| *key)) {
+            self.send(cx, key, Holder::Sending);
+        }
     }
 
     fn refresh(&mut self, cx: &mut Cx) {
