@@ -58,3 +58,9 @@ Two mistakes that reading the code again found, each now with a test that fails 
 - The budget of passes ran out in five seconds even while every call was hanging, so a read gave up after an outage of ten
   seconds without having asked again. Passes now go on while any node has yet to answer, up to 30 s.
 - "Busy" counted as a sign that the chunk lay further out, so an overload sent each read round the whole section.
+
+A third showed on real processes with uploads limited to 100 KB/s, where a chunk takes ten seconds. Four reads hedged to every
+copy in turn, all links carried the same four chunks, and reads timed out. Backing hedges off would have slowed every read
+that meets dead holders. Instead a hedge skips any node that is late with our other calls
+(`hedges_do_not_pile_onto_links_that_are_slow_already`). A lone read from such holders still asks all of them, as the client
+cannot see that bytes are flowing.

@@ -26,11 +26,15 @@ In the simulator, at about 04248f0, one seed each. Every second a node leaves, h
 | the same at 2,000 a second | 2,574, 2,015 (1.28 times) | 2,116, 2,009 |
 | reads that failed, or waited for more than 2 corrections | none | none |
 | most bytes for a new client to reach a section, from a checkpoint 10 minutes old | 46,649 | 42,140 |
-| the same from the genesis, which is only 20 minutes old | 66,296 | 120,485 |
+| the same from the genesis, under half an hour old | 66,296 | 120,485 |
 | an idle node's bytes an hour, and with 4 sections | 257,182 and 249,329 | 252,477 and 242,127 |
 
 In A the old map costs the same at either load. Its ratio moves only because the faster run with a current map meets less
 churn. Bytes are those of our messages, without the transport's handshakes, and the idle nodes hold no chunks.
+
+At full size (`maps --minutes 0`: 409 default sections, 25,467 nodes, 15 minutes and 6 GB), an idle node sends 237,229 bytes
+an hour, against 242,127 with 4 sections. A new client with a fresh checkpoint reaches any section with at most 61,518 bytes
+and 44 messages, against 148,719 bytes from a genesis that is only minutes old.
 
 A read rarely waits for a correction at all: it goes to a holder of the section as last seen, which mostly still has the
 chunk, and the mark on the reply starts a lookup in the background, at most one for a section in 2 s.

@@ -179,7 +179,7 @@ impl Op {
         shared.waiting.remove(&(self.common.address, id));
         for (call, sent) in self.common.calls {
             shared.callers.remove(&call);
-            shared.speeds.end(&sent.to);
+            shared.speeds.end(shared.now, sent.to);
             shared.out.cancel(call);
         }
     }
@@ -237,7 +237,7 @@ impl Cx<'_> {
     /// Ends a call. If the reply shows that the map is behind, the map is refreshed in the background.
     pub fn receive(&mut self, id: CallId, result: &CallResult) -> Sent {
         let sent = self.op.calls.remove(&id).expect("a call belongs to its operation");
-        self.shared.speeds.end(&sent.to);
+        self.shared.speeds.end(self.shared.now, sent.to);
         let known = self.map().mark(&self.op.address);
         if let Some(reply) = result.as_ref().ok().filter(|reply| reply.mark.is_ahead_of(known)) {
             self.op.ahead = Some((sent.to, reply.mark));
@@ -251,7 +251,7 @@ impl Cx<'_> {
         let shared = &mut *self.shared;
         for (id, sent) in std::mem::take(&mut self.op.calls) {
             shared.callers.remove(&id);
-            shared.speeds.end(&sent.to);
+            shared.speeds.end(shared.now, sent.to);
             shared.stragglers.adopt(&mut shared.out, id, bytes_each);
         }
     }

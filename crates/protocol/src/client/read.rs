@@ -252,7 +252,8 @@ impl Read {
     }
 
     fn can_ask(&self, cx: &Cx, key: &PublicKey) -> bool {
-        !self.pass.asked.contains(key) && cx.shared.navigator.book().get(key).is_some()
+        let useless = !cx.op.calls.is_empty() && cx.shared.speeds.is_stalled(cx.shared.now, key);
+        !self.pass.asked.contains(key) && !useless && cx.shared.navigator.book().get(key).is_some()
     }
 
     /// The copies that are still to be asked, the most promising first.

@@ -30,6 +30,8 @@ const SLACK: usize = 256;
 #[derive(Debug, Default)]
 struct Node {
     in_flight: u32,
+    /// When a call last ended, or the first of those in flight began.
+    moved: Time,
     expected: Duration,
     /// When `expected` stops counting.
     until: Time,
@@ -64,6 +66,12 @@ impl Speeds {
         (self.mean + (4 * self.deviation).max(self.mean / 2)).clamp(MIN_HEDGE, MAX_HEDGE)
     }
 
+    /// Whether `key` is late with our other calls. It is dead or its link is full, so a hedge there
+    /// would gain nothing, and might slow those calls down.
+    pub fn is_stalled(&self, now: Time, key: &PublicKey) -> bool {
+        self.nodes.get(key).is_some_and(|n| n.in_flight > 0 && now - n.moved >= self.hedge_after())
+    }
+
     /// Whether there is credit for a hedge, which is then spent.
     pub fn take_hedge(&mut self) -> bool {
         self.credit.checked_sub(HEDGE_COST).map(|left| self.credit = left).is_some()
@@ -74,11 +82,17 @@ impl Speeds {
             self.nodes.retain(|_, node| node.in_flight > 0 || now < node.until);
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }
-        self.nodes.entry(key).or_default().in_flight += 1;
+        let node = self.nodes.entry(key).or_default();
+        if node.in_flight == 0 {
+            node.moved = now;
+        }
+        node.in_flight += 1;
     }
 
-    pub fn end(&mut self, key: &PublicKey) {
-        self.nodes.entry(*key).and_modify(|node| node.in_flight -= 1);
+    pub fn end(&mut self, now: Time, key: PublicKey) {
+        if let Some(node) = self.nodes.get_mut(&key) {
+            (node.in_flight, node.moved) = (node.in_flight - 1, now);
+        }
     }
 
     /// `key` has delivered right bytes.

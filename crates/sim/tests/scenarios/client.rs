@@ -7,7 +7,7 @@ use sectionstore_protocol::client::{BadProof, Proof, ReadError, WriteError};
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Address, Hash, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Fate, HostId, Kind, Setup, World, millis, secs};
+use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::one_section;
 
@@ -67,6 +67,25 @@ fn a_read_outlasts_an_outage_that_swallows_its_calls() {
     world.unfilter(outage);
     world.finish(read);
     assert!(world.succeeded(read));
+}
+
+/// Each transfer takes ten seconds alone, so hedges that share a link would starve them all.
+#[test]
+fn hedges_do_not_pile_onto_links_that_are_slow_already() {
+    let mut world = one_section(13, 4, 7);
+    let writer = world.add_client();
+    let chunks: Vec<_> = (0..4).map(|_| world.new_chunk(1 << 20)).collect();
+    chunks.iter().for_each(|chunk| drop(world.write(writer, chunk.clone()).unwrap()));
+    world.run_for(secs(300));
+    let slow = Bandwidth { up: 100_000, ..Bandwidth::HOME };
+    world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, slow));
+
+    let reader = world.add_client();
+    let reads: Vec<_> = chunks.iter().map(|(at, _)| world.begin_read(reader, *at, None)).collect();
+    for read in reads {
+        let outcome = world.finish(read);
+        assert!(world.succeeded(read), "{outcome:?}");
+    }
 }
 
 #[test]
