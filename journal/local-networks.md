@@ -45,3 +45,14 @@ debug build at a load of about 210.
 At first Ctrl-C and SIGTERM made a node leave its section. But a reboot would then move its chunks, and a machine full of
 nodes would shrink the network. When five nodes of five were once told to stop together, four waited out their time limit,
 as a section cannot let everyone go. Now those signals only stop the node, and `node leave` leaves.
+
+## What pasting the advice found
+
+A test pastes what `dev` suggests into a shell, which ends in `put` and then `audit`. Once, on a busy machine, the audit found
+four copies. Those commands in a loop, on new networks of five nodes, failed 16 times in 318.
+
+The first guess was that an elder can decide a join that it never saw, and then drops the newcomer's contact when it arrives
+with the entry. The code did that, and no longer does, but the loop still failed 7 times in 188. A trace of the client's calls
+showed the cause. `put` offers a chunk's address before its bytes, and when four holders had saved the chunk before the fifth
+answered its offer, nobody was left to send the fifth its bytes. No promise was broken, as repair makes that copy, but a
+writer should. It does now, and the loop passed 240 times in 240.

@@ -223,3 +223,18 @@ fn s29_a_write_does_not_wait_for_one_hung_holder_but_does_for_two() {
     assert!(world.succeeded(write));
     assert!(holders.iter().filter(|holder| world.disk(**holder).has(&address)).count() >= 4);
 }
+
+#[test]
+fn a_fifth_holder_that_answers_an_offer_late_gets_the_chunk_from_the_writer() {
+    let mut world = World::grown(Setup::new(29).one_section(7), 30);
+    let client = world.add_client();
+    let chunk = chunk_away_from_elders(&mut world);
+    let (address, late) = (chunk.0, world.holders(&chunk.0)[0]);
+    world.pause(late);
+    let write = world.begin_rewrite(client, chunk);
+    world.finish(write);
+    world.resume(late);
+    world.run_for(secs(1));
+    assert!(world.succeeded(write) && world.disk(late).has(&address));
+    assert_eq!(world.fetched_chunks(), 0);
+}
