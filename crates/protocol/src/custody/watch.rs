@@ -22,6 +22,9 @@ use crate::{Address, Prefix, Time};
 
 /// Time to open a connection over a poor link.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A node that misses many neighbours at once may itself be the slow one, and each that it gives up
+/// on makes it dial more. So it waits that long again for each three, up to so many times.
+const MOST_PATIENCE: usize = 6;
 /// Missed probes that make a neighbour unreachable.
 const MISSES: u32 = 2;
 /// The wait after the nth missed probe is n times this, up to `LONGEST_PAUSES`.
@@ -85,10 +88,11 @@ impl Probes {
     }
 
     pub fn send_due(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+        let timeout = PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.0.len() / 3) as u32;
         self.0.retain(|address, (probe, _)| {
             let Some(neighbour) = neighbours.get(address) else { return false };
             if matches!(*probe, Probe::Due(at) if at <= cx.now) {
-                *probe = Probe::Sent(neighbour.call(cx, wire::Request::Ping, PROBE_TIMEOUT));
+                *probe = Probe::Sent(neighbour.call(cx, wire::Request::Ping, timeout));
             }
             true
         });

@@ -56,7 +56,7 @@ fn surround(world: &mut World, chunk: &Address, bits: u8) -> Vec<HostId> {
 fn s25_newcomers_promoted_at_once_never_deny_a_saved_chunk() {
     let mut world = one_section(25, 7, 12);
     let (old, chunk) = (world.nodes(), world.new_chunk(1024));
-    // By the second wave, no old holder is a neighbour of the new ones.
+    // Each wave displaces all of the one before.
     let waves = [6, 7, 8].map(|bits| surround(&mut world, &chunk.0, bits));
     overtake(&mut world, &old, &waves, chunk);
 }
