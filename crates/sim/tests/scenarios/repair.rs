@@ -91,7 +91,8 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
     let mut sent: Vec<_> = sent.take().iter().filter_map(copied_chunk).collect();
     let all = sent.len();
     sent.retain(|chunk| !last.contains(chunk));
-    assert!(sent.len() * 4 <= all, "{} of {all} went before the last copies", sent.len());
+    println!("{} of {all} went before the last copies", sent.len());
+    assert!(sent.len() * 4 <= all);
 }
 
 fn copied_chunk(envelope: &Envelope) -> Option<Address> {

@@ -1,0 +1,56 @@
+# When a node may deny a chunk
+
+**The problem.** "Not found" becomes a 404, which readers and caches believe. A reader says it when every holder and spare of
+a confirmed generation denies the chunk. But a newcomer fetches its share *before* it is promoted, and a write can be
+saved on the old holders in between. If seven newcomers are promoted at once, all the keepers lack a saved chunk. So a
+node must ask around after it gains a range, and the question is whom. The argument for the rule that we chose is in the
+doc comment of `protocol/src/custody/mod.rs`.
+
+## Whom to ask
+
+| rule | adults asked, in a section of 67 | |
+|---|---|---|
+| the present neighbours | 11 | **Wrong.** After enough promotions no old holder is a neighbour. Commit `b87ae2b` has it: `s25_a_split_that_takes_every_old_holder_away_loses_nothing` fails there with "h9 denies a saved chunk". |
+| the previous keepers, who vouch for theirs | not built | It needs an induction over generations that nodes skip, and a mark on disk, or nobody can vouch after a whole section restarts. |
+| every member | 66 | Right, and the simplest. Every call is a new connection, at 5 ms of CPU for each end. |
+| **whoever can ever have been a keeper** | 29 | Chosen. |
+
+The counts are means over 300 random sections of 45 to 90 adults, for the youngest adult, from a throwaway script.
+
+The state already records since when each adult is one. An adult cannot ever have kept an address if seven adults are
+closer that have been adults at least as long. That needs no history and no memory of earlier runs, and it is the same
+function as the one that finds neighbours, with ages in place of zeros. Two property tests in `share.rs` check both uses
+against brute force.
+
+## The races that shaped the rest
+
+These came from reasoning, before any test.
+
+- **The copy moves while the node asks.** It asks X, who has nothing yet; X fetches from O; O deletes; it asks O. A grace
+  period before deleting would make that rare, but safety must not read a clock. Instead the five proofs for a deletion must
+  all come from one generation, and an answer counts only from a generation no earlier than the gain. Then X had the chunk
+  before it could give an answer that counts.
+- **The copy is damaged, or all its sources are gone.** The address stays in the catalog, so the answer is "unavailable".
+- **A witness refuses to answer.** The oldest adults are witnesses for most of a section, so one liar could stop every
+  denial. A refusal that no honest node gives counts as "I have nothing", which the liar could have said anyway. Silence does not.
+
+## How soon
+
+A missing chunk is denied by all its keepers 3 s after a removal, in `a_missing_chunk_is_not_found_soon_after_the_last_change`.
+It takes one round trip to each witness when nothing differs.
+
+## A wrong guess
+
+We wrote the test with three waves of seven newcomers to catch the first rule in the table, and it does not: it passes on
+`b87ae2b`. We think that is because a side with fewer than seven adults always counts as neighbours, and there the old
+holders were on such sides. It is the test with the split that catches it. We only knew because we ran the wrong rule.
+
+## Limits
+
+- While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
+  deny nothing. Readers get "unavailable".
+- A split can leave every copy in the other section. Nodes that have not reconciled keep asking their old witnesses, and the
+  old holders hand the chunk over at their next sweep. A node that restarts between the split and its reconciling, or is
+  promoted after the split, does not know those witnesses. If all seven keepers are such nodes before the handover, they
+  deny. It takes a half that grows from at most one adult to the split size between a write and the next round trip.
+- A chunk that has lost every copy at once is denied by nodes that never heard of it, even if a copy returns later.
