@@ -16,6 +16,9 @@ use crate::console;
 
 /// Far longer than any one step of growing takes, also on a busy laptop.
 const STALL: Duration = Duration::from_secs(120);
+/// Nodes that may be joining at once. All share one machine, and their handshakes can starve it: with
+/// 256 at a time, a busy one never got to 1,000 nodes.
+const JOINERS: usize = 48;
 /// Between looks at the map, each of which costs a node of every section a little work.
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A map that takes longer is likely to be stuck on a node that has been paused.
@@ -40,7 +43,7 @@ pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()
         let adults = nodes.len() - waiting.len();
         bar.set_position(adults as u64);
 
-        let room = joiners(adults).saturating_sub(waiting.len());
+        let room = if adults == 0 { 0 } else { JOINERS.saturating_sub(waiting.len()) };
         let count = room.min(total.saturating_sub(nodes.len()));
         if count > 0 {
             let added = control::ask(home, &Request::Add { count, zone: None }).await?;
@@ -49,12 +52,6 @@ pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()
         }
     }
     Ok(())
-}
-
-/// How many nodes may be joining at once. Each first turns to the few that its invite names, and
-/// those take only so many strangers.
-fn joiners(adults: usize) -> usize {
-    if adults == 0 { 0 } else { (adults / 2).clamp(64, 256) }
 }
 
 /// Waits until the verified map has `nodes` as adults, in sections that have the elders that they
