@@ -19,6 +19,9 @@ use crate::{Address, PublicKey, Time};
 
 /// How many answering successors are watched, on the ring of members and on that of elders.
 const WATCHED: usize = 2;
+/// The most members watched on the ring, however many are silent. Each costs a handshake, and a node
+/// that hears nobody is more likely starved than alone: dialling everyone would starve it further.
+const MOST_WATCHED: usize = 8;
 /// Between probes of a member that answers.
 const MEMBER_PERIOD: Duration = Duration::from_secs(3);
 /// The same for elders: the risk to the quorum grows steeply with the time that a dead one sits.
@@ -257,11 +260,12 @@ impl Liveness {
         let own = cx.key.public();
         let members = cx.section.members.iter().map(|(address, member)| (*address, member.key));
         let seats = cx.section.authority.seats.iter().map(|seat| (seat.address, seat.key));
-        let rings = [(members.collect(), MEMBER_PERIOD), (seats.collect(), ELDER_PERIOD)];
+        let rings = [(members.collect(), MEMBER_PERIOD, MOST_WATCHED), (seats.collect(), ELDER_PERIOD, usize::MAX)];
         let mut chosen = BTreeMap::new();
-        for (ring, period) in rings {
+        for (ring, period, most) in rings {
+let watched = self.successors(ring, own).into_iter().take(most);
             chosen
-                .extend(self.successors(ring, own).into_iter().map(|(a, key)| (key, (a, period))));
+                .extend(watched.map(|(a, key)| (key, (a, period))));
         }
         // A silent member that is no longer ours to watch is still owed the end of its probing.
         self.watches.retain(|key, watch| {

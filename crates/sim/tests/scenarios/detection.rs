@@ -92,3 +92,15 @@ fn s38_no_section_loses_its_quorum_with_a_zone() {
     await_removal(&mut world, &dead);
     assert_works(&mut world);
 }
+
+/// Each further peer is a handshake, and on a starved machine handshakes are what starves it.
+#[test]
+fn a_node_that_hears_nobody_does_not_probe_its_whole_section() {
+    let mut world = one_section(35, 7, 60);
+    let deaf = adults(&world)[0];
+    let pings = world.record(move |e| e.from == deaf && e.kind == Kind::Ping);
+    world.filter(move |e| if e.to == deaf { Fate::Delay(secs(60)) } else { Fate::Deliver });
+    world.run_for(secs(30));
+    let probed = BTreeSet::from_iter(pings.take().into_iter().map(|envelope| envelope.to));
+    assert!((3..30).contains(&probed.len()), "{}", probed.len());
+}
