@@ -62,6 +62,8 @@ struct Watch {
     missed: u32,
     /// Those of them that count towards a verdict.
     counted: u32,
+    /// Whether a split waits for it.
+    awaited: bool,
     unreachable: bool,
 }
 
@@ -75,6 +77,7 @@ impl Watch {
             waiting: false,
             missed,
             counted,
+            awaited: false,
             unreachable: false,
         }
     }
@@ -120,6 +123,15 @@ impl Liveness {
                 watch.next_probe = cx.now;
                 self.due = Some(cx.now);
             }
+        }
+    }
+
+    /// Judges a member that is being checked as fast as an elder, because a split waits for it. A
+    /// split needs so many that under steady deaths the next would die before this one is removed.
+    pub fn hasten(&mut self, cx: &Context, address: Address) {
+        let key = cx.section.members.get(&address).map(|member| member.key);
+        if let Some(watch) = key.and_then(|key| self.watches.get_mut(&key)) {
+            watch.awaited = true;
         }
     }
 
@@ -234,8 +246,12 @@ impl Liveness {
         let seated = |key: &PublicKey| authority.index_of(key).is_some();
         let cut_off =
             self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
-        let patience =
-            |key: &PublicKey| if seated(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER };
+        let awaited = self.watches.iter().filter(|(_, w)| w.awaited).map(|(key, _)| *key);
+        let awaited = BTreeSet::from_iter(awaited);
+        let pressing = |key: &PublicKey| seated(key) || awaited.contains(key);
+        let patience = |key: &PublicKey| {
+            if pressing(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER }
+        };
         let undecided =
             self.watches.iter().filter(|(k, w)| w.is_suspect() && w.counted < patience(k));
         let undecided: Vec<_> = undecided.map(|(key, _)| seated(key)).collect();
@@ -243,7 +259,7 @@ impl Liveness {
             .any(|(key, watch)| !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR);
         // An elder's verdict waits only for other elders, as no handover can succeed before theirs.
         let release = |key: &PublicKey| {
-            overdue || if seated(key) { !undecided.contains(&true) } else { undecided.is_empty() }
+            overdue || if pressing(key) { !undecided.contains(&true) } else { undecided.is_empty() }
         };
         for (key, watch) in &mut self.watches {
             if cut_off {
@@ -260,12 +276,14 @@ impl Liveness {
         let own = cx.key.public();
         let members = cx.section.members.iter().map(|(address, member)| (*address, member.key));
         let seats = cx.section.authority.seats.iter().map(|seat| (seat.address, seat.key));
-        let rings = [(members.collect(), MEMBER_PERIOD, MOST_WATCHED), (seats.collect(), ELDER_PERIOD, usize::MAX)];
+        let rings = [
+            (members.collect(), MEMBER_PERIOD, MOST_WATCHED),
+            (seats.collect(), ELDER_PERIOD, usize::MAX),
+        ];
         let mut chosen = BTreeMap::new();
         for (ring, period, most) in rings {
-let watched = self.successors(ring, own).into_iter().take(most);
-            chosen
-                .extend(watched.map(|(a, key)| (key, (a, period))));
+            let watched = self.successors(ring, own).into_iter().take(most);
+            chosen.extend(watched.map(|(a, key)| (key, (a, period))));
         }
         // A silent member that is no longer ours to watch is still owed the end of its probing.
         self.watches.retain(|key, watch| {

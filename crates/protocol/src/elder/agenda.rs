@@ -182,6 +182,11 @@ impl Agenda {
         addresses.filter(|address| !self.evidence.ready.contains_key(address))
     }
 
+    /// Whether a split is due that would give `address` a seat.
+    pub fn split_awaits(&self, address: &Address) -> bool {
+        self.evidence.split.iter().flatten().any(|seat| seat.address == *address)
+    }
+
     /// The split or handover, if all of its elders are ready.
     pub fn succession(&self) -> Option<Change> {
         let evidence = &self.evidence;

@@ -303,6 +303,9 @@ impl Elder {
         let late: BTreeSet<_> = self.agenda.unready().chain(self.voter.silent()).collect();
         for address in late {
             liveness.check(cx, address);
+            if self.agenda.split_awaits(&address) {
+                liveness.hasten(cx, address);
+            }
             if cx.section.members.get(&address).is_some_and(|m| liveness.answers(cx.now, &m.key)) {
                 let delays = self.delays.entry(address).or_default();
                 *delays = delays.saturating_add(1);
