@@ -50,6 +50,9 @@ pub struct Repair {
     nonces: Nonces,
     /// When the next routine visit is, and whom the last was to.
     visit: (Time, Option<Address>),
+    /// How many more of others' doubts are looked into before the next visit. Each look passes our
+    /// own doubts on, so without a limit an overloaded section talks itself to a standstill.
+    credulity: usize,
     /// Since when the fetcher's plan has been out of date.
     stale_since: Option<Time>,
     /// Until when every neighbour's first answer is waited for.
@@ -75,6 +78,7 @@ impl Repair {
             spreader: Spreader::default(),
             visit: (cx.now + VISIT_EVERY * nonces.rng().u32(50..100) / 100, None),
             nonces,
+            credulity: MAX_DOUBTS,
             stale_since: None,
             patience: None,
             reunion: returned.then_some(cx.now + REUNION),
@@ -172,7 +176,8 @@ impl Repair {
     /// Looks into what another member has found.
     pub fn handle_doubts(&mut self, cx: &mut Context, doubts: Vec<Doubt>) {
         for Doubt { member, chunk } in doubts.into_iter().take(MAX_DOUBTS) {
-            if self.neighbours.doubt(cx, member) {
+            if self.credulity > 0 && self.neighbours.doubt(cx, member) {
+                self.credulity -= 1;
                 self.probes.request(cx.now, member);
                 self.surveys.request(cx.now, member);
                 chunk.inspect(|chunk| self.challenges.doubt(cx, &self.neighbours, member, *chunk));
