@@ -32,6 +32,9 @@ pub struct Outage {
     /// Spares for each chunk.
     #[arg(long, default_value_t = Params::default().spares)]
     pub spares: u8,
+    /// Leave out the outages of more nodes than this. The large ones take most of the time.
+    #[arg(long, default_value_t = 500)]
+    pub at_most: usize,
     /// Hours of churn before the outage.
     #[arg(long, default_value_t = 2)]
     pub hours: u64,
@@ -47,7 +50,7 @@ impl Outage {
         let sections = self.sections(&mut dice, self.nodes, 0);
         let homes: Vec<_> = (0..sections.len()).flat_map(|at| vec![at; sections[at].0]).collect();
         let mut tally = Tally::default();
-        for drop in DROPS {
+        for drop in DROPS.into_iter().filter(|drop| *drop <= self.at_most) {
             let mut hits = BTreeMap::<usize, usize>::new();
             for home in dice.choose_multiple(homes.iter(), drop) {
                 *hits.entry(*home).or_default() += 1;
@@ -97,8 +100,8 @@ impl Outage {
 /// As options on the command line.
 impl std::fmt::Display for Outage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, gigabytes, spares, hours, chunk_mib } = self;
+        let Self { nodes, gigabytes, spares, at_most, hours, chunk_mib } = self;
         write!(f, "--nodes {nodes} --gigabytes {gigabytes} --spares {spares} ")?;
-        write!(f, "--hours {hours} --chunk-mib {chunk_mib}")
+        write!(f, "--at-most {at_most} --hours {hours} --chunk-mib {chunk_mib}")
     }
 }
