@@ -15,26 +15,23 @@ loops and echoed payloads impossible instead of merely forbidden.
 
 ## Figures
 
-In the simulator, at about 04248f0, one seed each. Every second a node leaves, half of them killed, and others join.
+In the simulator, at 04248f0, with seed 0 only. Every second a node leaves, half of them killed, and three join.
 
-    cargo run --profile sim --bin sim -- maps --elders 7 --split-at 12 --merge-at 9    # A, 5 minutes
-    cargo run --profile sim --bin sim -- maps --sections 40 --joins 1                  # B, 3 minutes
+    cargo run --profile sim --bin sim -- maps                                          # 25 minutes, 6 GB
+    cargo run --profile sim --bin sim -- maps --elders 7 --split-at 12 --merge-at 9    # 5 minutes
 
-| | A: 412 small sections, 7,329 nodes | B: 41 default sections, 2,889 nodes |
+| | 409 default sections, 25,467 nodes | 412 small sections, 7,329 nodes |
 |---|---|---|
-| messages for 2,000 reads at 200 a second: map 10 minutes old, current map | 2,575, 2,037 (1.26 times) | 2,088, 2,034 |
-| the same at 2,000 a second | 2,574, 2,015 (1.28 times) | 2,116, 2,009 |
+| messages for 2,000 reads at 200 a second: map 10 minutes old, current map | 2,483, 2,036 (1.22 times) | 2,575, 2,037 (1.26) |
+| the same at 2,000 a second | 2,456, 2,011 (1.22 times) | 2,574, 2,015 (1.28) |
 | reads that failed, or waited for more than 2 corrections | none | none |
-| most bytes for a new client to reach a section, from a checkpoint 10 minutes old | 46,649 | 42,140 |
-| the same from the genesis, under half an hour old | 66,296 | 120,485 |
-| an idle node's bytes an hour, and with 4 sections | 257,182 and 249,329 | 252,477 and 242,127 |
+| most bytes for a new client to reach a section, from a checkpoint 10 minutes old | 64,581 | 46,649 |
+| the same from the genesis, under half an hour old | 148,728 | 66,296 |
+| an idle node's bytes an hour, and the same with 4 sections | 237,229, 242,127 | 257,182, 249,329 |
 
-In A the old map costs the same at either load. Its ratio moves only because the faster run with a current map meets less
-churn. Bytes are those of our messages, without the transport's handshakes, and the idle nodes hold no chunks.
-
-At full size (`maps --minutes 0`: 409 default sections, 25,467 nodes, 15 minutes and 6 GB), an idle node sends 237,229 bytes
-an hour, against 242,127 with 4 sections. A new client with a fresh checkpoint reaches any section with at most 61,518 bytes
-and 44 messages, against 148,719 bytes from a genesis that is only minutes old.
+The old map costs no more at ten times the load. The small sections' ratio moves only because the faster run with a current
+map meets less churn. Bytes are those of our messages, without the transport's handshakes, and the idle nodes hold no chunks.
+Stale writes are tested (scenario 20) but not measured here.
 
 A read rarely waits for a correction at all: it goes to a holder of the section as last seen, which mostly still has the
 chunk, and the mark on the reply starts a lookup in the background, at most one for a section in 2 s.
