@@ -65,3 +65,33 @@ demanded repair from a copy that only a banned node had. A node that is out now 
 
 **Tickets that named nobody** (23 of the first 100 sweep seeds). A node that was added while every other was down got an
 empty ticket, and could never join. A ticket now falls back on members that are down.
+
+## On real processes
+
+These were found with `lab`, on a 32-core machine that other work kept busy.
+
+**A starved network talked itself to a standstill** (`lab storm`, while 1,000 nodes were joining). Two networks stopped at
+about 530 and 690 adults, and one that then got some 8 cores did not recover in the minute that we watched. Every adult
+made 30 calls and 9 dials a second, against about 1 and 0.1 when calm. Three things fed on the load:
+
+1. Each suspect on the ring brought in two more watches, until a node probed its whole section, with a handshake for
+   each. Now it watches at most eight. Test: `a_node_that_hears_nobody_does_not_probe_its_whole_section`.
+2. `dev` let 256 nodes join at once. Now 48. With these two changes the network still stalled, at 820 adults, each making
+   13 calls a second over 70 connections.
+3. Doubts spread like an epidemic. A survey carries up to 16, and each made its receiver survey the doubted node with 16
+   of its own. Now a node looks into 16 between two visits. With that, overloaded sections went back to one call a second.
+   No test holds this one.
+
+There was one run for each step, under changing load, so how much each change gives is not known. A trial with 250 nodes on
+one shared core never got ready, with or without the first change. A network that shares too little CPU can still stall.
+
+**Steady deaths starved a split** (scenario 3). With one death a second among 40 nodes the test took from 27 to 256 s. A
+split needs "ready" from all 14 elders-to-be, and the verdict on a dead one waited up to 11 s for other suspects, by which
+time another had died. Now a member that a split waits for is judged as fast as an elder. Doing so for handovers too made
+scenario 36 take five entries, and was dropped. The wait still grows exponentially with the rate of deaths.
+
+**Honest joiners were told that their invite was in use** (209 of 1,000). They had asked again before seeing their own
+admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_in_use`.
+
+**In a test:** scenario 26 found only 29 nodes that could die within the promises, before any fault. Picking them in the
+order of their addresses falls short in about one network in thirty. It now falls back on a scattered choice.

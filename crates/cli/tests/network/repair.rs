@@ -17,22 +17,28 @@ fn nodes<'a>(network: &Network, addresses: impl IntoIterator<Item = &'a Address>
 }
 
 /// Thirty adults whose death the promises cover: no chunk loses more than three of its holders,
-/// and the section no more than f elders. Crowding them together leaves chunks with two copies.
+/// and the section no more than f elders. Crowding them together leaves the most chunks with two
+/// copies, but in about one network in thirty only a scattered choice finds enough.
 fn thirty_victims(map: &Map, chunks: &BTreeSet<Address>) -> BTreeSet<Address> {
     let section = &map.sections[0];
-    let mut victims = BTreeSet::new();
-    for adult in &section.adults {
-        victims.insert(*adult);
-        let dead = |chunk| map.holders(chunk).iter().filter(|node| victims.contains(node)).count();
-        if victims.len() > 30
-            || victims.intersection(&section.elders).count() > section.tolerated()
-            || chunks.iter().any(|chunk| dead(chunk) > SURVIVABLE)
-        {
-            victims.remove(adult);
+    let pick = |order: Vec<Address>| {
+        let mut victims = BTreeSet::new();
+        for adult in order {
+            victims.insert(adult);
+            let dead = |chunk| map.holders(chunk).iter().filter(|n| victims.contains(n)).count();
+            if victims.len() > 30
+                || victims.intersection(&section.elders).count() > section.tolerated()
+                || chunks.iter().any(|chunk| dead(chunk) > SURVIVABLE)
+            {
+                victims.remove(&adult);
+            }
         }
-    }
-    assert_eq!(victims.len(), 30);
-    victims
+        victims
+    };
+    let crowded = Vec::from_iter(section.adults.iter().copied());
+    let mut scattered = crowded.clone();
+    scattered.sort_by_cached_key(|adult| Address::of(adult.to_string().as_bytes()));
+    [crowded, scattered].into_iter().map(pick).find(|victims| victims.len() == 30).unwrap()
 }
 
 #[test]
