@@ -50,6 +50,10 @@ later generation. Test: `nodes_that_return_together_find_a_section_that_has_turn
 **A section lost its way into half of the network for good** (sweep seed 99), and **a distant client could not confirm a
 busy section**. See [maps.md](maps.md) and [confirmation.md](confirmation.md).
 
+**A section of one never found the network again** (sweep seed 576). Its leads had all died, and it should have asked one
+of its many callers the way. It did that only after two failed tries, and with no other member to ask it made none. That
+now counts as a try.
+
 ## In the simulator
 
 **More than f elders were at fault** (sweep seed 1562). A section stopped for good with two lost keys and one equivocator

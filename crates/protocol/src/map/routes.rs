@@ -195,6 +195,8 @@ impl Routes {
             }
             let (whom, route) = (self.whom(cx, index), &mut self.routes[index]);
             route.due = cx.now + CHECK_EVERY;
+            // Having nobody to ask is a failed try too, or a lone member would never appeal.
+            route.tries = route.tries.saturating_add(whom.is_none().into());
             route.call = whom.map(|lead| {
                 let request = Request::Leads(route.aim);
                 (cx.out.call(lead.peer.clone(), Mark::default(), request, CALL_TIMEOUT), lead)
