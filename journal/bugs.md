@@ -54,7 +54,19 @@ busy section**. See [maps.md](maps.md) and [confirmation.md](confirmation.md).
 of its many callers the way. It did that only after two failed tries, and with no other member to ask it made none. That
 now counts as a try.
 
+## Open
+
+**With no spares, nobody stood in for a holder that sends wrong bytes** (sweep seed 1046, at b169b05). The sixth closest
+adult had not fetched the chunk after 180 s, so there were only four true copies.
+
+**The last entries of an absorbed section can be on no running node** (sweep seed 844, at d41c387), if its members all
+leave before anyone has fetched them. No promise depends on those entries, but an audit will find the hole.
+`sim sweep` counts them.
+
 ## In the simulator
+
+**A node was expected to find a network of strangers** (sweep seed 968). It came back after every node that it had ever
+heard of was gone. Only a fresh ticket helps then, so the sweep now gives one to exactly such nodes.
 
 **More than f elders were at fault** (sweep seed 1562). A section stopped for good with two lost keys and one equivocator
 among seven. The equivocator had been made honest and no longer counted, but it abstained from the slot in which it had

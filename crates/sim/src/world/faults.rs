@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, Identity};
+use sectionstore_protocol::{Address, Peer};
 
 use super::{Cut, Direction, Fate, FilterId, World, require};
 use crate::host::{HostId, Input, Pace, Volunteer};
@@ -75,6 +75,23 @@ impl World {
         invite.ticket = self.ticket();
         let key = self.secret().into();
         self.replace_disk(node, Disk::new(Identity { key, invite }));
+    }
+
+    /// Restarts the node with a fresh ticket if it knows of no member that runs, as its owner
+    /// would have to. Nothing else can help a node that has outlived all its contacts.
+    pub fn rescue_if_lost(&mut self, node: HostId) {
+        let Disk { identity, journal, .. } = self.disk(node);
+        let contacts = journal.contacts.iter().map(|contact| &contact.peer);
+        let leads = journal.leads.iter().map(|lead| &lead.peer);
+        let mut known = contacts.chain(leads).chain(&identity.invite.ticket.peers);
+        let is_of_use = |peer: &Peer| {
+            let host = self.host_with(&peer.key);
+            self.node(host).is_some() && self.is_member(host) && self.peer(host) == *peer
+        };
+        if !known.any(is_of_use) && !self.is_member(node) {
+            self.volunteer(node).disk.identity.invite.ticket = self.ticket();
+            self.restart(node);
+        }
     }
 
     fn replace_disk(&mut self, node: HostId, disk: Disk) {

@@ -37,8 +37,8 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 #[test]
 fn seeds_that_once_failed() {
     sweep([
-        22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 576, 844, 1094, 1257, 1271, 1562,
-        1936,
+        22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 576, 844, 968, 1046, 1094, 1257,
+        1271, 1562, 1936,
     ]);
 }
 
@@ -47,9 +47,10 @@ fn a_growing_network_under_churn_breaks_no_promise() {
     let (elders, split_at, merge_at) = (13, 20, 16);
     let churn =
         Churn { sections: 8, minutes: 1, joins: 4, operations: 4, elders, split_at, merge_at };
-    // One seed has only a handful of splits, and may have no overlap among them.
+    // One seed has only a handful of splits, and may have no overlap among them. Then the
+    // next one runs too; a broken promise in any of them fails the test.
     let overlaps = |seed| churn.run(seed, Detail::Nothing).get("split: overlapping a handover");
-    assert!((0..3).map(overlaps).sum::<u64>() > 0);
+    assert!((0..3).any(|seed| overlaps(seed) > 0));
 }
 
 #[test]
