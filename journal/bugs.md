@@ -1,4 +1,4 @@
-# Bugs that the simulator found
+# Bugs that the simulator and the lab found
 
 Each has its symptom, cause and fix, and the seed or test that showed it. A seed replays a failure only on the commit that
 had it, as any change to the protocol changes every trace. The seeds stay in `seeds_that_once_failed` all the same, and
@@ -104,7 +104,8 @@ one shared core never got ready, with or without the first change. A network tha
 **Steady deaths starved a split** (scenario 3). With one death a second among 40 nodes the test took from 27 to 256 s. A
 split needs "ready" from all 14 elders-to-be, and the verdict on a dead one waited up to 11 s for other suspects, by which
 time another had died. Now a member that a split waits for is judged as fast as an elder. Doing so for handovers too made
-scenario 36 take five entries, and was dropped. The wait still grows exponentially with the rate of deaths.
+scenario 36 take five entries, and was dropped. Six runs afterwards took from 41 to 118 s.
+The wait still grows exponentially with the rate of deaths.
 
 **Honest joiners were told that their invite was in use** (209 of 1,000). They had asked again before seeing their own
 admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_in_use`.

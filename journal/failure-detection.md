@@ -12,7 +12,7 @@ These are by reasoning. The simulator's checker for "no healthy node is removed"
 
 **A ring, and elders on suspicion.** Each member probes two successors every 3 s, and each elder two elders every second.
 SWIM's random targets were rejected: each would need a new QUIC connection (4 to 6 ms of CPU). Ring neighbours stay the
-same, and are the XOR neighbours that repair talks to anyway. Each silent successor brings in two more, so a run of dead
+same, and are the XOR neighbours that repair talks to anyway. Each silent successor brings in two more, up to eight, so a run of dead
 members is found in a logarithmic number of steps.
 
 **Count probes, not seconds.** The first sketch had a timeout for each probe, lengthened when the observer is slow, as in
