@@ -1,0 +1,66 @@
+//! Reads nodes' folders with no help from the nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, test_kill_process};
+use sectionstore_protocol::{Address, PublicKey};
+use serde::Deserialize;
+use walkdir::WalkDir;
+
+use crate::content;
+use crate::record::{Census, Disk, Span, now};
+
+/// What the checker needs of a node's `status.json`.
+#[derive(Deserialize)]
+pub struct Status {
+    pid: i32,
+    address: String,
+    key: String,
+    pub standing: serde_json::Value,
+}
+
+impl Status {
+    /// None while the node has yet to write one.
+    pub fn read(dir: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(dir.join("status.json")).ok()?).ok()
+    }
+
+    pub fn key(&self) -> Result<PublicKey> {
+        self.key.parse().ok().context("a status has a malformed key")
+    }
+
+    fn is_running(&self) -> bool {
+        Pid::from_raw(self.pid).is_some_and(|pid| test_kill_process(pid).is_ok())
+    }
+}
+
+/// The chunk files in a node's folder. Some may be gone by the time they are opened.
+pub fn files(dir: &Path) -> BTreeMap<Address, PathBuf> {
+    let entries = WalkDir::new(dir.join("chunks")).into_iter().flatten();
+    entries.filter_map(|e| Some((e.file_name().to_str()?.parse().ok()?, e.into_path()))).collect()
+}
+
+/// Hashes every chunk file in those of `dirs` whose nodes run.
+pub fn census(round: u32, dirs: impl IntoIterator<Item = PathBuf>) -> Result<Census> {
+    let start = now();
+    let mut disks = BTreeMap::new();
+    for dir in dirs {
+        let Some(status) = Status::read(&dir).filter(Status::is_running) else { continue };
+        let (mut sound, mut damaged) = (BTreeSet::new(), BTreeSet::new());
+        for (chunk, path) in files(&dir) {
+            match fs::read(&path) {
+                Ok(file) if content::is_in(&chunk, &file) => sound.insert(chunk),
+                Ok(_) => damaged.insert(chunk),
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                Err(error) => return Err(error).with_context(|| format!("cannot read {path:?}")),
+            };
+        }
+        let address = status.address.parse().ok().context("a status has a malformed address")?;
+        disks.insert(address, Disk { key: status.key()?, sound, damaged });
+    }
+    Ok(Census { round, span: Span::since(start), disks })
+}

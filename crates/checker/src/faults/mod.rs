@@ -1,0 +1,251 @@
+//! Does faults to a fleet, undoes them, and records both.
+
+mod disk;
+mod victims;
+pub mod wire;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use sectionstore_protocol::{Address, PublicKey};
+
+use self::victims::Victims;
+use self::wire::{Ports, Rule, Wire};
+use crate::disks::Status;
+use crate::fleet::Fleet;
+use crate::kit::ZONES;
+use crate::observer::Observer;
+use crate::record::{Event, Fault, Kind, Millis, Recorder, Span, now};
+use crate::shell::Process;
+
+/// A rolled-back elder counts among the f for this long, by when its section has moved on.
+const ROLLED_BACK_MS: Millis = 60_000;
+const SYNCS: &str = "fsync,fdatasync";
+
+impl Kind {
+    /// Whether it needs root, and namespaces of the run's own.
+    pub(crate) fn needs_isolation(self) -> bool {
+        self >= Self::Partition
+    }
+
+    /// Whether it leaves the victim's process and disk alone, so that other faults can have those.
+    fn mixes(self) -> bool {
+        matches!(self, Self::Partition | Self::OneWay | Self::Loss | Self::Delay | Self::Clock)
+    }
+}
+
+pub struct Faults {
+    pub fleet: Fleet,
+    wire: Wire,
+    /// The ports of each client that can be caught on the wrong side.
+    clients: Vec<Ports>,
+    observer: Observer,
+    recorder: Recorder,
+    rng: fastrand::Rng,
+    active: Vec<Active>,
+    /// Keys that count among the f, and until when.
+    spent: BTreeMap<PublicKey, Millis>,
+}
+
+struct Active {
+    id: u64,
+    kind: Kind,
+    nodes: Vec<usize>,
+    until: Millis,
+    /// Ending these ends the fault.
+    helpers: Vec<Process>,
+}
+
+impl Faults {
+    pub fn new(
+        fleet: Fleet,
+        wire: Wire,
+        clients: Vec<Ports>,
+        observer: Observer,
+        recorder: Recorder,
+        seed: u64,
+    ) -> Self {
+        let (rng, active, spent) = (fastrand::Rng::with_seed(seed), Vec::new(), BTreeMap::new());
+        Self { fleet, wire, clients, observer, recorder, rng, active, spent }
+    }
+
+    /// Turns `count` nodes into liars of `kinds` in turn, elders first. They are all of one zone, so
+    /// the cap on a zone's seats keeps them within f.
+    pub fn plant_liars(&mut self, binary: &Path, kinds: &[String], count: usize) -> Result<()> {
+        let (start, sections) = (now(), self.observer.sections());
+        let seats = sections.iter().flat_map(|section| &section.authority.seats);
+        let seated: BTreeSet<_> = seats.map(|seat| seat.address).collect();
+        let mut nodes: Vec<_> =
+            self.fleet.nodes.keys().copied().filter(|i| i % ZONES == 1).collect();
+        nodes.sort_by_key(|index| !seated.contains(&self.fleet.address(*index)));
+        nodes.truncate(count);
+        for (index, kind) in nodes.iter().zip(kinds.iter().cycle()) {
+            self.fleet.node(*index).liar = Some((binary.into(), kind.clone()));
+            self.fleet.start(*index)?;
+        }
+        self.record(fastrand::u64(..), Kind::Liar, &nodes, BTreeSet::new(), start);
+        Ok(())
+    }
+
+    /// Does a fault that lasts `until` then, unless it finds no victim.
+    pub fn inject(&mut self, kind: Kind, until: Millis) -> Result<()> {
+        let nodes = self.victims(kind);
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        let start = now();
+        let mut fault = Active { id: fastrand::u64(..), kind, nodes, until, helpers: Vec::new() };
+        let mut chunks = BTreeSet::new();
+        let rules = self.rules(&fault);
+        if rules.is_empty() {
+            for index in &fault.nodes {
+                fault.helpers.extend(self.hit(kind, *index, until, &mut chunks)?);
+            }
+        } else {
+            self.wire.set(fault.id, rules)?;
+        }
+        self.record(fault.id, kind, &fault.nodes, chunks, start);
+        self.active.push(fault);
+        Ok(())
+    }
+
+    /// Undoes the faults that last until `time` or less.
+    pub fn undo(&mut self, time: Millis) -> Result<()> {
+        self.fleet.reap()?;
+        self.fleet.ticket = self.observer.ticket();
+        let due: Vec<_> = self.active.extract_if(.., |fault| fault.until <= time).collect();
+        for Active { id, kind, nodes, helpers, .. } in due {
+            let start = now();
+            drop(helpers);
+            if kind.mixes() && kind != Kind::Clock {
+                self.wire.set(id, Vec::new())?;
+            }
+            nodes.into_iter().try_for_each(|index| self.heal(kind, index))?;
+            self.recorder.add(Event::Undone(id, Span::since(start)));
+        }
+        Ok(())
+    }
+
+    fn victims(&mut self, kind: Kind) -> Vec<usize> {
+        let exclusive = self.active.iter().filter(|fault| !fault.kind.mixes());
+        let taken: BTreeSet<_> = exclusive.flat_map(|fault| &fault.nodes).collect();
+        let free = self.fleet.running().filter(|(index, node)| {
+            !taken.contains(index) && node.liar.is_none() && Status::read(&node.dir()).is_some()
+        });
+        let spent = self.spent.iter().filter(|(_, until)| now() < **until);
+        let mut victims = Victims {
+            rng: &mut self.rng,
+            fleet: &self.fleet,
+            sections: &self.observer.sections(),
+            free: free.map(|(index, node)| (node.address, index)).collect(),
+            spent: spent.map(|(key, _)| *key).collect(),
+        };
+        victims.choose(kind)
+    }
+
+    fn rules(&mut self, fault: &Active) -> Vec<Rule> {
+        let nodes = fault.nodes.iter().filter_map(|index| Some(self.fleet.nodes.get(index)?.port));
+        let clients = self.clients.iter().filter(|_| self.rng.u8(..4) == 0).flatten().copied();
+        let ports: Ports = nodes.chain(clients).collect();
+        match fault.kind {
+            Kind::Partition => vec![Rule::Mute(ports.clone()), Rule::Deaf(ports)],
+            Kind::OneWay if self.rng.bool() => vec![Rule::Mute(ports)],
+            Kind::OneWay => vec![Rule::Deaf(ports)],
+            Kind::Loss => vec![Rule::Lossy(ports, self.rng.u8(1..=30))],
+            Kind::Delay => vec![Rule::Late(ports)],
+            _ => Vec::new(),
+        }
+    }
+
+    fn hit(
+        &mut self,
+        kind: Kind,
+        index: usize,
+        until: Millis,
+        damaged: &mut BTreeSet<Address>,
+    ) -> Result<Option<Process>> {
+        if kind == Kind::Join {
+            return self.fleet.add(index).map(|()| None);
+        }
+        let node = self.fleet.node(index);
+        if matches!(kind, Kind::OldDisk | Kind::EmptyDisk | Kind::Replace) {
+            let key = Status::read(&node.dir()).context("a victim has no status")?.key()?;
+            let is_lost = kind != Kind::OldDisk;
+            self.spent.insert(key, if is_lost { Millis::MAX } else { until + ROLLED_BACK_MS });
+        }
+        match kind {
+            Kind::Pause => node.signal(Signal::STOP)?,
+            Kind::Leave => node.signal(Signal::USR1)?,
+            Kind::OldDisk => disk::back_up(node)?,
+            Kind::Corruption => damaged.extend(disk::corrupt(node, &mut self.rng)?),
+            Kind::FullDisk => disk::fill(node)?,
+            Kind::SlowDisk => {
+                let delay = Duration::from_millis(self.rng.u64(100..2000));
+                return disk::slow(node, &format!("{SYNCS},openat"), delay).map(Some);
+            }
+            Kind::StalledDisk => {
+                return disk::slow(node, SYNCS, Duration::from_secs(600)).map(Some);
+            }
+            Kind::Clock => {
+                let seconds = self.rng.i64(-9..=9) * 10_i64.pow(self.rng.u32(..=8));
+                node.clock.iter().try_for_each(|clock| set_clock(clock, seconds))?;
+            }
+            _ => {
+                ensure!(!kind.mixes(), "{kind:?} is no fault of one node");
+                node.process = None;
+            }
+        }
+        Ok(None)
+    }
+
+    fn heal(&mut self, kind: Kind, index: usize) -> Result<()> {
+        let node = self.fleet.node(index);
+        match kind {
+            Kind::Pause => node.signal(Signal::CONT),
+            Kind::FullDisk => disk::make_room(node),
+            Kind::Clock => node.clock.iter().try_for_each(|clock| set_clock(clock, 0)),
+            Kind::OldDisk => {
+                node.process = None;
+                disk::restore(node)?;
+                self.fleet.start(index)
+            }
+            Kind::EmptyDisk => {
+                disk::wipe(node)?;
+                self.fleet.start(index)
+            }
+            Kind::Replace => {
+                disk::wipe(node)?;
+                let unused = victims::unused(&self.fleet).next();
+                self.fleet.add(unused.context("the invites have run out")?)
+            }
+            Kind::Kill | Kind::Leave | Kind::Zone | Kind::Blackout | Kind::LostQuorum => {
+                self.fleet.start(index)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn record(
+        &self,
+        id: u64,
+        kind: Kind,
+        nodes: &[usize],
+        chunks: BTreeSet<Address>,
+        start: Millis,
+    ) {
+        let nodes = nodes.iter().map(|index| self.fleet.address(*index)).collect();
+        let span = Span::since(start);
+        self.recorder.add(Event::Fault(Fault { id, kind, nodes, chunks, span }));
+    }
+}
+
+/// The library may read the file at any moment, so it is replaced whole.
+fn set_clock(clock: &Path, seconds: i64) -> Result<()> {
+    let next = clock.with_extension("next");
+    fs::write(&next, format!("{seconds:+}"))?;
+    Ok(fs::rename(next, clock)?)
+}

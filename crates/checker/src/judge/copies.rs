@@ -1,0 +1,148 @@
+//! Promises 1 and 5 for the disks: what a census must show.
+//!
+//! A chunk must be on its five closest *usable* adults. An adult is not usable while it lies or its
+//! disk stays full, or while it is gone and its section has no quorum to remove it. A file that the
+//! checker damaged behind a node's back may stay damaged: nothing promises when that is noticed.
+
+use std::collections::BTreeSet;
+
+use sectionstore_protocol::Address;
+
+use super::chains::Chains;
+use super::facts::Facts;
+use super::section::Section;
+use super::{Check, HOLDERS, RECEIPTS, REPAIR_MS, Verdict};
+use crate::content;
+use crate::record::{Census, Fault, Kind, Millis, Span, Written};
+
+struct Scene<'a> {
+    facts: &'a Facts<'a>,
+    census: &'a Census,
+    /// The faults that stay in force.
+    lasting: Vec<&'a Fault>,
+}
+
+pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verdict) {
+    let (round, time) = (census.round, census.span.start);
+    let calm = facts.calm_since(time);
+    let name = format!("round {round}, {} s into the calm", (census.span.end - calm) / 1000);
+    if census.span.end > calm + REPAIR_MS {
+        verdict.violate(Check::Vacuity, format!("{name}: that census is too late"));
+    }
+    let lasts = |(fault, undone): &&(&Fault, Span)| {
+        fault.kind != Kind::Liar && fault.span.end <= time && time < undone.start
+    };
+    let lasting = facts.faults.iter().filter(lasts).map(|(fault, _)| *fault).collect();
+    let scene = Scene { facts, census, lasting };
+    let sections = chains.at(time);
+    for write in facts.saved.values().filter(|write| write.span.end + facts.skew < time) {
+        let chunk = content::address(write.seed);
+        let copies = copies(facts, census, &chunk);
+        let name = format!("{name}: {chunk}, saved at {},", facts.clock(write.span.end));
+        let section = sections.iter().find(|section| section.prefix.covers(&chunk));
+        if copies == 0 && is_excused(facts, chains, write) {
+            verdict.count(format!("OUTSIDE THE ASSUMPTIONS: chunks lost by round {round}"), 1);
+        } else if copies == 0 {
+            verdict.violate(Check::Survival, format!("{name} is on no running node"));
+        } else if write.span.end <= calm {
+            let Some(section) = section else {
+                verdict.violate(Check::Placement, format!("{name} has no section"));
+                continue;
+            };
+            let (rotten, lacking): (Vec<_>, Vec<_>) =
+                scene.lacking(section, &chunk).partition(|node| scene.has_rotted(node, &chunk));
+            verdict.count("copies: chunks checked", 1);
+            verdict.count("copies: damaged by us and not yet noticed", rotten.len());
+            if !lacking.is_empty() {
+                let what = format!("{name} has {copies} copies, none on {lacking:?}");
+                verdict.violate(Check::Placement, format!("{what} of /{}", section.prefix));
+            }
+        }
+    }
+    for node in scene.strays(&sections) {
+        verdict.violate(Check::Recovery, format!("{name}: {node} runs, but is no member"));
+    }
+    verdict
+        .count(format!("round {round}: seconds of calm"), (census.span.end - calm) as usize / 1000);
+    verdict.count(format!("round {round}: nodes"), census.disks.len());
+    verdict.count(format!("round {round}: sections"), sections.len());
+}
+
+/// The sound copies of `chunk` on honest nodes.
+pub fn copies(facts: &Facts, census: &Census, chunk: &Address) -> usize {
+    let honest = census.disks.iter().filter(|(node, _)| !facts.liars.contains(node));
+    honest.filter(|(_, disk)| disk.sound.contains(chunk)).count()
+}
+
+impl Scene<'_> {
+    /// Those who should have `chunk`, and do not.
+    fn lacking(&self, section: &Section, chunk: &Address) -> impl Iterator<Item = Address> {
+        let has =
+            |node: &Address| self.census.disks.get(node).is_some_and(|d| d.sound.contains(chunk));
+        let able = section.seats.iter().filter(|(node, key)| {
+            let runs = self.census.disks.get(node).is_some_and(|disk| disk.key == *key);
+            runs && !self.is_full(node) && !self.facts.liars.contains(node)
+        });
+        let is_stuck = able.count() < section.quorum() || section.is_sealed;
+        let is_excused = !self.lasting.is_empty() && is_stuck;
+        let usable = section.closest(chunk).into_iter().filter(move |node| {
+            let key = section.members[node].key;
+            let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
+            let cannot = self.facts.liars.contains(node) || self.is_full(node) && !has(node);
+            !(cannot || is_gone && is_excused)
+        });
+        usable.take(HOLDERS).filter(move |node| !has(node))
+    }
+
+    fn is_full(&self, node: &Address) -> bool {
+        self.lasting.iter().any(|fault| fault.kind == Kind::FullDisk && fault.nodes.contains(node))
+    }
+
+    fn has_rotted(&self, node: &Address, chunk: &Address) -> bool {
+        self.census.disks.get(node).is_some_and(|disk| disk.damaged.contains(chunk))
+            && self
+                .facts
+                .faults
+                .iter()
+                .any(|(f, _)| f.chunks.contains(chunk) && f.nodes.contains(node))
+    }
+
+    /// Honest nodes that have not got back in, though nothing stands in their way.
+    fn strays(&self, sections: &[&Section]) -> Vec<Address> {
+        let strays = self.census.disks.iter().filter(|(node, disk)| {
+            let mut members = sections.iter().filter_map(|section| section.members.get(node));
+            !members.any(|member| member.key == disk.key) && !self.facts.liars.contains(node)
+        });
+        strays.map(|(node, _)| *node).filter(|_| self.lasting.is_empty()).collect()
+    }
+}
+
+/// Whether promise 1 lets this chunk be lost: more than three of its holders lied or lost their
+/// copies in one repair window. A census closes every window, and so do three minutes.
+pub fn is_excused(facts: &Facts, chains: &Chains, write: &Written) -> bool {
+    let chunk = content::address(write.seed);
+    let holders_at = |time: Millis| {
+        let sections = chains.at(time).into_iter().filter(|section| section.prefix.covers(&chunk));
+        sections.flat_map(|section| section.closest(&chunk).into_iter().take(HOLDERS))
+    };
+    let mut failures = Vec::new();
+    for (fault, undone) in &facts.faults {
+        let time = match fault.kind {
+            Kind::Liar => write.span.end,
+            Kind::EmptyDisk | Kind::Replace => fault.span.start,
+            Kind::Corruption if fault.chunks.contains(&chunk) => fault.span.start,
+            Kind::OldDisk if fault.span.start < write.span.end => undone.start,
+            _ => continue,
+        };
+        if time >= write.span.start {
+            failures
+                .extend(holders_at(time).filter(|h| fault.nodes.contains(h)).map(|h| (time, h)));
+        }
+    }
+    failures.sort_unstable();
+    let was_closed = |from: Millis, to: Millis| {
+        to - from > REPAIR_MS || facts.censuses.values().any(|c| (from..to).contains(&c.span.start))
+    };
+    let mut windows = failures.chunk_by(|a, b| !was_closed(a.0, b.0));
+    windows.any(|window| window.iter().map(|(_, h)| h).collect::<BTreeSet<_>>().len() >= RECEIPTS)
+}

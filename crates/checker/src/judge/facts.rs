@@ -1,0 +1,107 @@
+//! A record's events, sorted by what the checks ask of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::{Address, Hash, Network};
+
+use crate::record::{Accepted, Census, Event, Fault, Kind, Millis, Span, Written};
+
+pub struct Facts<'a> {
+    pub events: &'a [Event],
+    pub network: Network,
+    pub skew: Millis,
+    pub entries: BTreeMap<Hash, &'a Entry>,
+    /// What honest nodes have accepted.
+    pub accepted: Vec<&'a Accepted>,
+    /// When the first of them accepted each entry.
+    pub first_accepted: BTreeMap<Hash, Span>,
+    /// The first acknowledged write of each seed.
+    pub saved: BTreeMap<u64, &'a Written>,
+    /// Each fault, and when it was undone.
+    pub faults: Vec<(&'a Fault, Span)>,
+    pub liars: BTreeSet<Address>,
+    /// By round, with all machines together.
+    pub censuses: BTreeMap<u32, Census>,
+    /// None if the run broke off.
+    pub end: Option<Millis>,
+    start: Millis,
+}
+
+impl<'a> Facts<'a> {
+    pub fn gather(events: &'a [Event], skew: Millis) -> Result<Self> {
+        let (mut genesis, mut end) = (None, None);
+        let (mut accepted, mut faults) = (Vec::new(), Vec::new());
+        let (mut entries, mut undone) = (BTreeMap::new(), BTreeMap::new());
+        let (mut saved, mut censuses) = (BTreeMap::new(), BTreeMap::new());
+        for event in events {
+            match event {
+                Event::Network { genesis: this, .. } => genesis = Some(this.clone()),
+                Event::End(time) => end = Some(*time),
+                Event::Accepted(this) => accepted.push(this),
+                Event::Fault(fault) => faults.push(fault),
+                Event::Entry(entry) => drop(entries.insert(entry.header().hash(), entry)),
+                Event::Undone(id, span) => drop(undone.insert(id, *span)),
+                Event::Write(write) if write.outcome.is_ok() => {
+                    let first: &mut &Written = saved.entry(write.seed).or_insert(write);
+                    *first = std::cmp::min_by_key(*first, write, |write| write.span.end);
+                }
+                Event::Census(part) => {
+                    let all = censuses.entry(part.round).or_insert_with(|| part.clone());
+                    all.disks.extend(part.disks.clone());
+                    all.span.start = all.span.start.min(part.span.start);
+                    all.span.end = all.span.end.max(part.span.end);
+                }
+                _ => {}
+            }
+        }
+        let liars = faults.iter().filter(|fault| fault.kind == Kind::Liar);
+        let liars: BTreeSet<_> = liars.flat_map(|fault| fault.nodes.clone()).collect();
+        accepted.retain(|accepted| !liars.contains(&accepted.node));
+        let never = Span { start: Millis::MAX, end: Millis::MAX };
+        let with_end = |fault: &'a Fault| (fault, undone.get(&fault.id).copied().unwrap_or(never));
+        Ok(Self {
+            network: Network::new(genesis.context("no record names the network")?)?,
+            first_accepted: first_accepted(&accepted),
+            start: accepted.iter().map(|accepted| accepted.span.end).min().unwrap_or(0),
+            faults: faults.into_iter().map(with_end).collect(),
+            events,
+            skew,
+            entries,
+            accepted,
+            saved,
+            liars,
+            censuses,
+            end,
+        })
+    }
+
+    /// The faults that were in force during all of `span`.
+    pub fn throughout(&self, span: Span) -> impl Iterator<Item = &Fault> {
+        let faults = self.faults.iter().filter(move |(fault, undone)| {
+            fault.span.end + self.skew < span.start && span.end + self.skew < undone.start
+        });
+        faults.map(|(fault, _)| *fault)
+    }
+
+    /// When a fault last began or ended before `time`.
+    pub fn calm_since(&self, time: Millis) -> Millis {
+        let changes = self.faults.iter().flat_map(|(fault, undone)| [fault.span.end, undone.end]);
+        changes.filter(|change| *change <= time).max().unwrap_or(0)
+    }
+
+    /// `time` as the seconds since the network started.
+    pub fn clock(&self, time: Millis) -> String {
+        format!("{:.1} s", time.saturating_sub(self.start) as f64 / 1000.0)
+    }
+}
+
+fn first_accepted(accepted: &[&Accepted]) -> BTreeMap<Hash, Span> {
+    let mut first = BTreeMap::new();
+    for Accepted { hash, span, .. } in accepted {
+        let first: &mut Span = first.entry(*hash).or_insert(*span);
+        *first = Span { start: first.start.min(span.start), end: first.end.min(span.end) };
+    }
+    first
+}

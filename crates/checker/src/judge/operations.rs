@@ -1,0 +1,146 @@
+//! Promises 1, 2 and 4 for each write and each read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sectionstore_protocol::client::{self, Confirmed};
+use sectionstore_protocol::history;
+use sectionstore_protocol::wire::Confirmation;
+
+use super::chains::Chains;
+use super::copies::{copies, is_excused};
+use super::facts::Facts;
+use super::section::Section;
+use super::{Check, HOLDERS, RECEIPTS, Verdict};
+use crate::content;
+use crate::record::{Acknowledgment, Answer, Event, Kind, Millis, Proof, Read, Span, Written};
+
+pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
+    let writes = facts.events.iter().filter_map(|event| match event {
+        Event::Write(write) => Some(write),
+        _ => None,
+    });
+    let mut first_tried = BTreeMap::new();
+    for write in writes.clone() {
+        let first: &mut Millis = first_tried.entry(write.seed).or_insert(Millis::MAX);
+        *first = write.span.start.min(*first);
+    }
+    let mut nonces = BTreeSet::new();
+    for write in writes {
+        let name = format!("the write of {}", name(facts, write.seed, write.span));
+        let mut violate = |check, what| verdict.violate(check, format!("{name}: {what}"));
+        match &write.outcome {
+            Ok(Acknowledgment::Proof(proof)) => match chains.sections.get(&proof.head) {
+                Some(section) => {
+                    let stored = Span { start: first_tried[&write.seed], ..write.span };
+                    check_receipts(facts, section, write, proof, stored, &mut violate);
+                    check_confirmation(facts, section, proof, &mut violate);
+                    let superseded = chains.life(section).end;
+                    if superseded.saturating_add(facts.skew) < write.span.start {
+                        let when = facts.clock(superseded);
+                        violate(Check::Currency, format!("its generation had ended at {when}"));
+                    }
+                    if !nonces.insert(proof.receipt.nonce) {
+                        violate(Check::Currency, "its nonce is not fresh".into());
+                    }
+                }
+                None => violate(Check::Currency, "its generation is in no chain".into()),
+            },
+            Err(error) if write.due => violate(Check::Recovery, error.clone()),
+            Ok(Acknowledgment::Link) | Err(_) => {}
+        }
+    }
+    for event in facts.events {
+        if let Event::Read(read) = event {
+            check_read(facts, chains, read, verdict);
+        }
+    }
+}
+
+fn name(facts: &Facts, seed: u64, span: Span) -> String {
+    let chunk = content::address(seed);
+    format!("{chunk} from {} to {}", facts.clock(span.start), facts.clock(span.end))
+}
+
+/// Whoever has the chunk got it during `stored`.
+fn check_receipts(
+    facts: &Facts,
+    section: &Section,
+    write: &Written,
+    proof: &Proof,
+    stored: Span,
+    violate: &mut impl FnMut(Check, String),
+) {
+    let chunk = content::address(write.seed);
+    let holders = section.closest(&chunk);
+    let signed = holders.iter().take(HOLDERS).filter(|holder| {
+        let (key, signature) = (section.members[holder].key, proof.holders.get(holder));
+        signature.is_some_and(|signature| facts.network.verify(&key, &proof.receipt, signature))
+    });
+    let signed: Vec<_> = signed.collect();
+    if proof.receipt.address != chunk || !section.prefix.covers(&chunk) {
+        violate(Check::Receipts, "its proof is for another chunk or section".into());
+    } else if signed.len() < RECEIPTS || holders.len() < HOLDERS {
+        violate(Check::Receipts, format!("only {} holders signed", signed.len()));
+    }
+    for fault in facts.throughout(stored).filter(|fault| fault.kind == Kind::StalledDisk) {
+        if let Some(holder) = signed.iter().find(|holder| fault.nodes.contains(holder)) {
+            violate(Check::Durability, format!("{holder} signed while no sync returned"));
+        }
+    }
+}
+
+fn check_confirmation(
+    facts: &Facts,
+    section: &Section,
+    proof: &Proof,
+    violate: &mut impl FnMut(Check, String),
+) {
+    // Only to learn which nonce these covers hash to.
+    let any = history::Section::genesis(&facts.network);
+    let round =
+        Confirmed { section: any, covers: proof.covers.clone(), signatures: BTreeMap::new() };
+    let statement = Confirmation { slot: section.slot, nonce: round.statement().nonce };
+    let signers = section.signers(&facts.network, &statement, &proof.elders).len();
+    if signers < section.quorum() {
+        violate(Check::Currency, format!("{signers} of {} elders confirmed", section.seats.len()));
+    }
+    if !proof.covers.contains(&client::Proof::digest(&proof.receipt, &proof.holders)) {
+        violate(Check::Currency, "its confirmation may be older than its receipts".into());
+    }
+    if section.is_sealed {
+        violate(Check::Currency, "its section had sealed".into());
+    }
+}
+
+fn check_read(facts: &Facts, chains: &Chains, read: &Read, verdict: &mut Verdict) {
+    let saved = facts.saved.get(&read.seed).filter(|w| w.span.end + facts.skew < read.span.start);
+    let (check, what) = match &read.answer {
+        Answer::Bytes { hash, length, cut } => {
+            let mut bytes = content::bytes(read.seed);
+            if let Some(range) = &read.range {
+                bytes = bytes.slice(range.start as usize..range.end as usize);
+            }
+            if *cut {
+                bytes.truncate(*length);
+            }
+            if content::hash(&bytes) == *hash {
+                return;
+            }
+            (Check::Bytes, format!("{length} wrong bytes"))
+        }
+        Answer::NotFound if saved.is_some() => (Check::Denial, "not found, but saved".into()),
+        Answer::Error(error) if read.due => (Check::Survival, error.clone()),
+        Answer::NotFound | Answer::Error(_) => return,
+    };
+    let is_lost = |write: &Written| {
+        let chunk = content::address(write.seed);
+        let last = facts.censuses.values().next_back();
+        last.is_some_and(|census| copies(facts, census, &chunk) == 0)
+            && is_excused(facts, chains, write)
+    };
+    if check != Check::Bytes && saved.is_some_and(|write| is_lost(write)) {
+        return verdict.count("OUTSIDE THE ASSUMPTIONS: reads of chunks that were lost", 1);
+    }
+    let name = name(facts, read.seed, read.span);
+    verdict.violate(check, format!("the read of {name}: {what}"));
+}

@@ -1,0 +1,66 @@
+//! All that a network is started from: the founder's folder, the invites, the ticket and a grant.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use sectionstore_protocol::{Grant, Invite, Network, Ticket};
+
+use crate::content::CHUNK_KIB;
+use crate::shell::output;
+
+/// With 7 elders, at most two from each zone sit, so the loss of one zone leaves a quorum.
+pub(crate) const ZONES: usize = 5;
+/// Joins that are aimed at one section need many addresses to choose from.
+const INVITES_PER_ZONE: usize = 1000;
+
+/// Small sections, so that 200 nodes make a dozen of them.
+pub const PARAMETERS: &str = "--elders 7 --split-at 12 --merge-at 10";
+
+/// A founded network. To use it on other machines, copy its folder there.
+pub struct Kit {
+    pub(crate) dir: PathBuf,
+    pub(crate) network: Network,
+    pub(crate) ticket: Ticket,
+    pub(crate) grant: Grant,
+    /// The invite at `i` is for zone `i % ZONES`. The founder is in zone 0.
+    pub(crate) invites: Vec<Invite>,
+}
+
+impl Kit {
+    /// Founds a network in `dir`, with `parameters` for `steward init`.
+    pub fn found(binary: &Path, dir: &Path, founder: SocketAddr, parameters: &str) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        let binary = fs::canonicalize(binary).with_context(|| format!("no binary {binary:?}"))?;
+        let steward = |line: &str| {
+            let words = line.split_whitespace();
+            output(Command::new(&binary).current_dir(dir).arg("steward").args(words))
+        };
+        let init =
+            format!("init --address {founder} --zone 0 --chunk-kib {CHUNK_KIB} {parameters}");
+        fs::write(dir.join("ticket"), steward(&init)?)?;
+        fs::write(dir.join("grant"), steward("grant")?)?;
+        let zones =
+            (0..ZONES).map(|z| steward(&format!("invite -n {INVITES_PER_ZONE} --zone {z}")));
+        let zones = zones.collect::<Result<Vec<_>>>()?;
+        let mut zones: Vec<_> = zones.iter().map(|zone| zone.lines()).collect();
+        let in_turn: Vec<_> = (0..).map_while(|i| zones[i % ZONES].next()).collect();
+        fs::write(dir.join("invites"), in_turn.join("\n"))?;
+        Self::open(dir)
+    }
+
+    /// The network that was founded in `dir`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let read = |name| fs::read_to_string(dir.join(name)).context("that folder is no kit");
+        let ticket: Ticket = read("ticket")?.trim().parse()?;
+        Ok(Self {
+            dir: dir.into(),
+            network: Network::new(ticket.genesis.clone())?,
+            ticket,
+            grant: read("grant")?.trim().parse()?,
+            invites: read("invites")?.lines().map(str::parse).collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,159 @@
+//! One machine's share of a run on several, where the faults are done from outside.
+//!
+//! Each command appends to the record in its `--out`, which must survive a power cut. The machines'
+//! clocks must agree to within the judge's `--skew-ms`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use sectionstore_client::Client;
+use tokio::runtime::Runtime;
+
+use crate::disks;
+use crate::fleet::{Fleet, Site};
+use crate::gateway::Gateway;
+use crate::kit::Kit;
+use crate::load::{CLIENTS, Load};
+use crate::observer::Observer;
+use crate::record::{Event, Fault, Kind, Recorder, Span, now};
+
+const TICK: Duration = Duration::from_millis(200);
+
+/// Which nodes one machine runs.
+#[derive(Debug, clap::Args)]
+pub struct Host {
+    /// The `sectionstore` binary to check
+    #[arg(long)]
+    binary: PathBuf,
+    /// The folder from `checker found`
+    #[arg(long)]
+    kit: PathBuf,
+    /// The folder for the record and the logs
+    #[arg(long)]
+    out: PathBuf,
+    /// The folder for the nodes' disks
+    #[arg(long)]
+    data: PathBuf,
+    /// Where other machines reach this one
+    #[arg(long)]
+    ip: IpAddr,
+    /// The first node's port
+    #[arg(long, default_value_t = 10_000)]
+    port: u16,
+    /// The number of the first node. Node 0 is the founder
+    #[arg(long)]
+    first: usize,
+    /// How many nodes
+    #[arg(long)]
+    count: usize,
+}
+
+impl Host {
+    /// Runs the nodes until they end. Running it again is recorded as the end of a power cut.
+    pub fn run(self) -> Result<()> {
+        let Self { binary, kit, out, data, ip, port: first_port, first, count } = self;
+        let recorder = Recorder::open(&out)?;
+        let is_back = out.join("logs").exists();
+        let site = Site { binary, data, out, ip, first_port, own_disks: false, faketime: None };
+        let mut fleet = Fleet::new(site, Arc::new(Kit::open(&kit)?), recorder.clone())?;
+        (first..first + count).try_for_each(|index| fleet.add(index))?;
+        if is_back {
+            note(&recorder);
+        }
+        while fleet.running().count() > 0 {
+            sleep(TICK);
+            fleet.reap()?;
+        }
+        Ok(())
+    }
+}
+
+/// The load of a run on several machines.
+#[derive(Debug, clap::Args)]
+pub struct Clients {
+    /// The `sectionstore` binary, for the gateway
+    #[arg(long)]
+    binary: PathBuf,
+    /// The folder from `checker found`
+    #[arg(long)]
+    kit: PathBuf,
+    /// The folder for the record and the gateway's log
+    #[arg(long)]
+    out: PathBuf,
+    /// Start once there are this many adults
+    #[arg(long)]
+    nodes: usize,
+    /// How long the load lasts. The faults must stop within this time
+    #[arg(long)]
+    seconds: u64,
+    /// How long to wait after that, before all that was saved is read back. Take the census first
+    #[arg(long, default_value_t = 180)]
+    calm: u64,
+    /// Operations each second. Three in ten are writes
+    #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Decides the operations
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+impl Clients {
+    /// Loads the network and follows its history.
+    pub fn run(self) -> Result<()> {
+        let (kit, recorder) = (Kit::open(&self.kit)?, Recorder::open(&self.out)?);
+        recorder.add(Event::Network { genesis: kit.ticket.genesis.clone(), must_reshape: false });
+        Runtime::new()?.block_on(async {
+            let client = Client::connect(&kit.ticket, None).await?;
+            let observer = Observer::start(client, kit.ticket.clone(), recorder.clone());
+            while observer.adults() < self.nodes {
+                tokio::time::sleep(TICK).await;
+            }
+            let (ticket, mut clients) = (observer.ticket(), Vec::new());
+            for _ in 0..CLIENTS {
+                clients.push(Client::connect(&ticket, None).await?);
+            }
+            let gateway = Gateway::start(&self.binary, &self.out, &ticket, &kit.grant)?;
+            let load = Load::new(clients, gateway, kit.grant, recorder, self.seed);
+            eprintln!("the load starts, on {} sections", observer.sections().len());
+            load.start(self.rate, observer.clone());
+            tokio::time::sleep(Duration::from_secs(self.seconds)).await;
+            load.stop();
+            tokio::time::sleep(Duration::from_secs(self.calm)).await;
+            load.drain().await;
+            load.sweep(true).await;
+            load.probe().await;
+            observer.finish().await;
+            Ok(())
+        })
+    }
+}
+
+/// Records that a fault from outside has just ended.
+pub fn fault_ended(out: &Path) -> Result<()> {
+    Recorder::open(out).map(|recorder| note(&recorder))
+}
+
+fn note(recorder: &Recorder) {
+    let (id, span, none) = (fastrand::u64(..), Span::since(now()), BTreeSet::new);
+    recorder.add(Event::Fault(Fault {
+        id,
+        kind: Kind::Outside,
+        nodes: none(),
+        chunks: none(),
+        span,
+    }));
+    recorder.add(Event::Undone(id, span));
+}
+
+/// Records what is on the disks in `data`.
+pub fn census(out: &Path, data: &Path, round: u32) -> Result<()> {
+    let disks = fs::read_dir(data)?.map(|disk| Ok(disk?.path().join("node")));
+    let census = disks::census(round, disks.collect::<Result<Vec<_>>>()?)?;
+    Recorder::open(out).map(|recorder| recorder.add(Event::Census(census)))
+}

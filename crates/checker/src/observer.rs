@@ -1,0 +1,172 @@
+//! A client that no fault is aimed at. It keeps the map, and fetches each entry while some node
+//! still has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use sectionstore_client::Client;
+use sectionstore_protocol::history::{Change, Entry, Section};
+use sectionstore_protocol::wire::{Call, Request, Response};
+use sectionstore_protocol::{Hash, Prefix, Ticket};
+use tokio::time::{sleep, timeout};
+
+use crate::lock;
+use crate::record::{Event, Recorder, now};
+
+const POLL: Duration = Duration::from_millis(500);
+/// How long one silent node may hold up a look at all the others.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Members that are asked for an entry at once.
+const ASKED: usize = 4;
+/// Enough to have asked every member, nearly for certain.
+const LAST_TRIES: usize = 40;
+/// Enough that some survive any fault.
+const TICKET_PEERS: usize = 16;
+
+#[derive(Clone)]
+pub struct Observer {
+    client: Client,
+    recorder: Recorder,
+    seen: Arc<Mutex<Seen>>,
+}
+
+struct Seen {
+    sections: Vec<Section>,
+    ticket: Ticket,
+    fetched: BTreeSet<Hash>,
+    wanted: BTreeMap<Hash, Prefix>,
+    /// How far the record has been searched for accepted entries.
+    events: usize,
+}
+
+impl Observer {
+    pub fn start(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
+        let (fetched, wanted) = (BTreeSet::from([client.network().id()]), BTreeMap::new());
+        let seen = Seen { sections: Vec::new(), ticket, fetched, wanted, events: 0 };
+        let observer = Self { client, recorder, seen: Arc::new(Mutex::new(seen)) };
+        let (mapper, fetcher) = (observer.clone(), observer.clone());
+        tokio::spawn(async move {
+            while mapper.look().await.is_ok() {
+                sleep(POLL).await;
+            }
+        });
+        tokio::spawn(async move {
+            loop {
+                fetcher.fetch().await;
+                sleep(POLL).await;
+            }
+        });
+        observer
+    }
+
+    /// The latest that was seen of each section.
+    pub fn sections(&self) -> Vec<Section> {
+        lock(&self.seen).sections.clone()
+    }
+
+    /// How many adults those have.
+    pub fn adults(&self) -> usize {
+        let sections = self.sections();
+        sections.iter().flat_map(|section| section.adults()).collect::<BTreeMap<_, _>>().len()
+    }
+
+    /// A ticket that names adults of today.
+    pub fn ticket(&self) -> Ticket {
+        lock(&self.seen).ticket.clone()
+    }
+
+    /// Fails only once the client is closed.
+    async fn look(&self) -> Result<()> {
+        let map = self.client.map().await?;
+        // A section that does not answer now is asked again in a moment.
+        join_all(map.anchors().keys().map(|p| timeout(PATIENCE, self.client.locate(p.first()))))
+            .await;
+        let (map, book) = (self.client.map().await?, self.client.book().await?);
+        let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.clone());
+        let seen = &mut *lock(&self.seen);
+        seen.sections = sections.collect();
+        let adults = seen.sections.iter().flat_map(|section| section.adults());
+        let peers = adults.filter_map(|(_, adult)| Some(book.get(&adult.key)?.peer.clone()));
+        let mut peers: Vec<_> = peers.collect();
+        fastrand::shuffle(&mut peers);
+        peers.truncate(TICKET_PEERS);
+        if !peers.is_empty() {
+            seen.ticket.peers = peers;
+        }
+        Ok(())
+    }
+
+    /// Fetches what is still missing, and records up to when the history is complete.
+    pub async fn finish(&self) {
+        let time = now();
+        for _ in 0..LAST_TRIES {
+            sleep(POLL).await;
+            if self.fetch().await {
+                break;
+            }
+        }
+        self.recorder.add(Event::End(time));
+    }
+
+    /// Asks once for each entry that is known only by its hash, and says if there was none.
+    pub async fn fetch(&self) -> bool {
+        let wanted = self.wanted();
+        let pages = join_all(wanted.iter().map(|(hash, prefix)| self.page(*hash, *prefix))).await;
+        let seen = &mut *lock(&self.seen);
+        for entry in pages.into_iter().flatten().flatten() {
+            if seen.fetched.insert(entry.header().hash()) {
+                seen.wanted.insert(entry.header().parent, entry.header().authority.prefix);
+                if let Change::Absorb { sealed, .. } = &*entry.change {
+                    seen.wanted.insert(sealed.head(), sealed.prefix());
+                }
+                self.recorder.add(Event::Entry(entry));
+            }
+        }
+        wanted.is_empty()
+    }
+
+    fn wanted(&self) -> BTreeMap<Hash, Prefix> {
+        let seen = &mut *lock(&self.seen);
+        self.recorder.look(|events| {
+            for event in &events[seen.events..] {
+                if let Event::Accepted(accepted) = event {
+                    seen.wanted.insert(accepted.hash, accepted.prefix);
+                }
+            }
+            seen.events = events.len();
+        });
+        seen.wanted.extend(seen.sections.iter().map(|section| (section.head(), section.prefix())));
+        seen.wanted.retain(|hash, _| !seen.fetched.contains(hash));
+        seen.wanted.clone()
+    }
+
+    /// The entry `last` and a few before it, from the first member that has it.
+    async fn page(&self, last: Hash, prefix: Prefix) -> Option<Vec<Entry>> {
+        let mut members = Vec::new();
+        for section in self.sections().iter().filter(|section| section.prefix().overlaps(prefix)) {
+            members.extend(section.members.values().map(|member| (member.key, section.mark())));
+        }
+        fastrand::shuffle(&mut members);
+        let answers = stream::iter(members.into_iter().take(ASKED)).map(|(key, known)| {
+            let request = Request::Entries { last, max_bytes: 16 << 10 };
+            self.client.call(key, Call { known, request }, PATIENCE)
+        });
+        let mut answers = answers.buffer_unordered(ASKED);
+        while let Some(answer) = answers.next().await {
+            // A certificate is not part of the hash, so a liar could spoil a true entry's. Its
+            // signers are counted by the judge.
+            if let Ok(Response::Entries(page)) = answer.map(|reply| reply.response)
+                && page.first().is_some_and(|entry| entry.header().hash() == last)
+                && page.windows(2).all(|pair| pair[0].header().parent == pair[1].header().hash())
+                && page.iter().all(|entry| entry.verify(self.client.network()).is_ok())
+            {
+                return Some(page);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,268 @@
+//! What happened in a run: a file of [`Event`]s that only grows, and holds no verdict.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use sectionstore_protocol::history::Entry;
+use sectionstore_protocol::wire::Receipt;
+use sectionstore_protocol::{Address, Genesis, Hash, Prefix, PublicKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::lock;
+
+/// Milliseconds since 1970 on the checker's clock. The nodes' own clocks are never used.
+pub type Millis = u64;
+
+/// The checker's clock.
+pub fn now() -> Millis {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as Millis)
+}
+
+/// Two times between which something happened.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Span {
+    pub start: Millis,
+    pub end: Millis,
+}
+
+impl Span {
+    /// From `start` until now.
+    pub fn since(start: Millis) -> Self {
+        Self { start, end: now() }
+    }
+}
+
+/// One observation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Event {
+    /// With `must_reshape`, the run is worthless unless sections split, merge and hand over.
+    Network {
+        genesis: Genesis,
+        must_reshape: bool,
+    },
+    Write(Written),
+    Read(Read),
+    Accepted(Accepted),
+    /// An entry in full, from any node.
+    Entry(Entry),
+    Fault(Fault),
+    /// The fault with this id was undone.
+    Undone(u64, Span),
+    /// A node that runs the liars' binary has logged a lie.
+    Lied(Address),
+    /// A node, or a part of the checker, has failed by itself.
+    Crashed {
+        who: String,
+        at: Millis,
+        how: String,
+    },
+    Census(Census),
+    /// The run has come to its end. Entries that were accepted after this time were not fetched.
+    End(Millis),
+}
+
+/// A write of the chunk that `seed` makes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Written {
+    pub seed: u64,
+    pub span: Span,
+    /// The last try in a healed network, which must succeed.
+    pub due: bool,
+    /// After an error, the write may have been applied all the same.
+    pub outcome: Result<Acknowledgment, String>,
+}
+
+/// How a writer learnt that its chunk is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Acknowledgment {
+    /// From the library.
+    Proof(Box<Proof>),
+    /// From the gateway, which shows no proof.
+    Link,
+}
+
+/// The library's proof, without the section: the judge works that out from the history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Proof {
+    pub receipt: Receipt,
+    pub holders: BTreeMap<Address, Signature>,
+    /// The entry that made the confirmed generation, and which of its sections is meant.
+    pub head: (Hash, Prefix),
+    pub covers: Vec<Hash>,
+    pub elders: BTreeMap<u8, Signature>,
+}
+
+/// A read of the chunk that `seed` makes, which may never have been written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Read {
+    pub seed: u64,
+    pub range: Option<Range<u32>>,
+    pub by_gateway: bool,
+    pub span: Span,
+    /// The last try after the faults, which must succeed.
+    pub due: bool,
+    pub answer: Answer,
+}
+
+/// What a reader got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Answer {
+    /// With `cut`, these came and then an explicit error.
+    Bytes {
+        hash: Address,
+        length: usize,
+        cut: bool,
+    },
+    NotFound,
+    Error(String),
+}
+
+/// A node has logged that it accepted an entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Accepted {
+    pub node: Address,
+    pub prefix: Prefix,
+    pub generation: u64,
+    pub hash: Hash,
+    pub members: usize,
+    /// From the last look at the log that lacked the line, to the first that had it.
+    pub span: Span,
+}
+
+/// Something done to nodes. It is in force from the end of `span` until it is undone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Fault {
+    pub id: u64,
+    pub kind: Kind,
+    /// Its victims, or one side of a partition.
+    pub nodes: BTreeSet<Address>,
+    /// The chunks whose files it damaged.
+    pub chunks: BTreeSet<Address>,
+    pub span: Span,
+}
+
+/// What a fault does.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
+pub enum Kind {
+    /// A few nodes are killed, and come back with their disks
+    Kill,
+    /// A few nodes are stopped, and go on later
+    Pause,
+    /// A node comes back with a disk from earlier
+    OldDisk,
+    /// Up to three neighbours come back with empty disks
+    EmptyDisk,
+    /// A node is killed for good, and a new one joins
+    Replace,
+    /// So many new nodes join one section that it can split
+    Join,
+    /// So many leave one section that it must merge, and come back later
+    Leave,
+    /// A whole zone is killed, and comes back
+    Zone,
+    /// A whole section is killed, and comes back
+    Blackout,
+    /// More than f of a section's elders are killed, and come back
+    LostQuorum,
+    /// Some of a node's chunk files get a wrong byte, or lose their ends
+    Corruption,
+    /// Some nodes and clients are cut off from the rest
+    Partition,
+    /// The same, in one direction only
+    OneWay,
+    /// Packets to and from some nodes are lost
+    Loss,
+    /// Packets to some nodes come late, out of order, and some of them twice
+    Delay,
+    /// Wall clocks jump by seconds or years, either way
+    Clock,
+    /// The disks of some neighbours have no free byte
+    FullDisk,
+    /// Each sync and each opening of a file takes long
+    SlowDisk,
+    /// No sync returns
+    StalledDisk,
+    /// Nodes run the liars' binary from now on
+    #[value(skip)]
+    Liar,
+    /// Done from outside, on separate machines: a power cut, a partition
+    #[value(skip)]
+    Outside,
+}
+
+/// The disks of one machine's running nodes, after the faults have stopped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Census {
+    /// Censuses of one round, from several machines, are judged together.
+    pub round: u32,
+    pub span: Span,
+    pub disks: BTreeMap<Address, Disk>,
+}
+
+/// The chunk files of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Disk {
+    pub key: PublicKey,
+    /// Those whose bytes hash to their names.
+    pub sound: BTreeSet<Address>,
+    pub damaged: BTreeSet<Address>,
+}
+
+/// The events in a record's file.
+pub fn read(path: &Path) -> Result<Vec<Event>> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    let (mut rest, mut events) = (bytes.as_slice(), Vec::new());
+    while !rest.is_empty() {
+        let event;
+        (event, rest) = postcard::take_from_bytes(rest)
+            .with_context(|| format!("{path:?} is broken after {} events", events.len()))?;
+        events.push(event);
+    }
+    Ok(events)
+}
+
+/// Appends to a record. Each event is one write, so several processes can share a file.
+#[derive(Clone)]
+pub(crate) struct Recorder(Arc<Mutex<(File, Vec<Event>)>>);
+
+impl Recorder {
+    /// Opens the record in the folder `out`.
+    pub fn open(out: &Path) -> Result<Self> {
+        fs::create_dir_all(out)?;
+        let file = File::options().create(true).append(true).open(out.join("record"))?;
+        Ok(Self(Arc::new(Mutex::new((file, Vec::new())))))
+    }
+
+    /// A record with a hole could hide a violation, so this ends the process if it cannot write.
+    pub fn add(&self, event: Event) {
+        let (file, events) = &mut *lock(&self.0);
+        if let Err(error) = file.write_all(&sectionstore_protocol::codec::encode(&event)) {
+            eprintln!("cannot write the record: {error}");
+            std::process::abort();
+        }
+        events.push(event);
+    }
+
+    /// Looks at what this process has recorded.
+    pub fn look<T>(&self, look: impl FnOnce(&[Event]) -> T) -> T {
+        look(&lock(&self.0).1)
+    }
+}

@@ -1,0 +1,268 @@
+//! A whole run on one machine.
+//!
+//! The network grows, and then goes through rounds. In a round's *storm*, faults come and go under
+//! load. Then they are undone, and the disks are counted until the copies are in place or the three
+//! minutes are over. Then what was saved is read back, and every section must take writes. In every
+//! third round, some disks stay full and one section stays without a quorum until all that is done.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use sectionstore_client::Client;
+use sectionstore_protocol::Ticket;
+use tokio::runtime::{Handle, Runtime};
+
+use crate::faults::Faults;
+use crate::faults::wire::{self, Ports, Wire};
+use crate::fleet::{Fleet, Site, free_port};
+use crate::gateway::Gateway;
+use crate::judge::{self, REPAIR_MS};
+use crate::kit::{self, Kit};
+use crate::load::{CLIENTS, Load};
+use crate::observer::Observer;
+use crate::record::{Event, Kind, Millis, Recorder, now};
+use crate::{disks, shell};
+
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+const TICK: Duration = Duration::from_millis(200);
+/// Nodes that join at once while the network grows.
+const WAVE: usize = 32;
+/// How long a wave may take on a slow machine.
+const WAVE_MS: Millis = 360_000;
+/// A fault lasts from less than it takes to notice it, to well beyond a removal.
+const FAULT_MS: std::ops::Range<Millis> = 1000..45_000;
+const BETWEEN_CENSUSES: Duration = Duration::from_secs(2);
+
+/// What to run.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Options {
+    /// The `sectionstore` binary to check
+    #[arg(long, default_value = "target/release/sectionstore")]
+    pub binary: PathBuf,
+    /// A new folder for the record and the logs
+    #[arg(long)]
+    pub out: PathBuf,
+    /// Decides the load, and the kinds and times of the faults. The keys are new in every run
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Nodes to start with. Up to a quarter more join
+    #[arg(long, default_value_t = 210)]
+    pub nodes: usize,
+    /// Flags for `steward init`
+    #[arg(long, default_value = kit::PARAMETERS, allow_hyphen_values = true)]
+    pub parameters: String,
+    /// Storms, each followed by a calm and a census
+    #[arg(long, default_value_t = 4)]
+    pub rounds: u32,
+    /// The seconds of each storm
+    #[arg(long, default_value_t = 150)]
+    pub storm: u64,
+    /// The mean seconds between faults
+    #[arg(long, default_value_t = 2.5)]
+    pub gap: f64,
+    /// Operations each second. Three in ten are writes
+    #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The kinds of fault [default: all that can be done]
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<Kind>,
+    /// Run in namespaces, with a disk for each node. Partitions and all later kinds of fault need
+    /// this, and it needs Linux, root, nft, strace and libfaketime
+    #[arg(long)]
+    pub isolate: bool,
+    /// Where libfaketime is
+    #[arg(long, default_value_t = format!(
+        "/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH))]
+    pub faketime: String,
+    /// The kinds of liar, which take over nodes in turn
+    #[arg(long, value_delimiter = ',')]
+    pub liars: Vec<String>,
+    /// How many nodes lie, of at most a fifth [default: a tenth]
+    #[arg(long)]
+    pub liar_count: Option<usize>,
+    /// The binary that takes `KIND node ...`
+    #[arg(long, default_value = "target/release/liar")]
+    pub liar_binary: PathBuf,
+}
+
+impl Options {
+    fn kinds(&self) -> Result<Vec<Kind>> {
+        let is_possible = |kind: &Kind| self.isolate || !kind.needs_isolation();
+        ensure!(self.faults.iter().all(is_possible), "some of those faults need --isolate");
+        let is_chosen = |kind: &Kind| self.faults.is_empty() || self.faults.contains(kind);
+        Ok(Kind::value_variants().iter().copied().filter(is_possible).filter(is_chosen).collect())
+    }
+}
+
+struct Run<'a> {
+    options: &'a Options,
+    kinds: Vec<Kind>,
+    /// The kinds that have yet to get their turn.
+    deck: Vec<Kind>,
+    rng: fastrand::Rng,
+    faults: Faults,
+    load: Arc<Load>,
+    observer: Observer,
+    recorder: Recorder,
+}
+
+/// Makes the record `record` in the folder `options.out`. With `options.isolate`, the process must
+/// be in new namespaces for the network and for mounts.
+pub fn run(options: &Options) -> Result<()> {
+    ensure!(!options.out.join("record").exists(), "{:?} has a record already", options.out);
+    if options.isolate {
+        shell::output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
+    }
+    let data = tempfile::Builder::new().prefix("sectionstore-checker-").tempdir()?;
+    if options.isolate {
+        shell::output(Command::new("mount").args(["-t", "tmpfs", "data"]).arg(data.path()))?;
+    }
+    let runtime = Runtime::new()?;
+    let _entered = runtime.enter();
+    let result = Run::start(options, data.path().into()).and_then(Run::rounds);
+    if options.isolate {
+        shell::output(Command::new("umount").arg("--lazy").arg(data.path()))?;
+    }
+    result
+}
+
+impl<'a> Run<'a> {
+    fn start(options: &'a Options, data: PathBuf) -> Result<Self> {
+        let (kinds, recorder) = (options.kinds()?, Recorder::open(&options.out)?);
+        // Below the ports that the system hands out, so that a killed node's stays free.
+        let first_port = free_port(LOOPBACK, 10_000 + fastrand::u16(..40) * 500)?;
+        let founder = (LOOPBACK, first_port).into();
+        let kit = Kit::found(&options.binary, &data.join("kit"), founder, &options.parameters)?;
+        let kit = Arc::new(kit);
+        let reshapes = [Kind::Join, Kind::Leave].iter().all(|kind| kinds.contains(kind));
+        let must_reshape = reshapes && options.nodes >= 200;
+        recorder.add(Event::Network { genesis: kit.ticket.genesis.clone(), must_reshape });
+
+        let faketime = kinds.contains(&Kind::Clock).then(|| PathBuf::from(&options.faketime));
+        ensure!(faketime.iter().all(|library| library.exists()), "no {}", options.faketime);
+        let script = data.join("rules");
+        let (binary, out, own_disks) =
+            (options.binary.clone(), options.out.clone(), options.isolate);
+        let site = Site { binary, data, out, ip: LOOPBACK, first_port, own_disks, faketime };
+        let mut fleet = Fleet::new(site, kit.clone(), recorder.clone())?;
+        let (client, spared) = connect(options, &kit.ticket)?;
+        let observer = Observer::start(client, kit.ticket.clone(), recorder.clone());
+        grow(&mut fleet, &observer, options.nodes)?;
+
+        let ticket = observer.ticket();
+        let clients = (0..CLIENTS).map(|_| connect(options, &ticket));
+        let (clients, ports) = clients.collect::<Result<(Vec<_>, Vec<_>)>>()?;
+        let gateway = Gateway::start(&options.binary, &options.out, &ticket, &kit.grant)?;
+        let mut rng = fastrand::Rng::with_seed(options.seed);
+        let load = Load::new(clients, gateway, kit.grant.clone(), recorder.clone(), rng.u64(..));
+        let (wire, seed) = (Wire::new(spared, script), rng.u64(..));
+        let faults = Faults::new(fleet, wire, ports, observer.clone(), recorder.clone(), seed);
+        Ok(Self { options, kinds, deck: Vec::new(), rng, faults, load, observer, recorder })
+    }
+
+    fn rounds(mut self) -> Result<()> {
+        let (options, runtime) = (self.options, Handle::current());
+        if !options.liars.is_empty() {
+            let count = options.liar_count.unwrap_or(options.nodes / 10);
+            self.faults.plant_liars(&options.liar_binary, &options.liars, count)?;
+        }
+        for round in 1..=options.rounds {
+            let is_last = round == options.rounds;
+            self.load.start(options.rate, self.observer.clone());
+            self.storm()?;
+            self.load.stop();
+            let lasts = round % 3 == 0 && !is_last;
+            for kind in [Kind::FullDisk, Kind::LostQuorum] {
+                if lasts && self.kinds.contains(&kind) {
+                    self.faults.inject(kind, Millis::MAX)?;
+                }
+            }
+            let calm = self.calm(round)?;
+            eprintln!("round {round}: the census was {} s after the last fault", calm / 1000);
+            runtime.block_on(self.load.drain());
+            runtime.block_on(self.load.sweep(is_last));
+            if !lasts {
+                runtime.block_on(self.load.probe());
+            }
+            self.faults.undo(Millis::MAX)?;
+        }
+        runtime.block_on(self.observer.finish());
+        Ok(())
+    }
+
+    /// Deals the kinds like cards, so that each gets its turn.
+    fn storm(&mut self) -> Result<()> {
+        let end = now() + self.options.storm * 1000;
+        let mut next = now();
+        while now() < end {
+            if now() >= next {
+                if self.deck.is_empty() {
+                    self.deck.clone_from(&self.kinds);
+                    self.rng.shuffle(&mut self.deck);
+                }
+                let until = now() + self.rng.u64(FAULT_MS);
+                let has_room = self.faults.fleet.running().count() < self.options.nodes * 5 / 4;
+                if let Some(kind) = self.deck.pop().filter(|kind| *kind != Kind::Join || has_room) {
+                    self.faults.inject(kind, until)?;
+                }
+                next += (self.rng.f64() * self.options.gap * 2000.0) as Millis;
+            }
+            self.faults.undo(now())?;
+            sleep(TICK);
+        }
+        self.faults.undo(Millis::MAX)
+    }
+
+    /// Records the first census that the judge is content with, or else the last that is in time.
+    /// Gives its time after the last fault.
+    fn calm(&mut self, round: u32) -> Result<Millis> {
+        let since = now();
+        loop {
+            let start = now();
+            sleep(BETWEEN_CENSUSES);
+            self.faults.fleet.reap()?;
+            let census = disks::census(round, self.faults.fleet.running().map(|(_, n)| n.dir()))?;
+            Handle::current().block_on(self.observer.fetch());
+            let is_settled = self.recorder.look(|events| judge::is_settled(events, &census));
+            if is_settled || now() + 2 * (now() - start) > since + REPAIR_MS {
+                let calm = census.span.end - since;
+                self.recorder.add(Event::Census(census));
+                return Ok(calm);
+            }
+        }
+    }
+}
+
+fn connect(options: &Options, ticket: &Ticket) -> Result<(Client, Ports)> {
+    Handle::current().block_on(async {
+        if options.isolate {
+            wire::connect(ticket).await
+        } else {
+            Ok((Client::connect(ticket, None).await?, Ports::new()))
+        }
+    })
+}
+
+fn grow(fleet: &mut Fleet, observer: &Observer, nodes: usize) -> Result<()> {
+    for first in (0..nodes).step_by(WAVE) {
+        fleet.ticket = observer.ticket();
+        (first..nodes.min(first + WAVE)).try_for_each(|index| fleet.add(index))?;
+        let deadline = now() + WAVE_MS;
+        while !fleet.nodes.values().all(|node| node.stands_as("Adult") || node.stands_as("Elder"))
+            || observer.adults() < fleet.nodes.len()
+        {
+            fleet.reap()?;
+            ensure!(fleet.running().count() == fleet.nodes.len(), "a node has ended: see its log");
+            ensure!(now() < deadline, "the first {} nodes do not all become adults", first + WAVE);
+            sleep(TICK);
+        }
+    }
+    eprintln!("{nodes} nodes are adults, in {} sections", observer.sections().len());
+    Ok(())
+}
