@@ -320,9 +320,7 @@ impl Chaos {
         for (_, undo) in self.undo.drain(..) {
             undo(&mut self.world);
         }
-        let mut staying = self.world.nodes();
-        staying.retain(|node| !self.leaving.contains(node));
-        staying.into_iter().for_each(|node| self.world.rescue_if_lost(node));
+        self.world.nodes().into_iter().for_each(|node| self.world.rescue_if_lost(node));
         self.expose_damage();
         self.world.tell(format_args!("the faults have stopped"));
         let start = self.world.now();
