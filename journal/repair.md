@@ -64,6 +64,8 @@ have. So a node that starts with chunks also waits for the section's recent depa
   catches a trickler in 20 s where it used to pass.
 - **Too many neighbours hid a liar** (seed 129). Five nodes that held a half alone counted the whole other half as
   neighbours, because each left itself out of the count, and so they seldom visited each other.
+- **Challenges were spent on neighbours that claim nothing** (seed 1046). A corrupting holder went 180 s without one. Now
+  such a turn goes to a random claimant, and the check of a written chunk ends in a challenge.
 - **A jump of the clock rested a source for a day** (read from the code, after seed 278 left a newcomer stuck). The time that a transfer took is now capped.
 - **Surveys of many steps seldom ended under 5% loss** (seed 10). Each lost list cost 90 s and the whole pass. A small share
   is now listed in one step, with a timeout that fits its length.

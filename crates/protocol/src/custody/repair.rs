@@ -10,7 +10,7 @@ use super::messages::Doubt;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
 use super::scrub::Scrubber;
 use super::shelf::Shelf;
-use super::spread::Spreader;
+use super::spread::{Checked, Spreader};
 use super::survey::{Progress, Surveys};
 use super::sweep::Sweeper;
 use super::watch::{Challenges, Probes};
@@ -256,8 +256,12 @@ impl Repair {
                 self.stir(cx.now);
             }
         } else if self.spreader.callee(id).is_some() {
-            let refused = self.spreader.handle_reply(cx.now, neighbours, (id, result)).err();
-            return refused.map(|chunk| Report::Refuses { holder: callee, chunk });
+            match self.spreader.handle_reply(cx.now, neighbours, (id, result))? {
+                Checked::Claims(chunk) => {
+                    self.challenges.start(cx, &shelf.catalog, neighbours, nonces, (callee, chunk));
+                }
+                Checked::Refuses(chunk) => return Some(Report::Refuses { holder: callee, chunk }),
+            }
         } else if self.surveys.callee(id).is_some() {
             let progress =
                 self.surveys.handle_reply(cx, &mut shelf.catalog, neighbours, callee, result);
@@ -335,8 +339,17 @@ impl Repair {
         if let Some(address) = next.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }
-        let failing = close.filter(|(_, neighbour)| neighbour.failing).map(|(address, _)| *address);
-        for address in next.into_iter().chain(failing).collect::<Vec<_>>() {
+        let failing =
+            close.clone().filter(|(_, neighbour)| neighbour.failing).map(|(address, _)| *address);
+        // The one that is visited, over the same connection; but a turn is not wasted on one that
+        // claims nothing.
+        let known = shelf.catalog.under(self.neighbours.share().prefix(), None);
+        let claims = known.fold(0, |flags, (_, known)| flags | known.claims);
+        let claimants: Vec<_> =
+            close.filter(|(_, n)| n.flag & claims != 0).map(|(a, _)| *a).collect();
+        let visited = next.filter(|address| claimants.contains(address));
+        let challenged = visited.or_else(|| self.nonces.rng().choice(claimants));
+        for address in challenged.into_iter().chain(failing).collect::<Vec<_>>() {
             let Self { challenges, neighbours, nonces, .. } = self;
             challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }

@@ -27,6 +27,13 @@ enum Errand {
     Check(Address, bool),
 }
 
+/// What the check of a holder has shown about a chunk.
+pub enum Checked {
+    /// It gives a receipt. Whether it can produce the chunk is for a challenge to say.
+    Claims(Address),
+    Refuses(Address),
+}
+
 #[derive(Debug, Default)]
 pub struct Spreader {
     /// Each with whether a writer brought it.
@@ -103,24 +110,26 @@ impl Spreader {
         self.calls.get(&id).map(|(address, _)| *address)
     }
 
-    /// Gives the chunk as an error if the callee is its holder and will not store it.
     pub fn handle_reply(
         &mut self,
         now: Time,
         neighbours: &mut Neighbours,
         (id, result): (CallId, CallResult),
-    ) -> Result<(), Address> {
-        let Some((callee, errand)) = self.calls.remove(&id) else { return Ok(()) };
+    ) -> Option<Checked> {
+        let (callee, errand) = self.calls.remove(&id)?;
         match (errand, said(result)) {
             (Errand::Offer, Ok(wire::Response::Custody(Response::Noted { full }))) => {
                 neighbours.note(&callee, |neighbour| neighbour.full = full);
             }
-            (Errand::Offer, _) | (_, Ok(wire::Response::Receipt(_))) => {}
+            (Errand::Offer, _) => {}
+            (Errand::Check(chunk, _), Ok(wire::Response::Receipt(_))) => {
+                return Some(Checked::Claims(chunk));
+            }
             (Errand::Check(chunk, false), _) => {
                 self.rechecks.entry(callee).or_insert((now + CHECK_AFTER, chunk));
             }
-            (Errand::Check(chunk, true), _) => return Err(chunk),
+            (Errand::Check(chunk, true), _) => return Some(Checked::Refuses(chunk)),
         }
-        Ok(())
+        None
     }
 }

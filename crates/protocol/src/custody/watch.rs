@@ -135,11 +135,25 @@ impl Challenges {
         let known = catalog.under(neighbours.share().prefix(), None);
         let mut claimed = known.filter(|(_, known)| known.claims & neighbour.flag != 0);
         let count = claimed.clone().count();
-        if let Some((chunk, known)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
-            let stage = Stage::Read(sample(nonces, known.len));
-            self.ask(cx, neighbours, Challenge { neighbour: address, chunk: *chunk, stage });
+        if let Some((chunk, _)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
+            self.start(cx, catalog, neighbours, nonces, (address, *chunk));
         } else {
             neighbours.note(&address, |neighbour| neighbour.failing = false);
+        }
+    }
+
+    /// Challenges the neighbour's claim to a chunk in the catalog.
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        catalog: &Catalog,
+        neighbours: &Neighbours,
+        nonces: &mut Nonces,
+        (neighbour, chunk): (Address, Address),
+    ) {
+        if let Some(known) = catalog.get(&chunk) {
+            let stage = Stage::Read(sample(nonces, known.len));
+            self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
         }
     }
 
