@@ -336,6 +336,7 @@ impl Repair {
         let last = self.visit.1.as_ref().map(turn);
         let next = close.clone().map(|(a, _)| *a).min_by_key(|a| (Some(turn(a)) <= last, turn(a)));
         self.visit = (cx.now + VISIT_EVERY, next);
+        self.credulity = MAX_DOUBTS;
         if let Some(address) = next.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }
