@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use sectionstore_protocol::Prefix;
-use sectionstore_protocol::history::Change;
+use sectionstore_protocol::disk::Identity;
+use sectionstore_protocol::elder::{Message, Proposal};
+use sectionstore_protocol::history::{
+    Batch, Change, Draft, Generation, Join, Petition, Section, Wish,
+};
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::Notice;
-use sectionstore_sim::liar::{NeverReady, Silent};
+use sectionstore_protocol::wire::{Note, Notice};
+use sectionstore_protocol::{Network, Prefix, PublicKey, Zone};
+use sectionstore_sim::liar::{Liar, Lies, NeverReady, Silent};
 use sectionstore_sim::{Direction, Fate, HostId, Kind, World, millis, secs};
 
 use crate::words::*;
@@ -176,6 +180,60 @@ fn s16_the_best_candidates_never_say_ready() {
     await_removal(&mut world, &[dead]);
     assert_sound_elders(&mut world);
     assert!(candidates.iter().any(|node| root(&world).unfit.contains_key(&world.address(*node))));
+}
+
+/// An elder that is never ready, and has valid work for each slot as soon as that begins: its
+/// accomplice joins and leaves in turn.
+#[derive(Debug)]
+struct Busybody {
+    accomplice: Identity,
+    offered_after: Generation,
+}
+
+impl Busybody {
+    fn work(&self, network: &Network, section: &Section) -> Draft {
+        let (Identity { key, invite }, mut batch) = (&self.accomplice, Batch::default());
+        if let Some((address, member)) = section.member_with(&key.public()) {
+            batch.petitions.push(Petition::new(network, key, *address, member.since, Wish::Leave));
+        } else {
+            let zone = invite.zone.unwrap_or(Zone::Unknown);
+            batch.joins.push(Join::new(network, invite, key, zone, section.generation));
+        }
+        section.draft(network, Change::Batch(batch).into()).unwrap()
+    }
+}
+
+impl Liar for Busybody {
+    fn note(&mut self, cx: &mut Lies, _: PublicKey, mut note: Note) -> Option<Note> {
+        let section = cx.section?;
+        let work = self.work(cx.network, section);
+        if std::mem::replace(&mut self.offered_after, section.generation) < section.generation {
+            cx.notify_elders(&Notice::Consensus(Message::Work(work.clone())));
+        }
+        match &mut note.notice {
+            Notice::Ready(_) | Notice::Consensus(Message::Work(_)) => return None,
+            Notice::Consensus(Message::Proposal(own)) => {
+                *own = Proposal::new(cx.network, cx.key, own.round, work);
+            }
+            _ => {}
+        }
+        Some(note)
+    }
+}
+
+#[test]
+fn s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers() {
+    let mut world = one_section(16, 7, 16);
+    let (accomplice, sitting, start) = (adults(&world)[0], elders(&world), world.now());
+    world.kill(accomplice);
+    let accomplice = world.disk(accomplice).identity.clone();
+    world.corrupt(sitting[0], Busybody { accomplice, offered_after: 0 });
+    world.run_until("it fills slot after slot", secs(60), |w| w.history().since(start).len() > 8);
+
+    world.kill(sitting[1]);
+    await_removal(&mut world, &[sitting[1]]);
+    assert!(!world.is_elder(sitting[0]));
+    assert_works(&mut world);
 }
 
 /// Stops each at the first moment at which it says that it may be.

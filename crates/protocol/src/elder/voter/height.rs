@@ -2,7 +2,8 @@
 //!
 //! A height sleeps until there is a reason to run it, as Tendermint cannot stop once started. With
 //! work, the first proposer starts at once and its proposal wakes the rest. Any other elder gives it
-//! a grace, then starts and tells all of its work.
+//! a grace, then starts and tells all of its work. An elder with no work of its own is slow to start
+//! for that, so that one liar cannot set the pace.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +21,10 @@ use crate::{PublicKey, Time};
 const PAUSE: Duration = Duration::from_millis(200);
 /// Time for the first proposer to see the same work, sync its log and reach us.
 const GRACE: Duration = Duration::from_millis(400);
+/// How long after the quiet an elder starts for work that only another has. Reports and "ready" are
+/// good for one slot, and the agenda takes a second to say who holds it up. A liar can always make
+/// up valid work, and must not end each slot before that.
+const HEARSAY_WAITS: Duration = Duration::from_secs(1);
 /// How often a round's messages are sent again.
 const TICK: Duration = Duration::from_secs(1);
 /// After each run of this many ticks in one round, they come a [`TICK`] further apart...
@@ -154,7 +159,8 @@ impl Height {
     /// Does all that is due. Only this and [`Self::offer`] ever sign.
     pub fn advance(&mut self, cx: &mut Context, log: &mut Log, absent: &BTreeSet<PublicKey>) {
         if let Phase::Asleep(alarm) = &mut self.phase {
-            if self.inbox.calls_for_height(cx.section) {
+            let heeded = *alarm != Alarm::Off || self.quiet_until + HEARSAY_WAITS <= cx.now;
+            if self.inbox.calls_for_height(cx.section) || heeded && self.inbox.work.is_some() {
                 self.start(cx, log);
             } else {
                 if matches!(*alarm, Alarm::At(at) if at <= cx.now) {
@@ -174,6 +180,9 @@ impl Height {
     pub fn poll_timeout(&self) -> Option<Time> {
         match &self.phase {
             Phase::Asleep(Alarm::At(at)) => Some(*at),
+            Phase::Asleep(Alarm::Off) if self.inbox.work.is_some() => {
+                Some(self.quiet_until + HEARSAY_WAITS)
+            }
             Phase::Running(running) => {
                 let step = running.engine.deadlines().values().min().copied();
                 earliest([step, Some(running.next_tick)])

@@ -44,9 +44,10 @@ impl Inbox {
         Self { ballots, proposers, backlog, work: None, callers, proposals, polkas }
     }
 
-    /// Whether there is a reason to run the height that f liars could not have made up.
+    /// Whether there is a reason to run the height at once, which f liars have only in their turns.
     pub fn calls_for_height(&self, section: &Section) -> bool {
-        self.work.is_some() || self.callers.len() > section.authority.tolerated()
+        let proposed = self.proposals.get(&0).is_some_and(|first| !first.is_empty());
+        proposed && self.work.is_some() || self.callers.len() > section.authority.tolerated()
     }
 
     /// Takes a message for this slot from an elder, while the engine is in round `current`.
