@@ -63,6 +63,24 @@ adult had not fetched the chunk after 180 s, so there were only four true copies
 leave before anyone has fetched them. No promise depends on those entries, but an audit will find the hole.
 `sim sweep` counts them.
 
+## Found by reading, as an adversary
+
+A reviewer who wrote none of the code found these. Each test failed before its fix.
+
+**One elder could stop every handover.** Valid work from any elder started a height at once, and an elder with one
+accomplice can always make some up: a join, a leave, a join. Slots then lasted 150 ms, so the one-second tick that finds an
+elder "not ready" never came. A dead elder still had its seat 120 s and 600 entries later. Work that only another elder has
+now waits until the slot is 1.2 s old, unless it is that elder's turn to propose. Test:
+`s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers`. Such a liar can still add about an entry a
+second, and can undo a demotion, as the waits between admissions and promotions are policy and not validity.
+
+**A merged side took its history with it** (first seen in sweep seed 844). Its members left straight after the absorb, while
+the other side was still asking its own elders for the entries, so `audit` would have failed for ever. Now the absorbed
+members are asked first, and an elder takes no request to leave while it is filling a gap. It gives up after twelve failures
+in a row. Waiting for the history *before* the absorb was rejected without a trial: one lost entry would then stop a merge for
+good. Members that crash together just after the absorb can still leave a hole. Test:
+`the_history_of_an_absorbed_side_outlives_all_of_its_members`.
+
 ## In the simulator
 
 **A node was expected to find a network of strangers** (sweep seed 968). It came back after every node that it had ever

@@ -3,16 +3,19 @@
 //! A node joins, and catches up, from a proof and a snapshot. The entries that it skipped are
 //! fetched afterwards and without hurry, backwards from a hash that it trusts. The invariant is
 //! that each parent of a stored entry is either stored or a known gap.
+//!
+//! After a merge, only the absorbed side has its entries, and its members may all be leaving. So
+//! they are asked first, and an elder lets nobody go while it [is filling](Archive::is_filling).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::disk::{DiskOp, DiskResult, Done, Record};
-use crate::history::{Change, Entry};
+use crate::history::{Change, Entry, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
 use crate::map::Routes;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
-use crate::{Hash, Peer, Time};
+use crate::{Hash, Peer, PublicKey, Time};
 
 /// Most gaps are an entry or two, so pages start small and grow.
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;
@@ -26,7 +29,10 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(250);
 const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
 
+/// After this many failures in a row, the elders are not the only ones who are asked.
 const FAILURES_AMONG_ELDERS: u32 = 2;
+/// And after this many, which take some 15 s or more, nobody is kept from leaving.
+const FAILURES_TO_DESPAIR: u32 = 12;
 
 /// The work on one gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +46,8 @@ enum Task {
 #[derive(Debug)]
 pub struct Archive {
     gaps: BTreeSet<Hash>,
+    /// The members of the sides that have been absorbed since there was last no gap.
+    absorbed: BTreeSet<PublicKey>,
     task: Task,
     page_bytes: u32,
     failures: u32,
@@ -49,14 +57,30 @@ pub struct Archive {
 impl Archive {
     pub fn new(gaps: BTreeSet<Hash>) -> Self {
         let task = Task::Waiting(Time::default());
-        Self { gaps, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving: BTreeMap::new() }
+        let (absorbed, serving) = Default::default();
+        Self { gaps, absorbed, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving }
+    }
+
+    /// Whether entries are missing that there is still hope of.
+    pub fn is_filling(&self) -> bool {
+        !self.gaps.is_empty() && self.failures < FAILURES_TO_DESPAIR
     }
 
     /// The records that go with a new head, which came with its `entry` or without.
     pub fn extend(&mut self, head: Hash, entry: Option<&Entry>) -> Vec<Record> {
-        let gap = entry.map_or(Some(head), absorbed);
-        let gaps = gap.is_some_and(|gap| self.gaps.insert(gap)).then(|| self.gaps.clone());
+        let opened = match entry {
+            Some(entry) => absorbed(entry).is_some_and(|sealed| self.open_side(sealed)),
+            None => self.gaps.insert(head),
+        };
+        let gaps = opened.then(|| self.gaps.clone());
         entry.cloned().map(Record::Entry).into_iter().chain(gaps.map(Record::Gaps)).collect()
+    }
+
+    /// Notes the gap that an absorbed side makes, and says whether it is new.
+    fn open_side(&mut self, sealed: &Section) -> bool {
+        self.absorbed.extend(sealed.keys());
+        self.failures = 0;
+        self.gaps.insert(sealed.head())
     }
 
     pub fn serve(&mut self, cx: &mut Context, id: RequestId, last: Hash, max_bytes: u32) {
@@ -116,9 +140,11 @@ impl Archive {
     }
 
     /// An elder, to whom there may be a connection already. After a few failures anyone, as the
-    /// entries before a split are in other sections too.
+    /// entries before a split are in other sections too. An absorbed side gets every other try.
     fn source(&self, cx: &Context, routes: &Routes, rng: &mut fastrand::Rng) -> Option<Peer> {
+        let absorbed = &self.absorbed & &cx.section.keys();
         let mut peers: Vec<_> = match self.failures {
+            tries if tries % 2 == 0 && !absorbed.is_empty() => absorbed,
             0..FAILURES_AMONG_ELDERS => cx.section.authority.seats.iter().map(|s| s.key).collect(),
             _ => cx.section.keys(),
         }
@@ -162,7 +188,12 @@ impl Archive {
         self.gaps.remove(&gap);
         let parent = page.last().map(|oldest| oldest.header().parent);
         self.gaps.extend(parent.filter(|parent| *parent != cx.network.id()));
-        self.gaps.extend(page.iter().filter_map(absorbed));
+        for sealed in page.iter().filter_map(absorbed) {
+            self.open_side(sealed);
+        }
+        if self.gaps.is_empty() {
+            self.absorbed.clear();
+        }
         let records = page.into_iter().map(Record::Entry).chain([Record::Gaps(self.gaps.clone())]);
         cx.out.disk(DiskOp::Append(records.collect()));
         (self.task, self.failures) = (Task::Waiting(cx.now), 0);
@@ -175,10 +206,10 @@ impl Archive {
     }
 }
 
-/// The seal that `entry` absorbs, which is its second parent.
-fn absorbed(entry: &Entry) -> Option<Hash> {
+/// The side that `entry` absorbs, whose seal is its second parent.
+fn absorbed(entry: &Entry) -> Option<&Section> {
     match &*entry.change {
-        Change::Absorb { sealed, .. } => Some(sealed.head()),
+        Change::Absorb { sealed, .. } => Some(sealed),
         _ => None,
     }
 }

@@ -41,7 +41,7 @@ use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
 use crate::disk::{DiskOp, DiskResult, Record};
 use crate::elder::{Elder, Logged, Need, Senses};
-use crate::history::{Entry, Mark, Role, Section, Wish};
+use crate::history::{Entry, Mark, Petition, Role, Section, Wish};
 use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Routes;
@@ -222,6 +222,8 @@ impl Node {
         match note.notice {
             Notice::Ahead => {}
             Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
+            // The leaver may have the last copy of what is missing here. It will ask again.
+            Notice::Petition(Petition { wish: Wish::Leave, .. }) if self.archive.is_filling() => {}
             Notice::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.

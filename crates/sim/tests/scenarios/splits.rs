@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, Finding, Invalid, Report, Section};
+use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::Notice;
 use sectionstore_sim::{Kind, Setup, World, secs};
 
@@ -99,6 +100,7 @@ fn survives_an_unannounced_split(just_after: fn(&mut World)) {
     just_after(&mut world);
     world.calm_down();
 
+    assert_eq!(prefixes(&world).len(), 2);
     let joiner = world.add_node_under(new_side);
     world.run_until("the child admits a node", secs(10), |w| w.is_adult(joiner));
 }
@@ -227,4 +229,25 @@ fn nodes_that_return_together_find_a_section_that_has_turned_over() {
 
     away.iter().for_each(|node| world.restart(*node));
     world.run_until("they are back", secs(120), |w| away.iter().all(|node| w.is_adult(*node)));
+}
+
+#[test]
+fn the_history_of_an_absorbed_side_outlives_all_of_its_members() {
+    for seed in 0..4 {
+        let mut world = shaped(seed, &[("0", 12), ("1", 12)]);
+        let mut leavers = nodes_under(&world, prefix("1"));
+        leavers.iter().for_each(|node| world.leave(*node));
+        while !leavers.is_empty() {
+            let has_left = |w: &World, node| w.standing(node) == Some(Standing::Left);
+            world
+                .step_until("one has left", secs(120), |w| leavers.iter().any(|n| has_left(w, *n)));
+            let left: Vec<_> = leavers.extract_if(.., |node| has_left(&world, *node)).collect();
+            left.into_iter().for_each(|node| world.kill(node));
+        }
+        assert_eq!(prefixes(&world), [Prefix::ROOT]);
+        world.run_until("every node has the whole history", secs(300), |w| {
+            let mut entries = w.history().decisions().iter().map(|d| d.entry.header().hash());
+            entries.all(|hash| w.nodes().iter().all(|node| w.disk(*node).has_entry(&hash)))
+        });
+    }
 }
