@@ -1,6 +1,6 @@
 //! Stale maps, routes and checkpoints.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::client::Outcome;
 use sectionstore_protocol::map::{Lead, LookupError};
@@ -177,14 +177,16 @@ fn s20_a_thousand_stale_writers_get_small_corrections_and_no_echo() {
         let stats = world.client(client).stats();
         assert!((1..=3).contains(&stats.corrections), "{stats:?}");
     }
-    let mut unrefused = BTreeSet::new();
+    let (mut unrefused, mut receivers) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
     for Envelope { from, to, message, .. } in transfers.take() {
         if message.chunk_bytes() > 0 {
+            receivers.entry(from).or_default().insert(to);
             assert!(unrefused.insert((from, to)), "{from:?} sent {to:?} its chunk twice");
         } else if let Some(Response::Refused(_)) = message.response() {
             unrefused.remove(&(to, from));
         }
     }
+    assert!(receivers.values().all(|nodes| nodes.len() <= 10), "only old and new holders get it");
     assert_eq!(large.count(), 0);
 }
 
