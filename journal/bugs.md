@@ -81,6 +81,14 @@ in a row. Waiting for the history *before* the absorb was rejected without a tri
 good. Members that crash together just after the absorb can still leave a hole. Test:
 `the_history_of_an_absorbed_side_outlives_all_of_its_members`.
 
+**One adult could keep its new neighbours from ever being promoted.** It offered chunks that do not exist, and was "busy"
+whenever one was asked for, which no challenge catches. A newcomer waited for them, and so did every spare copy. Now nothing
+waits for a chunk that fewer than four claim, if none of them has delivered anything for a minute. Test:
+`chunks_that_do_not_exist_keep_no_newcomer_waiting_for_good`.
+
+**One adult could make its neighbours "full".** It claimed a chunk of 4 GB, which did not fit a node with less room than
+that. A claimed length now counts as one chunk at most. Test: `a_huge_chunk_that_does_not_exist_makes_nobody_full`.
+
 ## In the simulator
 
 **A node was expected to find a network of strangers** (sweep seed 968). It came back after every node that it had ever

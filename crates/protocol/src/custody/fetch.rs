@@ -3,17 +3,20 @@
 //! Each source has a small window. A fast source frees its window sooner and so gets more of the
 //! work, and a slow or lying one holds up only what is in its window. A chunk is asked of one
 //! source at a time, so no byte is fetched twice unless a transfer fails.
+//!
+//! A claim is only a neighbour's word. A chunk that only a few claim, all of whom have long
+//! delivered nothing, may not exist. It is still asked for, but nothing else waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Limits;
-use super::catalog::Flags;
+use super::catalog::{Flags, Known};
 use super::messages::{Need, Request, Response, said};
 use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
 use super::shelf::{Purpose, Shelf, Work};
 use crate::io::{CallId, CallResult, Context};
-use crate::network::HOLDERS;
+use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::{self, Refusal};
 use crate::{Address, Params, Time};
 
@@ -27,6 +30,8 @@ const PATIENCE: u32 = 8;
 const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(600));
 /// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
+/// A source that has been asked for this long, and has delivered nothing, is barren.
+const BARREN_AFTER: Duration = Duration::from_secs(60);
 /// How long fetching pauses after the disk has failed to store.
 const DISK_REST: Duration = Duration::from_secs(30);
 
@@ -34,7 +39,7 @@ const DISK_REST: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Lot {
     spare: bool,
-    /// Sound neighbours that have these chunks. If there are none, the sources are failing ones.
+    /// Sound neighbours that have these chunks. None if the sources are failing or barren ones.
     copies: u8,
     sources: Flags,
 }
@@ -68,6 +73,11 @@ pub struct Fetcher {
     /// How long a transfer takes, smoothed.
     usual: Duration,
     resting: BTreeMap<Address, Time>,
+    /// When each source was first asked, since it last delivered.
+    owing: BTreeMap<Address, Time>,
+    /// The sources that were barren at the last [`Self::prune`].
+    barren: Flags,
+    chunk_bytes: u64,
     paused_until: Option<Time>,
 }
 
@@ -83,6 +93,9 @@ impl Fetcher {
             max_transfers: (IN_FLIGHT.0 / params.chunk_bytes()).clamp(IN_FLIGHT.1, IN_FLIGHT.2),
             usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
             resting: BTreeMap::new(),
+            owing: BTreeMap::new(),
+            barren: 0,
+            chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
         }
     }
@@ -116,10 +129,12 @@ impl Fetcher {
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(short);
             let sources = known.claims & if copies > 0 { sound } else { answering };
+            let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
+            let copies = if is_rumour { 0 } else { copies };
             let can_wait = !known.fresh && (spare || unhurried && !short);
             if sources == 0 || can_wait && neighbours.is_reserved(chunk) {
                 continue;
-            } else if u64::from(known.len) > room[usize::from(spare)] {
+            } else if self.len(known) > room[usize::from(spare)] {
                 self.shortfall.cramped |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
                 self.queue.entry(Lot { spare, copies, sources }).or_default().push(*chunk);
@@ -132,11 +147,20 @@ impl Fetcher {
         }
     }
 
+    /// The room that a missing chunk needs, whatever a liar says of it.
+    fn len(&self, known: &Known) -> u64 {
+        self.chunk_bytes.min(known.len.into())
+    }
+
     /// Gives up the transfers from sources that are gone or silent. A plan must follow.
     pub fn prune(&mut self, cx: &mut Context, neighbours: &Neighbours) {
         let lost = |t: &Transfer| neighbours.get(&t.source).is_none_or(|source| !source.answers());
         self.transfers.extract_if(.., |_, t| lost(t)).for_each(|(id, _)| cx.out.cancel(id));
         self.queue.clear();
+        self.owing.retain(|source, _| neighbours.get(source).is_some());
+        let barren = self.owing.iter().filter(|(_, since)| cx.now - **since >= BARREN_AFTER);
+        let barren = barren.filter_map(|(source, _)| neighbours.get(source));
+        self.barren = barren.fold(0, |flags, source| flags | source.flag);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -155,7 +179,7 @@ impl Fetcher {
             if chunks.is_empty() {
                 self.queue.remove(&lot);
             }
-            let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| u64::from(known.len));
+            let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| self.len(known));
             let coming: u64 = self.transfers.values().map(|transfer| len(&transfer.chunk)).sum();
             if shelf.expects(&address) || coming + len(&address) > shelf.room(lot.spare) {
                 continue;
@@ -164,6 +188,7 @@ impl Fetcher {
             let need = if lot.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
             let fetch = Request::Fetch { address, need };
             let transfer = Transfer { chunk: address, lot, source, began: cx.now };
+            self.owing.entry(source).or_insert(cx.now);
             self.transfers.insert(neighbour.call(cx, fetch, self.timeout()), transfer);
         }
     }
@@ -217,6 +242,7 @@ impl Fetcher {
                 if chunk.verify(cx.network, address).is_ok() =>
             {
                 self.usual = (self.usual * 7 + took) / 8;
+                self.owing.remove(&source);
                 if shelf.fits(&address, &chunk) && !shelf.expects(&address) {
                     self.storing.insert(address);
                     shelf.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);

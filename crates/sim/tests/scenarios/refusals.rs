@@ -3,10 +3,10 @@
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::{self, Limits};
 use sectionstore_protocol::history::{Change, Finding};
-use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Hash, Time};
-use sectionstore_sim::liar::{Corrupter, Pretender, Refuser, Trickler};
-use sectionstore_sim::{HostId, Kind, Message, Setup, World, secs};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response};
+use sectionstore_protocol::{Address, Hash, PublicKey, Time};
+use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
+use sectionstore_sim::{HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -138,4 +138,51 @@ fn a_stamped_chunk_is_stored_only_by_its_holders_and_spares() {
         assert_eq!(response == Response::Refused(Refusal::NotResponsible), rank >= 7);
     }
     assert_eq!(world.keepers(&address).len(), 7);
+}
+
+/// Stores and serves as it should, but is always too busy to send these chunks.
+#[derive(Debug)]
+struct Withholds(Vec<Address>);
+
+impl Liar for Withholds {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let withheld = matches!(message.request()?,
+            Request::Custody(custody::Request::Fetch { address, .. }) if self.0.contains(address));
+        withheld.then(|| Reply { mark: cx.mark(), response: Response::Refused(Refusal::Busy) })
+    }
+}
+
+/// An adult keeps offering `victim` chunks of `len` bytes that do not exist, until it is `done`.
+fn boast_until(world: &mut World, victim: HostId, len: u32, done: impl Fn(&World) -> bool) {
+    let liar = adults(world).into_iter().find(|adult| *adult != victim).unwrap();
+    let phantoms: Vec<_> = (0..64).map(|_| world.new_chunk(32).0).collect();
+    let chunks = phantoms.iter().map(|phantom| (*phantom, len)).collect();
+    world.corrupt(liar, Withholds(phantoms));
+    let request = custody::Request::Offer { chunks, fresh: true }.into();
+    let (start, call) = (world.now(), Call { known: root(world).mark(), request });
+    while !done(world) {
+        assert!(world.now() - start < World::REPAIR_TIME, "the liar has its way");
+        world.inject(liar, victim, Message::Call(call.clone()));
+        world.run_for(millis(20));
+    }
+}
+
+#[test]
+fn chunks_that_do_not_exist_keep_no_newcomer_waiting_for_good() {
+    let mut world = one_section(32, 4, 8);
+    world.stock(50, 1024);
+    let newcomer = world.add_node();
+    boast_until(&mut world, newcomer, 1024, |w| w.is_adult(newcomer));
+    assert_eq!(world.missing_copy(), None);
+}
+
+#[test]
+fn a_huge_chunk_that_does_not_exist_makes_nobody_full() {
+    let mut setup = Setup::new(32).one_section(4);
+    setup.limits.capacity = Some(1 << 30);
+    let mut world = World::grown(setup, 8);
+    let (victim, start) = (adults(&world)[0], world.now());
+    boast_until(&mut world, victim, u32::MAX, |w| w.now() - start > secs(5));
+    let room = world.ask(victim, custody::Request::Room.into()).unwrap().response;
+    assert_eq!(room, custody::Response::Noted { full: false }.into());
 }
