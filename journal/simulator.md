@@ -63,3 +63,39 @@ that grew byte by byte. A `Term` now keeps its id, a header's hash covers that i
 from 35 µs an event (64 sections, before repair existed) to 13 µs (32 sections, with repair), both on a machine that was
 several times oversubscribed. The profile is now flat. An entry costs each member about 0.2 ms, so large runs are
 dominated by growth, and `churn` grows in waves to keep the entries few.
+
+The aim of 25,000 nodes for 30 simulated minutes in 20 minutes is not met yet, or even tried. The run below cost 8 µs an
+event and about 0.2 MB a node. At that rate, and five events a second for each node, it would take over half an hour
+before any growth, so the next step is probably to run sections on several threads.
+
+## Results
+
+All on a shared machine with a load average of 200 to 800, so only CPU times mean anything.
+
+**Splits under churn**, at about 9e68807 (built just before that commit was rebased):
+
+    sim churn --elders 7 --split-at 12 --merge-at 9 --seeds 20
+
+Each seed grows to 400 sections or a few more (7,300 nodes on average). Then for 10 minutes one node goes and three join
+each second, under 10 reads and writes a second. Half of those who go are killed, with no rule to spare elders. Sections
+are small to make 20 seeds affordable; the default sizes have been run only up to 64 sections.
+
+| over 20 seeds | |
+|---|---|
+| forks, or any other broken promise | 0 |
+| splits; handovers; merges | 1,522; 17,948; 2 |
+| splits that overlapped a handover | 382 |
+| splits within 20 s of a member's going from that section | 63 |
+| writes saved; failed | 40,103; 0 |
+| reads served; "not found" before the write was acknowledged; unavailable | 119,968; 32; 0 |
+| events; CPU time | 662 million; 91 minutes |
+
+A split *overlaps* a handover if both were due in the very generation that the split followed. Most of these come from a
+newly promoted adult who both fills a half and outranks an elder, and not from a leave: one leave a second is only one in
+400 s for each section. Scenario 3 and the sweep are the dense tests of that.
+
+**The sweep**, at about 07e264e: `sim sweep --seeds 400` broke no promise in 13 simulated hours, with 809 splits, 231
+merges, 7,780 handovers, 62 bans and 1,145 entries that needed a second round. Only 7 demotions and 9 members ranked last
+were reached, so those paths rest on their scenarios. (`fault: OldDisk` also counts the times when it only took backups.)
+On earlier commits about 2,000 different seeds were run, and the last of those runs still failed three times in roughly
+a thousand. More seeds will find more.
