@@ -1,5 +1,6 @@
 //! Accepting connections, and the limits that keep slow or silent ones from piling up.
 
+use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -9,17 +10,18 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use sectionstore_protocol::io::Source;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::budget::Budget;
 use crate::socket::Socket;
 
-/// Further ones wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 8192;
+/// A further one takes the place of one from a source that has more, or else is closed.
+const MAX_CONNECTIONS: usize = if cfg!(test) { 64 } else { 8192 };
 /// Bounds a request's head, and what a connection holds beside its leased buffers.
 const CONNECTION_BYTES: usize = 64 * 1024;
 /// How long a peer may stay idle, take over a request's head, or move no byte of a body.
@@ -29,28 +31,76 @@ const LINGER: Duration = Duration::from_secs(2);
 /// Accepting fails when the process has no more files, and a connection must end first.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
+/// The open connections, by source and then by age.
+#[derive(Default)]
+struct Crowd {
+    by_source: BTreeMap<Source, BTreeMap<u64, AbortHandle>>,
+    places: HashMap<Id, (Source, u64)>,
+    accepted: u64,
+}
+
+impl Crowd {
+    fn insert(&mut self, source: Source, task: AbortHandle) {
+        self.accepted += 1;
+        self.places.insert(task.id(), (source, self.accepted));
+        self.by_source.entry(source).or_default().insert(self.accepted, task);
+    }
+
+    fn remove(&mut self, id: Id) -> Option<AbortHandle> {
+        let (source, number) = self.places.remove(&id)?;
+        let tasks = self.by_source.get_mut(&source)?;
+        let task = tasks.remove(&number);
+        if tasks.is_empty() {
+            self.by_source.remove(&source);
+        }
+        task
+    }
+
+    /// Whether `source` may have one more. The greediest source may lose its oldest for that.
+    fn make_way(&mut self, source: Source) -> bool {
+        if self.places.len() < MAX_CONNECTIONS {
+            return true;
+        }
+        let own = self.by_source.get(&source).map_or(0, BTreeMap::len);
+        let greedy = self.by_source.values().filter(|tasks| tasks.len() > own + 1);
+        let oldest = greedy.max_by_key(|tasks| tasks.len()).and_then(|tasks| tasks.values().next());
+        oldest
+            .map(AbortHandle::id)
+            .and_then(|id| self.remove(id))
+            .map(|task| task.abort())
+            .is_some()
+    }
+}
+
 pub(crate) async fn accept(
     listener: TcpListener,
     router: Router,
     budget: Arc<Budget>,
 ) -> Infallible {
-    let mut connections = JoinSet::new();
+    let (mut connections, mut crowd) = (JoinSet::<io::Result<()>>::new(), Crowd::default());
     loop {
         tokio::select! {
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((stream, _)) => {
-                    connections.spawn(converse(stream, router.clone(), budget.clone()));
+            biased;
+            Some(ended) = connections.join_next_with_id() => match ended {
+                Ok((id, result)) => {
+                    crowd.remove(id);
+                    result.unwrap_or_else(|error| debug!("a connection ended early: {error}"));
+                }
+                Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
+            },
+            accepted = listener.accept() => match accepted {
+                Ok((stream, from)) => {
+                    let source = Source::of(Some(from.ip()));
+                    if crowd.make_way(source) {
+                        let conversation = converse(stream, router.clone(), budget.clone());
+                        crowd.insert(source, connections.spawn(conversation));
+                    }
                 }
                 Err(error) => {
                     warn!("cannot accept a connection: {error}");
                     sleep(ACCEPT_PAUSE).await;
                 }
             },
-            Some(ended) = connections.join_next() => {
-                if let Err(error) = ended.expect("a connection's task does not panic") {
-                    debug!("a connection ended early: {error}");
-                }
-            }
         }
     }
 }

@@ -301,3 +301,24 @@ async fn the_page_shows_sections_and_a_fork() {
     assert!(text(site.get("/", &[]).await).await.contains("Fork alarm"));
     assert_eq!(site.get("/healthz", &[]).await.status(), 200);
 }
+
+/// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn one_source_that_holds_every_connection_shuts_nobody_out() {
+    let site = Site::new(1, 1);
+    let gateway = site.send(b"").await.peer_addr().unwrap();
+    let mut silent = Vec::new();
+    for _ in 0..100 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        silent.push(socket.connect(gateway).await.unwrap());
+    }
+    let mut reader = TcpStream::connect(gateway).await.unwrap();
+    reader.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").await.unwrap();
+    let mut answer = String::new();
+    let answered = reader.read_to_string(&mut answer);
+    tokio::time::timeout(connections::STALL / 2, answered).await.unwrap().unwrap();
+    assert!(answer.ends_with("ok\n"), "{answer}");
+    assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0, "the oldest has made way");
+}

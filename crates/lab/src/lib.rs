@@ -2,6 +2,7 @@
 //!
 //! The lab sees Sectionstore only from outside: its commands, its HTTP routes and its files. It
 //! shares no code with it, so a mistake in the protocol's idea of who holds what cannot hide itself.
+//! The one exception is the attacker in `lab flood`.
 
 pub mod census;
 pub mod content;

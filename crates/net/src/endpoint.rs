@@ -20,6 +20,9 @@ pub const NOTE_STREAMS: u32 = 64;
 pub const NODE_STREAM_WINDOW: u32 = 256 * 1024;
 /// Unread bytes that a node holds for one connection.
 pub const NODE_WINDOW: u32 = 8 * NODE_STREAM_WINDOW;
+/// The same for a stranger's, until it has a large frame to send. Bytes that come out of order
+/// cannot be read, so any connection can fill its window.
+pub const NARROW_WINDOW: u32 = 64 * 1024;
 /// A client only receives what it asked for, so no sender need ever wait for it.
 const CLIENT_STREAM_WINDOW: u32 = 8 * 1024 * 1024;
 const CLIENT_WINDOW: u32 = 8 * CLIENT_STREAM_WINDOW;
@@ -81,7 +84,7 @@ pub async fn bind(config: &Config) -> Result<Endpoint, BindError> {
 
 fn quic(config: &Config) -> QuicTransportConfig {
     let (stream_window, window, calls, notes) = match config.role {
-        Role::Node => (NODE_STREAM_WINDOW, NODE_WINDOW, CALL_STREAMS, NOTE_STREAMS),
+        Role::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
         Role::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
     };
     // A download limit is kept by reading slowly, and each sender runs one window ahead of that.

@@ -2,14 +2,15 @@
 //!
 //! The members of a node's section are kept apart from everyone else: they have their own room
 //! and their own queue to the machine, and their connections are never evicted. So strangers,
-//! however many, can only crowd out strangers.
+//! however many, can only crowd out strangers; and among those, the greediest source goes first.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use iroh::endpoint::Connection;
+use iroh::endpoint::{Connection, IncomingAddr};
 use iroh::{Endpoint, EndpointAddr, EndpointId, TransportAddr};
+use sectionstore_protocol::io::Source;
 use sectionstore_protocol::{PublicKey, Reach, wire};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep_until, timeout};
@@ -17,12 +18,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::debug;
 
+use crate::door::{Door, Verdict, most_expendable};
 use crate::fault::Fault;
-use crate::frame::Header;
 use crate::inbound::{self, Delivery};
 use crate::link::{Line, Link};
 use crate::pacer::Pacer;
-use crate::room::{Claim, Room};
+use crate::room::Room;
 use crate::{Config, Role, Stats, endpoint};
 
 /// Covers four tries of the first packet, so a peer that comes back is found within 2 s.
@@ -31,6 +32,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_HANDSHAKES: usize = 128;
 /// Connections that strangers may have dialled. At 100 KiB each, this is 50 MiB.
 pub const MAX_STRANGERS: usize = 512;
+/// Those of them that may have a wide window, which only writers need. Full, these are 32 MiB.
+const MAX_WIDE_STRANGERS: usize = 16;
 
 /// A node closes an unused connection that it dialled after this long, as each costs keep-alives.
 const NODE_LINGER: Duration = Duration::from_secs(30);
@@ -44,6 +47,8 @@ const MEMBERS_ROOM: usize = 16;
 const STRANGERS_ROOM: usize = 32;
 /// One gateway may be most of a node's load, but must leave some room for the others.
 const PEER_ROOM: usize = 24;
+/// Exchanges under way, with members and with strangers each. One takes a few KiB.
+const MAX_TASKS: usize = 2048;
 /// Messages that wait for the machine, from members and from strangers each.
 const QUEUE_LEN: usize = 64;
 
@@ -53,9 +58,10 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// Members, or strangers.
-struct Crowd {
-    room: Arc<Room>,
-    queue: mpsc::Sender<Delivery>,
+pub struct Crowd {
+    pub bytes: Arc<Room>,
+    pub tasks: Arc<Room>,
+    pub queue: mpsc::Sender<Delivery>,
 }
 
 /// The other ends of the crowds' queues.
@@ -73,10 +79,10 @@ pub struct Hub {
     pub stop: CancellationToken,
     /// Our notes that are on their way.
     pub notes: TaskTracker,
-    pub member_keys: Mutex<BTreeSet<PublicKey>>,
     /// The bytes are only those of closed connections.
     pub counted: Mutex<Stats>,
     config: Config,
+    member_keys: Mutex<BTreeSet<PublicKey>>,
     members: Crowd,
     strangers: Crowd,
     links: Mutex<HashMap<PublicKey, Weak<Link>>>,
@@ -87,7 +93,8 @@ impl Hub {
         let max_message_bytes = wire::max_message_bytes(config.network.params());
         let crowd = |messages: usize| {
             let (queue, receiver) = mpsc::channel(QUEUE_LEN);
-            (Crowd { room: Room::new(messages * max_message_bytes), queue }, receiver)
+            let bytes = Room::new(messages * max_message_bytes, PEER_ROOM * max_message_bytes);
+            (Crowd { bytes, tasks: Room::new(MAX_TASKS, MAX_TASKS), queue }, receiver)
         };
         let (members, strangers) = (crowd(MEMBERS_ROOM), crowd(STRANGERS_ROOM));
         let hub = Arc::new(Self {
@@ -122,25 +129,44 @@ impl Hub {
         if links.len() == links.capacity() {
             links.retain(|_, link| link.strong_count() > 0);
         }
-        let link = Arc::new(Link::new(key, Room::new(PEER_ROOM * self.max_message_bytes)));
+        let link = Arc::new(Link::new(key));
         links.insert(key, Arc::downgrade(&link));
         link
     }
 
-    /// Takes room for a frame from or to `link`.
-    pub fn claim(&self, link: &Link, header: Header) -> Result<[Claim; 2], Fault> {
-        Ok([link.room.claim(header)?, self.crowd(&link.key).room.claim(header)?])
+    pub fn set_members(&self, keys: BTreeSet<PublicKey>) {
+        let links = keys.iter().filter_map(|key| lock(&self.links).get(key)?.upgrade());
+        links.flat_map(|link| link.lines()).for_each(|line| line.widen());
+        *lock(&self.member_keys) = keys;
     }
 
-    /// Queues a message for the machine.
-    pub async fn deliver(&self, from: &PublicKey, delivery: Delivery) -> Result<(), Fault> {
-        self.crowd(from).queue.send(delivery).await.map_err(|_| Fault::Abandoned)
+    /// Queues a message from the machine to itself.
+    pub async fn deliver_own(&self, delivery: Delivery) -> Result<(), Fault> {
+        self.crowd(&self.key).queue.send(delivery).await.map_err(|_| Fault::Abandoned)
+    }
+
+    /// Gives a stranger's `line` a wide window, if need be in place of one that is idle, or whose
+    /// source has more. An honest peer that is cut off dials again.
+    pub fn widen(&self, line: &Line) -> Result<(), Fault> {
+        if line.is_wide() {
+            return Ok(());
+        }
+        let mut wide = self.strangers_lines();
+        wide.retain(|other| other.is_wide());
+        if wide.len() >= MAX_WIDE_STRANGERS {
+            let own = wide.iter().filter(|o| o.origin.source() == line.origin.source()).count();
+            let idle = wide.iter().filter(|other| other.is_idle()).min_by_key(|o| o.used_at());
+            let greedy = most_expendable(&wide).filter(|(_, count)| *count > own + 1);
+            idle.or(greedy.map(|(other, _)| other)).ok_or(Fault::Busy)?.close("crowded");
+        }
+        line.widen();
+        Ok(())
     }
 
     pub fn stats(&self) -> Stats {
         let (messages_sent, messages_received) = (self.upload.tally(), self.download.tally());
         let mut stats = Stats { messages_sent, messages_received, ..*lock(&self.counted) };
-        for line in self.links().iter().flat_map(|link| link.lines()) {
+        for line in self.lines() {
             stats.add_traffic(&line.connection);
             stats.connections += 1;
         }
@@ -166,11 +192,26 @@ impl Hub {
 
     async fn accept(self: Arc<Self>) {
         let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let mut door = Door::new();
         while let Some(incoming) = self.endpoint.accept().await {
-            let crowded = handshakes.available_permits() < MAX_HANDSHAKES / 2;
-            if crowded && !incoming.remote_addr_validated() {
+            let ip = match incoming.remote_addr() {
+                IncomingAddr::Ip(socket) => Some(socket.ip()),
+                _ => None,
+            };
+            let is_proved = incoming.remote_addr_validated();
+            let verdict = if !is_proved && handshakes.available_permits() < MAX_HANDSHAKES / 2 {
+                Verdict::Retry
+            } else if ip == Some(self.config.listen.ip()) {
+                // A local network's nodes all have this one address.
+                Verdict::Admit
+            } else {
+                door.knock(Source::of(ip), is_proved)
+            };
+            if verdict == Verdict::Retry {
                 incoming.retry().unwrap_or_else(|error| error.into_incoming().ignore());
-            } else if let Ok(permit) = handshakes.clone().try_acquire_owned() {
+            } else if verdict == Verdict::Admit
+                && let Ok(permit) = handshakes.clone().try_acquire_owned()
+            {
                 let hub = self.clone();
                 self.spawn(async move {
                     match timeout(HANDSHAKE_TIMEOUT, incoming).await {
@@ -181,7 +222,6 @@ impl Hub {
                     drop(permit);
                 });
             } else {
-                // An honest peer sends its first packet again.
                 incoming.ignore();
             }
         }
@@ -196,7 +236,10 @@ impl Hub {
             (true, Role::Client) => CLIENT_LINGER,
             (false, _) => ACCEPTED_LINGER,
         };
-        let line = Arc::new(Line::new(connection, dialled == (self.key < link.key)));
+        let line = Arc::new(Line::new(connection, dialled == (self.key < link.key), &self.lines()));
+        if self.config.role == Role::Node && (dialled || self.is_member(&link.key)) {
+            line.widen();
+        }
         if !dialled {
             self.make_way();
         }
@@ -217,28 +260,34 @@ impl Hub {
         });
     }
 
-    /// If strangers have all the connections that they may, closes the one longest unused.
+    /// If strangers have all the connections that they may, closes one.
     fn make_way(&self) {
-        let mut links = self.links();
-        links.retain(|link| !self.is_member(&link.key));
-        let mut lines: Vec<_> = links.iter().flat_map(|link| link.lines()).collect();
-        lines.retain(|line| line.connection.side().is_server() && line.is_open());
+        let lines = self.strangers_lines();
         if lines.len() >= MAX_STRANGERS
-            && let Some(oldest) = lines.iter().min_by_key(|line| line.used_at())
+            && let Some((line, _)) = most_expendable(&lines)
         {
-            oldest.close("crowded");
+            line.close("crowded");
         }
     }
 
-    fn links(&self) -> Vec<Arc<Link>> {
-        lock(&self.links).values().filter_map(Weak::upgrade).collect()
+    /// The open ones that strangers have dialled.
+    fn strangers_lines(&self) -> Vec<Arc<Line>> {
+        let mut lines = self.lines();
+        lines.retain(|line| !self.is_member(&line.origin.key));
+        lines.retain(|line| line.connection.side().is_server() && line.is_open());
+        lines
     }
 
-    fn is_member(&self, key: &PublicKey) -> bool {
+    fn lines(&self) -> Vec<Arc<Line>> {
+        let links: Vec<_> = lock(&self.links).values().filter_map(Weak::upgrade).collect();
+        links.iter().flat_map(|link| link.lines()).collect()
+    }
+
+    pub fn is_member(&self, key: &PublicKey) -> bool {
         lock(&self.member_keys).contains(key)
     }
 
-    fn crowd(&self, key: &PublicKey) -> &Crowd {
+    pub fn crowd(&self, key: &PublicKey) -> &Crowd {
         if self.is_member(key) { &self.members } else { &self.strangers }
     }
 }

@@ -10,12 +10,13 @@ use sectionstore_protocol::wire::{Call, Note, Priority, Reply};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
-use crate::endpoint::{CALL_STREAMS, NOTE_STREAMS};
+use crate::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::fault::{BUSY, Fault};
-use crate::frame::Frame;
-use crate::hub::{Hub, lock};
+use crate::frame::{Frame, Header, Message, SMALL_BYTES};
+use crate::hub::{Crowd, Hub, lock};
 use crate::link::{InUse, Line, Link};
 use crate::room::Claim;
 use crate::stream::{Receiver, Sender};
@@ -27,30 +28,33 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(180);
 /// A message for the machine.
 pub enum Delivery {
     Request(Origin, Call, Asker),
-    Note(PublicKey, Note, Option<[Claim; 2]>),
+    Note(PublicKey, Note, Option<Claim>),
 }
 
 /// Who waits for a reply. The request keeps its room until then, even if the caller has gone.
 pub struct Asker {
     pub reply: oneshot::Sender<Reply>,
-    _room: Option<[Claim; 2]>,
+    _room: Option<Claim>,
 }
 
-/// Has the machine answer `call`.
-pub async fn ask(
-    hub: &Hub,
-    origin: Origin,
-    call: Call,
-    room: Option<[Claim; 2]>,
-) -> Result<Reply, Fault> {
-    let (reply, replied) = oneshot::channel();
-    hub.deliver(&origin.key, Delivery::Request(origin, call, Asker { reply, _room: room })).await?;
-    replied.await.map_err(|_| Fault::Abandoned)
+impl Delivery {
+    /// A request, and where its reply will come.
+    pub fn request(from: Origin, call: Call, room: Option<Claim>) -> (Self, Answer) {
+        let (reply, replied) = oneshot::channel();
+        (Self::Request(from, call, Asker { reply, _room: room }), replied)
+    }
 }
+
+type Answer = oneshot::Receiver<Reply>;
 
 /// Serves `line` until it closes.
 pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
-    let caller = || Caller { hub: hub.clone(), link: link.clone(), line: line.enter() };
+    let caller = || Caller {
+        hub: hub.clone(),
+        link: link.clone(),
+        line: line.enter(),
+        evict: CancellationToken::new(),
+    };
     // QUIC frees a note's stream once it is read, so those that wait for the machine count here.
     let (mut calls, mut notes) = (JoinSet::new(), JoinSet::new());
     let error = loop {
@@ -60,52 +64,71 @@ pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
             Some(_) = notes.join_next() => {}
             next = line.connection.accept_uni(), if notes.len() < NOTE_STREAMS as usize => {
                 match next {
-                    Ok(stream) => notes.spawn(caller().note(stream)),
+                    Ok(stream) => caller().begin_note(stream, &mut notes),
                     Err(error) => break error,
-                };
+                }
             }
             next = line.connection.accept_bi(), if calls.len() < CALL_STREAMS as usize => {
                 match next {
-                    Ok((to, from)) => calls.spawn(caller().call(to, from)),
+                    Ok((to, from)) => caller().begin_call(to, from, &mut calls),
                     Err(error) => break error,
-                };
+                }
             }
         }
+        // Refusing never waits, and a flood must not keep the other connections from their turn.
+        tokio::task::coop::consume_budget().await;
     };
     debug!(peer = ?link.key, "a connection has ended: {error}");
     // A peer that stops cleanly may have had a last thing to say.
     notes.join_all().await;
 }
 
+/// The peer in one exchange.
 struct Caller {
     hub: Arc<Hub>,
     link: Arc<Link>,
     line: InUse,
+    /// Cancelled if another peer has a better right to the exchange's room.
+    evict: CancellationToken,
 }
 
 impl Caller {
-    async fn note(self, from: RecvStream) {
-        let mut from = Receiver::wary(from);
+    fn begin_note(self, from: RecvStream, tasks: &mut JoinSet<()>) {
+        match self.claim_task() {
+            Ok(claim) => _ = tasks.spawn(self.note(Receiver::wary(from), claim)),
+            Err(fault) => self.count(fault),
+        }
+    }
+
+    fn begin_call(self, to: SendStream, from: RecvStream, tasks: &mut JoinSet<()>) {
+        let (to, from) = (Sender::new(to), Receiver::wary(from));
+        match self.claim_task() {
+            Ok(claim) => _ = tasks.spawn(self.call(to, from, claim)),
+            Err(fault) => self.fail(to, from, fault),
+        }
+    }
+
+    async fn note(self, mut from: Receiver, _task: Claim) {
         let delivered = async {
             let header = from.header(self.hub.max_message_bytes).await?;
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
-            let room = self.hub.claim(&self.link, header)?;
-            let note = from.message(header, &self.hub.download).await?;
-            self.hub.deliver(&self.link.key, Delivery::Note(self.link.key, note, Some(room))).await
+            let (note, room) = self.receive(&mut from, header).await?;
+            self.deliver(room, |room| (Delivery::Note(self.link.key, note, room), ())).await
         };
-        if let Err(fault) = delivered.await {
+        if let Err(fault) =
+            self.evict.run_until_cancelled(delivered).await.unwrap_or(Err(Fault::Busy))
+        {
             self.count(fault);
         }
     }
 
-    async fn call(self, to: SendStream, from: RecvStream) {
-        let (mut to, mut from) = (Sender::new(to), Receiver::wary(from));
+    async fn call(self, mut to: Sender, mut from: Receiver, _task: Claim) {
         let ended = to.ended();
         let answered = async {
             let frame = self.request(&mut from).await?;
-            let _room = self.hub.claim(&self.link, frame.header)?;
+            let _room = self.claim_bytes(frame.header)?;
             let sent = async {
                 to.send(&frame, &self.hub.upload).await?;
                 // QUIC holds the bytes until the caller has them.
@@ -116,26 +139,77 @@ impl Caller {
         let outcome = tokio::select! {
             outcome = answered => outcome,
             outcome = ended => outcome,
+            () = self.evict.cancelled() => Err(Fault::Busy),
         };
         if let Err(fault) = outcome {
-            if fault == Fault::Busy {
-                to.reset(BUSY);
-                from.stop(BUSY);
-            }
-            self.count(fault);
+            self.fail(to, from, fault);
         }
     }
 
     /// Reads a request, and gives the machine's reply.
     async fn request(&self, from: &mut Receiver) -> Result<Frame, Fault> {
         let header = from.header(self.hub.max_message_bytes).await?;
-        let room = self.hub.claim(&self.link, header)?;
-        let call: Call = from.message(header, &self.hub.download).await?;
+        let (call, room) = self.receive::<Call>(from, header).await?;
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
         }
-        let origin = Origin { key: self.link.key, ip: self.line.0.remote.map(|at| at.ip()) };
-        Ok(Frame::new(header.priority, ask(&self.hub, origin, call, Some(room)).await?))
+        let answer = self.deliver(room, |room| Delivery::request(self.line.0.origin, call, room));
+        Ok(Frame::new(header.priority, answer.await?.await.map_err(|_| Fault::Abandoned)?))
+    }
+
+    /// Makes room for the message that `header` announces, and reads it.
+    async fn receive<M: Message>(
+        &self,
+        from: &mut Receiver,
+        header: Header,
+    ) -> Result<(M, Option<Claim>), Fault> {
+        let room = self.claim_bytes(header)?;
+        if header.len() > NARROW_WINDOW as usize / 4 {
+            self.hub.widen(&self.line.0)?;
+        }
+        Ok((from.message(header, &self.hub.download).await?, room))
+    }
+
+    /// Queues what `wrap` makes for the machine. Only one message of a source waits for the queue
+    /// at a time, and only one of a key for that turn, so a flood holds others up by one message.
+    async fn deliver<T>(
+        &self,
+        room: Option<Claim>,
+        wrap: impl FnOnce(Option<Claim>) -> (Delivery, T),
+    ) -> Result<T, Fault> {
+        let _of_key = self.link.turn.lock().await;
+        let _of_source = match self.hub.is_member(&self.link.key) {
+            true => None,
+            false => Some(self.line.0.turn.lock().await),
+        };
+        let place = self.crowd().queue.reserve().await.map_err(|_| Fault::Abandoned)?;
+        room.iter().try_for_each(Claim::settle)?;
+        let (delivery, rest) = wrap(room);
+        place.send(delivery);
+        Ok(rest)
+    }
+
+    fn claim_task(&self) -> Result<Claim, Fault> {
+        self.crowd().tasks.claim(self.line.0.origin, Priority::Agreement, 1, &self.evict)
+    }
+
+    /// Small frames are bounded by the number of tasks.
+    fn claim_bytes(&self, header: Header) -> Result<Option<Claim>, Fault> {
+        let (room, origin) = (&self.crowd().bytes, self.line.0.origin);
+        let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
+        (header.len() > SMALL_BYTES).then(claim).transpose()
+    }
+
+    fn crowd(&self) -> &Crowd {
+        self.hub.crowd(&self.link.key)
+    }
+
+    fn fail(&self, mut to: Sender, mut from: Receiver, fault: Fault) {
+        if fault == Fault::Busy {
+            to.reset(BUSY);
+            from.stop(BUSY);
+        }
+        self.count(fault);
     }
 
     fn count(&self, fault: Fault) {

@@ -12,11 +12,13 @@
 //!   arrive twice.
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
 //!   answered with `Refusal::Busy`, and never reaches the machine.
+//! - Strangers share their part by source address, so a flood mostly crowds out itself.
 //! - Packets go only to peers: to the sockets in their `Reach`, and to those that they name once
 //!   connected. No public service is contacted.
 
 mod config;
 mod congestion;
+mod door;
 mod endpoint;
 mod fault;
 mod frame;

@@ -1,4 +1,4 @@
-//! All that we have with one peer: its connections, dials under way, and its share of our memory.
+//! All that we have with one peer: its connections, and the dials and messages under way.
 //!
 //! There is usually one connection. A second appears when both sides dial at once, and then both
 //! settle on the same one, or when the peer has restarted. iroh forgets its stateless reset key
@@ -7,11 +7,14 @@
 //! the old stays silent. A peer that is only slow loses nothing by that.
 
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use iroh::TransportAddr;
 use iroh::endpoint::{Connection, PathId};
+use sectionstore_protocol::io::Origin;
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
@@ -19,7 +22,6 @@ use tokio::time::{Instant, sleep};
 use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
 use crate::fault::Fault;
 use crate::hub::{Hub, lock};
-use crate::room::Room;
 
 /// Two connections made within this time are taken to have crossed.
 const CROSSING: Duration = Duration::from_secs(2);
@@ -30,12 +32,19 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// Notes that may wait for one peer. When it is dead, later ones are dropped.
 const MAX_NOTES: usize = 256;
 
+/// Held by the one message of a key, or of a source, that waits for the machine's queue.
+pub type Turn = tokio::sync::Mutex<()>;
+
 /// One connection.
 #[derive(Debug)]
 pub struct Line {
     pub connection: Connection,
     /// Where its packets come from, unless they are relayed.
     pub remote: Option<SocketAddr>,
+    pub origin: Origin,
+    /// Shared by all lines of its source.
+    pub turn: Arc<Turn>,
+    wide: AtomicBool,
     /// Of a peer's lines, the one with the latest rank is used.
     rank: Instant,
     /// The exchanges on it now, and when the last one ended.
@@ -47,14 +56,34 @@ pub struct InUse(pub Arc<Line>);
 
 impl Line {
     /// `preferred` must be the same at both ends, and differ between crossed connections.
-    pub fn new(connection: Connection, preferred: bool) -> Self {
+    pub fn new(connection: Connection, preferred: bool, others: &[Arc<Self>]) -> Self {
         let remote = connection.paths().iter().find_map(|path| match path.remote_addr() {
             TransportAddr::Ip(socket) => Some(*socket),
             _ => None,
         });
         let now = Instant::now();
         let rank = if preferred { now + CROSSING } else { now };
-        Self { connection, remote, rank, usage: Mutex::new((0, now)) }
+        let key = PublicKey(*connection.remote_id().as_bytes());
+        let origin = Origin { key, ip: remote.map(|at| at.ip()) };
+        let fellow = others.iter().find(|other| other.origin.source() == origin.source());
+        let turn = fellow.map_or_else(Arc::default, |fellow| fellow.turn.clone());
+        let (wide, usage) = (AtomicBool::new(false), Mutex::new((0, now)));
+        Self { connection, remote, origin, turn, wide, rank, usage }
+    }
+
+    /// Gives it a node's full window, for good: QUIC cannot take back what it has offered.
+    pub fn widen(&self) {
+        if !self.wide.swap(true, Relaxed) {
+            self.connection.set_receive_window(NODE_WINDOW.into());
+        }
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.wide.load(Relaxed)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        lock(&self.usage).0 == 0
     }
 
     pub fn enter(self: &Arc<Self>) -> InUse {
@@ -105,8 +134,7 @@ impl State {
 /// One peer. It lives while a connection, a dial or a message needs it.
 pub struct Link {
     pub key: PublicKey,
-    /// What this peer alone can make us hold.
-    pub room: Arc<Room>,
+    pub turn: Turn,
     /// Our calls to it, but for agreement's, which so always find a stream free.
     pub streams: Semaphore,
     /// The bytes of those calls, which likewise leave some of the peer's window free.
@@ -117,10 +145,10 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(key: PublicKey, room: Arc<Room>) -> Self {
+    pub fn new(key: PublicKey) -> Self {
         Self {
             key,
-            room,
+            turn: Turn::default(),
             streams: Semaphore::new(CALL_STREAMS as usize / 4 * 3),
             window: Semaphore::new(NODE_WINDOW as usize / 4 * 3),
             notes: Arc::new(Semaphore::new(MAX_NOTES)),

@@ -15,7 +15,7 @@ use crate::endpoint::NODE_STREAM_WINDOW;
 use crate::fault::Fault;
 use crate::frame::{Frame, SMALL_BYTES};
 use crate::hub::{Hub, lock};
-use crate::inbound::{self, Delivery};
+use crate::inbound::Delivery;
 use crate::link::Link;
 use crate::stream::{Receiver, Sender};
 
@@ -29,7 +29,10 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
     let mark = call.known;
     let replied = async {
         if to.key == hub.key {
-            inbound::ask(&hub, Origin { key: hub.key, ip: None }, call, None).await
+            let (request, answer) =
+                Delivery::request(Origin { key: hub.key, ip: None }, call, None);
+            hub.deliver_own(request).await?;
+            answer.await.map_err(|_| Fault::Abandoned)
         } else {
             call_peer(&hub, &to, Frame::new(call.request.priority(), call)).await
         }
@@ -86,7 +89,7 @@ pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
 
 async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) -> Result<(), Fault> {
     if to.key == hub.key {
-        return hub.deliver(&hub.key, Delivery::Note(hub.key, note, None)).await;
+        return hub.deliver_own(Delivery::Note(hub.key, note, None)).await;
     }
     let frame = &Frame::new(Priority::Agreement, note);
     exchange(hub, link, to, |connection| async move {

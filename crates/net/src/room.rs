@@ -1,53 +1,161 @@
-//! Bounds the memory that peers' requests, and our replies to them, may hold.
+//! Bounds what peers' requests, and our replies to them, may hold, and shares it fairly.
 //!
 //! Nothing waits for room: bytes that wait still sit in QUIC's buffers, where they also block the
-//! streams beside them. What does not fit is refused.
+//! streams beside them. While there is room, it goes to whoever asks. When there is none, the
+//! greediest holder loses its newest claims, and the greediest itself is refused. Keys cost nothing,
+//! so greed is judged by source first, and by key only within one source.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
+use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::io::{Origin, Source};
 use sectionstore_protocol::wire::Priority;
+use tokio_util::sync::CancellationToken;
 
 use crate::fault::Fault;
-use crate::frame::{Header, SMALL_BYTES};
+use crate::hub::lock;
 
-/// A number of bytes that frames share.
+/// An amount that peers share.
 #[derive(Debug)]
 pub struct Room {
     size: usize,
-    used: AtomicUsize,
+    /// The most for one key.
+    each: usize,
+    ledger: Mutex<Ledger>,
 }
 
-/// Bytes of a [`Room`], given back when dropped.
+#[derive(Debug, Default)]
+struct Ledger {
+    used: usize,
+    issued: u64,
+    sources: BTreeMap<Source, Holding<PublicKey, Holding<u64, Part>>>,
+}
+
+/// Parts, and the sum of their amounts.
+#[derive(Debug)]
+struct Holding<K, V> {
+    amount: usize,
+    parts: BTreeMap<K, V>,
+}
+
+impl<K, V> Default for Holding<K, V> {
+    fn default() -> Self {
+        Self { amount: 0, parts: BTreeMap::new() }
+    }
+}
+
+#[derive(Debug)]
+struct Part {
+    amount: usize,
+    /// Ends the exchange that holds it. None while the machine has it, which cannot be hurried.
+    evict: Option<CancellationToken>,
+}
+
+type ClaimId = (Source, PublicKey, u64);
+
+/// A part of a [`Room`], given back when dropped.
 #[derive(Debug)]
 pub struct Claim {
     room: Arc<Room>,
-    bytes: usize,
+    id: ClaimId,
 }
 
 impl Room {
-    pub fn new(size: usize) -> Arc<Self> {
-        Arc::new(Self { size, used: AtomicUsize::new(0) })
+    pub fn new(size: usize, each: usize) -> Arc<Self> {
+        Arc::new(Self { size, each, ledger: Mutex::default() })
     }
 
-    /// Takes room for a frame. A lower priority must leave some for the higher ones.
-    pub fn claim(self: &Arc<Self>, header: Header) -> Result<Claim, Fault> {
-        let eighths = match header.priority {
+    /// Takes `amount`, until `evict` is cancelled. A lower priority must leave some for the higher.
+    pub fn claim(
+        self: &Arc<Self>,
+        by: Origin,
+        priority: Priority,
+        amount: usize,
+        evict: &CancellationToken,
+    ) -> Result<Claim, Fault> {
+        let eighths = match priority {
             Priority::Agreement => 8,
             Priority::Reader | Priority::Urgent => 7,
             Priority::Spare | Priority::Scrub => 4,
         };
-        let bytes = if header.len() <= SMALL_BYTES { 0 } else { header.len() };
-        let used = self.used.fetch_add(bytes, Relaxed) + bytes;
-        let claim = Claim { room: self.clone(), bytes };
-        (bytes == 0 || used <= self.size / 8 * eighths).then_some(claim).ok_or(Fault::Busy)
+        let (source, mut ledger) = (by.source(), lock(&self.ledger));
+        if ledger.held(source, &by.key).1 + amount > self.each / 8 * eighths {
+            return Err(Fault::Busy);
+        }
+        while ledger.used + amount > self.size / 8 * eighths {
+            let victim = ledger.victim(source, &by.key, amount).ok_or(Fault::Busy)?;
+            ledger.remove(victim).and_then(|part| part.evict).inspect(|evict| evict.cancel());
+        }
+        let id = ledger.insert(source, by.key, Part { amount, evict: Some(evict.clone()) });
+        Ok(Claim { room: self.clone(), id })
+    }
+}
+
+impl Ledger {
+    /// What a source holds, and what a key within it does.
+    fn held(&self, source: Source, key: &PublicKey) -> (usize, usize) {
+        let Some(keys) = self.sources.get(&source) else { return (0, 0) };
+        (keys.amount, keys.parts.get(key).map_or(0, |claims| claims.amount))
+    }
+
+    /// The claim to end for `amount` more. Its holder has more than the claimant would then have,
+    /// so two equals never take turns. The newest has moved the fewest bytes.
+    fn victim(&self, source: Source, key: &PublicKey, amount: usize) -> Option<ClaimId> {
+        let (of_source, of_key) = self.held(source, key);
+        let others = self.sources.iter().filter(|(_, keys)| keys.amount > of_source + amount);
+        let (source, keys, least) = match others.max_by_key(|(_, keys)| keys.amount) {
+            Some((other, keys)) => (*other, keys, 0),
+            None => (source, self.sources.get(&source)?, of_key + amount),
+        };
+        let newest = |(key, claims): (&PublicKey, &Holding<u64, Part>)| {
+            let (number, _) = claims.parts.iter().rfind(|(_, part)| part.evict.is_some())?;
+            (claims.amount > least).then_some((claims.amount, *number, *key))
+        };
+        keys.parts.iter().filter_map(newest).max().map(|(_, number, key)| (source, key, number))
+    }
+
+    fn insert(&mut self, source: Source, key: PublicKey, part: Part) -> ClaimId {
+        self.issued += 1;
+        self.used += part.amount;
+        let keys = self.sources.entry(source).or_default();
+        keys.amount += part.amount;
+        let claims = keys.parts.entry(key).or_default();
+        claims.amount += part.amount;
+        claims.parts.insert(self.issued, part);
+        (source, key, self.issued)
+    }
+
+    fn remove(&mut self, (source, key, number): ClaimId) -> Option<Part> {
+        let keys = self.sources.get_mut(&source)?;
+        let claims = keys.parts.get_mut(&key)?;
+        let part = claims.parts.remove(&number)?;
+        claims.amount -= part.amount;
+        keys.amount -= part.amount;
+        self.used -= part.amount;
+        if claims.parts.is_empty() {
+            keys.parts.remove(&key);
+        }
+        if keys.parts.is_empty() {
+            self.sources.remove(&source);
+        }
+        Some(part)
+    }
+}
+
+impl Claim {
+    /// Puts it beyond eviction, unless that has come first.
+    pub fn settle(&self) -> Result<(), Fault> {
+        let ((source, key, number), mut ledger) = (self.id, lock(&self.room.ledger));
+        let claims = ledger.sources.get_mut(&source).and_then(|keys| keys.parts.get_mut(&key));
+        claims.and_then(|claims| claims.parts.get_mut(&number)).ok_or(Fault::Busy)?.evict = None;
+        Ok(())
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.room.used.fetch_sub(self.bytes, Relaxed);
+        lock(&self.room.ledger).remove(self.id);
     }
 }
 
@@ -55,17 +163,44 @@ impl Drop for Claim {
 mod tests {
     use super::*;
 
+    fn origin(source: u8, key: u8) -> Origin {
+        Origin { key: PublicKey([key; 32]), ip: Some([10, 0, 0, source].into()) }
+    }
+
+    /// Claims of 10 until one is refused.
+    fn fill(room: &Arc<Room>, by: Origin, priority: Priority) -> Vec<(Claim, CancellationToken)> {
+        let claim = || {
+            let evict = CancellationToken::new();
+            Some((room.claim(by, priority, 10, &evict).ok()?, evict))
+        };
+        std::iter::from_fn(claim).collect()
+    }
+
     #[test]
-    fn lower_priorities_leave_room_and_small_frames_need_none() {
-        let room = Room::new(80_000);
-        let claim =
-            |priority, payload_len| room.claim(Header { priority, message_len: 0, payload_len });
-        let fill =
-            |priority| -> Vec<_> { std::iter::from_fn(|| claim(priority, 10_000).ok()).collect() };
+    fn lower_priorities_leave_room() {
+        let room = Room::new(80, 80);
+        let fill = |priority| fill(&room, origin(0, 0), priority);
         let held = [Priority::Spare, Priority::Reader, Priority::Agreement].map(fill);
         assert_eq!(held.each_ref().map(Vec::len), [4, 3, 1]);
-        assert!(claim(Priority::Scrub, SMALL_BYTES).is_ok());
         drop(held);
         assert_eq!(fill(Priority::Agreement).len(), 8);
+    }
+
+    #[test]
+    fn sources_share_equally_however_many_keys_they_make_up() {
+        let room = Room::new(80, 80);
+        let held = [(1, 1), (2, 2), (1, 3), (1, 4), (1, 5)]
+            .map(|(source, key)| fill(&room, origin(source, key), Priority::Agreement));
+        let kept = held.each_ref().map(|c| c.iter().filter(|c| !c.1.is_cancelled()).count());
+        assert_eq!(kept, [1, 4, 1, 1, 1]);
+    }
+
+    #[test]
+    fn what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it() {
+        let room = Room::new(80, 80);
+        let greedy = fill(&room, origin(1, 1), Priority::Agreement);
+        greedy[1..].iter().for_each(|(claim, _)| claim.settle().unwrap());
+        assert_eq!(fill(&room, origin(2, 2), Priority::Agreement).len(), 1);
+        assert_eq!(greedy[0].0.settle(), Err(Fault::Busy));
     }
 }

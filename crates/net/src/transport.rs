@@ -71,7 +71,7 @@ impl Transport {
 
     /// Names the members of the node's section, whom no stranger can then crowd out.
     pub fn set_members(&mut self, keys: BTreeSet<PublicKey>) {
-        *lock(&self.hub.member_keys) = keys;
+        self.hub.set_members(keys);
     }
 
     /// Starts `op`. It never waits.

@@ -1,7 +1,7 @@
 //! What passes between a state machine and its driver.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -63,6 +63,28 @@ pub struct Origin {
     pub key: PublicKey,
     /// Where its packets come from, unless they are relayed.
     pub ip: Option<IpAddr>,
+}
+
+impl Origin {
+    /// What its share of a busy node is counted by.
+    pub fn source(&self) -> Source {
+        Source::of(self.ip)
+    }
+}
+
+/// What one party can be taken to control: an IPv4 address, or an IPv6 /48. Keys cost nothing and
+/// these do, so strangers share a node by source. All who are relayed are one source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Source(Option<IpAddr>);
+
+impl Source {
+    /// The source of packets from `ip`.
+    pub fn of(ip: Option<IpAddr>) -> Self {
+        Self(ip.map(|ip| match ip.to_canonical() {
+            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 80 << 80).into(),
+            ip => ip,
+        }))
+    }
 }
 
 /// Why a call got no reply. The request may have been carried out all the same.

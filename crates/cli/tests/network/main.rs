@@ -8,6 +8,9 @@ mod audit;
 mod bad_input;
 mod by_hand;
 mod dev;
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+mod flood;
 mod gateway;
 mod history;
 mod repair;

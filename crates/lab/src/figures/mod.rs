@@ -3,6 +3,7 @@
 //! A command prints its figures as JSON. It fails if a promise is broken, but not if it is slow.
 
 mod churn;
+mod flood;
 mod membership;
 mod repair;
 mod storm;
@@ -13,6 +14,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+pub use flood::Flood;
 use serde_json::{Value, json};
 
 use crate::load::percentile;
@@ -35,6 +37,8 @@ pub enum Figure {
     Moves(repair::Moves),
     /// Times the start of a node with many chunks, and measures its memory in a storm
     Crowded(repair::Crowded),
+    /// Floods one elder and the gateway from strangers, and times honest reads meanwhile
+    Flood(Flood),
 }
 
 impl Figure {
@@ -48,6 +52,7 @@ impl Figure {
             Self::Storm(storm) => on(binary, &storm.dev(), |n| storm.measure(n)),
             Self::Moves(moves) => on(binary, &moves.dev(), |n| moves.measure(n)),
             Self::Crowded(crowded) => on(binary, repair::Crowded::DEV, |n| crowded.measure(n)),
+            Self::Flood(flood) => on(binary, &flood.dev, |n| flood.measure(n)),
         }
     }
 }

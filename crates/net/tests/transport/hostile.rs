@@ -19,7 +19,10 @@ fn alpn(version: u32) -> Vec<u8> {
 
 /// A bare endpoint, which can send anything.
 async fn rogue(number: u32) -> Endpoint {
-    let Config { key, listen, .. } = config(number);
+    rogue_with(config(number)).await
+}
+
+pub async fn rogue_with(Config { key, listen, .. }: Config) -> Endpoint {
     let builder = Endpoint::builder(presets::Minimal)
         .secret_key(iroh::SecretKey::from_bytes(&key.into()))
         .alpns(vec![alpn(wire::VERSION)])
@@ -29,12 +32,12 @@ async fn rogue(number: u32) -> Endpoint {
     builder.bind_addr(listen).unwrap().bind().await.unwrap()
 }
 
-async fn dial(from: &Endpoint, to: &Peer, version: u32) -> Option<Connection> {
+pub async fn dial(from: &Endpoint, to: &Peer, version: u32) -> Option<Connection> {
     let address = EndpointAddr::new(EndpointId::from_bytes(&to.key.0).unwrap());
     from.connect(address.with_ip_addr(to.reach.sockets[0]), &alpn(version)).await.ok()
 }
 
-fn frame(priority: u8, message_len: usize, payload_len: usize, rest: &[u8]) -> Vec<u8> {
+pub fn frame(priority: u8, message_len: usize, payload_len: usize, rest: &[u8]) -> Vec<u8> {
     let lens = [message_len, payload_len].map(|len| (len as u32).to_le_bytes());
     [&[priority], lens.as_flattened(), rest].concat()
 }
@@ -112,7 +115,7 @@ async fn a_malformed_or_oversized_reply_is_an_error() {
 }
 
 #[tokio::test]
-async fn strangers_who_hold_all_their_room_crowd_out_no_member() {
+async fn strangers_who_hold_all_their_room_crowd_out_neither_member_nor_stranger() {
     let (mut node, mut member) = (Party::node(0).await, Party::node(1).await);
     node.transport.set_members([member.peer.key].into());
     let (peer, mut held) = (node.peer.clone(), Vec::new());
@@ -133,7 +136,7 @@ async fn strangers_who_hold_all_their_room_crowd_out_no_member() {
     let mut stranger = Party::node(2).await;
     let calls = async {
         assert_eq!(member.call(&peer, write(MIB)).await.unwrap().response, PONG);
-        assert_eq!(stranger.call(&peer, write(MIB)).await.unwrap().response, BUSY);
+        assert_eq!(stranger.call(&peer, write(MIB)).await.unwrap().response, PONG);
         stranger.ping(&peer).await;
     };
     node.serve_during(calls).await;

@@ -3,6 +3,9 @@
 
 mod calls;
 mod connections;
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+mod floods;
 mod hostile;
 mod limits;
 mod party;

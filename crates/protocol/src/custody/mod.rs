@@ -76,7 +76,7 @@ use shelf::{Job, Purpose, Shelf, Work};
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
 use crate::history::Section;
-use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
+use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey, Time};
 
@@ -168,7 +168,7 @@ impl Custody {
         &mut self,
         cx: &mut Context,
         id: RequestId,
-        from: PublicKey,
+        from: Origin,
         request: wire::Request,
     ) {
         let (address, asks) = match request {
@@ -181,7 +181,7 @@ impl Custody {
             }
             wire::Request::Custody(Request::Fetch { address, need }) => (address, Ask::Copy(need)),
             other => {
-                let response = self.respond(cx, from, other);
+                let response = self.respond(cx, from.key, other);
                 cx.out.reply(id, response.map_or_else(wire::Response::Refused, Into::into));
                 return self.drive(cx);
             }

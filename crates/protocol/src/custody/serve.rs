@@ -8,9 +8,9 @@ use super::neighbours::Neighbours;
 use super::shelf::{Job, Purpose, Shelf, Work};
 use crate::chunk::Chunk;
 use crate::disk::{DiskError, DiskResult, Done};
-use crate::io::{Context, RequestId};
+use crate::io::{Context, Origin, RequestId};
 use crate::wire::{Receipt, Refusal, Response};
-use crate::{Address, Hash, PublicKey, Time};
+use crate::{Address, Hash, Time};
 
 /// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
 const MAX_JOBS: usize = 128;
@@ -19,6 +19,8 @@ const MAX_STORING_BYTES: usize = 16 << 20;
 /// What each member may have waiting beyond those bounds. Members judge each other by their
 /// answers, so a flood from strangers must not make a node look as if it refused.
 const JOBS_FOR_A_MEMBER: usize = 1;
+/// What each source of strangers may, up to as many jobs again: a flood must leave readers some.
+const JOBS_FOR_A_SOURCE: usize = 4;
 /// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
 /// Each promised chunk waits in memory, and the puller may have an idler source.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
@@ -27,7 +29,7 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub struct Question {
     pub id: RequestId,
-    pub from: PublicKey,
+    pub from: Origin,
     pub address: Address,
     pub asks: Ask,
 }
@@ -42,6 +44,13 @@ pub enum Ask {
 
 #[derive(Debug)]
 pub struct Server {
+    members: Promises,
+    /// Kept apart, as a stranger can plead any need, and need not take what it is promised.
+    strangers: Promises,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Promises {
     upload: Option<u64>,
     /// When the upload limit will have let through the copies promised so far.
     backlog_ends: Time,
@@ -51,7 +60,9 @@ pub struct Server {
 
 impl Server {
     pub fn new(upload: Option<u64>) -> Self {
-        Self { upload, backlog_ends: Time::default(), keenest: (Need::Spare, Time::default()) }
+        let never = Time::default();
+        let none = Promises { upload, backlog_ends: never, keenest: (Need::Spare, never) };
+        Self { members: none, strangers: none }
     }
 
     /// Answers at once, or gives the disk work. `place` is none while the node is no member.
@@ -109,12 +120,19 @@ impl Server {
             }
             Ask::Copy(need) => {
                 let len = shelf.catalog.get(address).map_or(0, |known| known.len);
-                ensure(self.promise(cx.now, len, *need), Refusal::Busy)?;
+                let promises = if cx.section.knows(&from.key) {
+                    &mut self.members
+                } else {
+                    &mut self.strangers
+                };
+                ensure(promises.promise(cx.now, len, *need), Refusal::Busy)?;
                 Work::Check
             }
         }))
     }
+}
 
+impl Promises {
     /// Whether to send a copy now. Pullers do not know of each other, so it is here that a last
     /// copy gets ahead of another puller's fifth: that is sent only if the link would be idle.
     fn promise(&mut self, now: Time, len: u32, need: Need) -> bool {
@@ -159,13 +177,23 @@ fn absent(asks: &Ask, denies: bool) -> Response {
     }
 }
 
-fn has_time(cx: &Context, shelf: &Shelf, from: &PublicKey, brings_chunk: bool) -> bool {
+fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> bool {
     let storing =
         |job: &Job| if let Work::Store(chunk) = &job.work { chunk.bytes.len() } else { 0 };
-    let is_theirs = |job: &&Job| matches!(&job.purpose, Purpose::Answer(q) if q.from == *from);
     let swamped = shelf.jobs().count() >= MAX_JOBS
         || brings_chunk && shelf.jobs().map(storing).sum::<usize>() >= MAX_STORING_BYTES;
-    !swamped || cx.section.knows(from) && shelf.jobs().filter(is_theirs).count() < JOBS_FOR_A_MEMBER
+    let askers = shelf.jobs().filter_map(|job| match &job.purpose {
+        Purpose::Answer(question) => Some(question.from),
+        _ => None,
+    });
+    if !swamped {
+        true
+    } else if cx.section.knows(&from.key) {
+        askers.filter(|asker| asker.key == from.key).count() < JOBS_FOR_A_MEMBER
+    } else {
+        shelf.jobs().count() < 2 * MAX_JOBS
+            && askers.filter(|asker| asker.source() == from.source()).count() < JOBS_FOR_A_SOURCE
+    }
 }
 
 fn ensure(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {

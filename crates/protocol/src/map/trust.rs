@@ -18,6 +18,10 @@ use crate::{Address, Hash, Network, Prefix};
 /// handovers in 400 sections. A rival from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
 
+/// No honest history gets this far. A captured section could claim the largest number there is, and
+/// whoever then counted on from it, in any section, would overflow.
+const MAX_GENERATION: Generation = Generation::MAX / 2;
+
 /// The latest that is known of one prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchor {
@@ -325,7 +329,7 @@ impl Map {
 }
 
 /// Even a certified header must leave the anchors tiling the space, and may take over nothing
-/// but its 1-sibling.
+/// but its 1-sibling. Its generation must leave room to count on.
 fn check_outcomes(header: &Header) -> Result<(), Rejected> {
     let prefix = header.authority.prefix;
     let signer = header.authority.id();
@@ -336,7 +340,7 @@ fn check_outcomes(header: &Header) -> Result<(), Rejected> {
         [zero, one] => renewed && Some([zero.prefix, one.prefix]) == prefix.children(),
         _ => false,
     };
-    possible.then_some(()).ok_or(Rejected::Malformed)
+    (possible && header.generation <= MAX_GENERATION).then_some(()).ok_or(Rejected::Malformed)
 }
 
 /// Whether `parts`, in order, cover every address of `whole` exactly once.

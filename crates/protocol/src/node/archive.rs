@@ -21,7 +21,7 @@ use crate::{Hash, Peer, PublicKey, Time};
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;
 /// Leaves room in a message for the entry that passes the limit.
 const MAX_PAGE_BYTES: u32 = (MAX_CONTROL_BYTES / 4) as u32;
-/// Pages being read for others at once.
+/// Pages being read for others at once. Strangers get half, so that they cannot shut members out.
 const MAX_SERVING: usize = 8;
 /// Long enough for a page at the lowest priority on a slow link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -83,8 +83,15 @@ impl Archive {
         self.gaps.insert(sealed.head())
     }
 
-    pub fn serve(&mut self, cx: &mut Context, id: RequestId, last: Hash, max_bytes: u32) {
-        if self.serving.len() >= MAX_SERVING {
+    pub fn serve(
+        &mut self,
+        cx: &mut Context,
+        id: RequestId,
+        from: &PublicKey,
+        last: Hash,
+        max_bytes: u32,
+    ) {
+        if self.serving.len() >= MAX_SERVING / if cx.section.knows(from) { 1 } else { 2 } {
             return cx.out.reply(id, Response::Refused(Refusal::Busy));
         }
         let max_bytes = max_bytes.min(MAX_PAGE_BYTES) as usize;

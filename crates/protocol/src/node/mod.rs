@@ -166,7 +166,7 @@ impl Node {
                 let Some(last) = chain.step_in(slot) else {
                     return Some(Response::Entries(vec![]));
                 };
-                self.archive.serve(&mut chain.cx(now), id, last, 0);
+                self.archive.serve(&mut chain.cx(now), id, &from.key, last, 0);
                 return None;
             }
             Request::Contacts(_) if !chain.section.knows(&from.key) => {
@@ -179,11 +179,11 @@ impl Node {
                 Response::Contacts(ours)
             }
             Request::Entries { last, max_bytes } => {
-                self.archive.serve(&mut chain.cx(now), id, last, max_bytes);
+                self.archive.serve(&mut chain.cx(now), id, &from.key, last, max_bytes);
                 return None;
             }
             Request::Read { .. } | Request::Write { .. } | Request::Custody(_) => {
-                self.custody.handle_request(&mut chain.cx(now), id, from.key, request);
+                self.custody.handle_request(&mut chain.cx(now), id, from, request);
                 return None;
             }
             Request::Join(_) | Request::Recall | Request::Confirm { .. } => {

@@ -14,7 +14,9 @@ use sectionstore_protocol::crypto::Nonces;
 use sectionstore_protocol::custody::{Custody, Limits};
 use sectionstore_protocol::disk::{DiskOp, Identity};
 use sectionstore_protocol::history::{Member, Role, Section, State};
-use sectionstore_protocol::io::{CallError, CallId, CallResult, Context, NetOp, Outbox, RequestId};
+use sectionstore_protocol::io::{
+    CallError, CallId, CallResult, Context, NetOp, Origin, Outbox, RequestId,
+};
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Priority, Reply, Request, Response};
@@ -234,7 +236,7 @@ impl Bench {
         self.asked.insert(id, (call, request.priority()));
         self.act(to, |custody, cx| match request {
             Request::Ping => cx.out.reply(id, Response::Pong { contacts: 0 }),
-            request => custody.handle_request(cx, id, from, request),
+            request => custody.handle_request(cx, id, Origin { key: from, ip: None }, request),
         });
     }
 

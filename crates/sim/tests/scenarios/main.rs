@@ -8,6 +8,7 @@ mod checkers;
 mod client;
 mod denials;
 mod detection;
+mod floods;
 mod handovers;
 mod maps;
 mod outages;

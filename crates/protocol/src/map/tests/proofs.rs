@@ -213,3 +213,14 @@ fn a_checkpoint_is_for_one_network_and_whole() {
         (0..bytes.len()).all(|len| Map::from_checkpoint(past.network(), &bytes[..len]).is_err())
     );
 }
+
+#[test]
+fn not_even_a_quorum_can_claim_the_last_generation() {
+    let mut past = aged(0);
+    let mut map = past.map();
+    let entry = past.decide(ROOT, |_, _| Change::empty());
+    let header = Header { generation: Generation::MAX, ..entry.header().clone() };
+    let steps = vec![past.cast.certify(Draft { header, change: entry.change }).certified];
+    let correction = Correction { steps, section: None, contacts: Vec::new() };
+    assert_eq!(map.correct(past.network(), &correction), Err(Rejected::Malformed));
+}

@@ -1,0 +1,89 @@
+//! Who may begin a handshake, and whose connection must go when there are too many.
+//!
+//! A handshake costs a millisecond or two, and iroh remembers each new key for a minute. So under
+//! load a peer must first prove its address, and each source gets fewer the more there are in all.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sectionstore_protocol::io::Source;
+use tokio::time::Instant;
+
+use crate::link::Line;
+
+/// Handshakes are counted anew this often.
+const PERIOD: Duration = Duration::from_secs(10);
+/// So many in a period are no load. A whole section dials a new elder with fewer.
+const CALM: usize = 128;
+/// Beyond that, a source may have this many divided by the total: 64 at first, and 8 at 1,024.
+const SHARED: usize = 64 * CALM;
+
+/// What to do with a peer's first packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Admit,
+    /// Have it prove its address, which costs it a round trip and us no memory.
+    Retry,
+    /// An honest peer sends its first packet again.
+    Ignore,
+}
+
+/// The handshakes of this period.
+pub struct Door {
+    since: Instant,
+    total: usize,
+    /// Only the proved ones, or anyone could use up another's share.
+    proved: BTreeMap<Source, usize>,
+}
+
+impl Door {
+    pub fn new() -> Self {
+        Self { since: Instant::now(), total: 0, proved: BTreeMap::new() }
+    }
+
+    pub fn knock(&mut self, source: Source, is_proved: bool) -> Verdict {
+        if self.since.elapsed() >= PERIOD {
+            *self = Self::new();
+        }
+        if is_proved {
+            let count = self.proved.entry(source).or_default();
+            if *count * self.total >= SHARED {
+                return Verdict::Ignore;
+            }
+            *count += 1;
+        } else if self.total >= CALM {
+            return Verdict::Retry;
+        }
+        self.total += 1;
+        Verdict::Admit
+    }
+}
+
+/// Of the source with the most `lines`, the one longest unused; and how many that source has.
+pub fn most_expendable(lines: &[Arc<Line>]) -> Option<(&Arc<Line>, usize)> {
+    let mut counts = BTreeMap::<Source, usize>::new();
+    lines.iter().for_each(|line| *counts.entry(line.origin.source()).or_default() += 1);
+    let counted = lines.iter().map(|line| (line, counts[&line.origin.source()]));
+    counted.max_by_key(|(line, count)| (*count, std::cmp::Reverse(line.used_at())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_uses_up_only_its_own_sources_share() {
+        let [flood, honest] = [1, 2].map(|last| Source::of(Some([10, 0, 0, last].into())));
+        let mut door = Door::new();
+        let mut admitted = |source, is_proved| {
+            (0..10_000).filter(|_| door.knock(source, is_proved) == Verdict::Admit).count()
+        };
+        // The first flood forges the honest peer's address.
+        assert_eq!([admitted(honest, false), admitted(flood, true)], [CALM, 47]);
+        assert_eq!(door.knock(honest, false), Verdict::Retry);
+        assert_eq!(door.knock(honest, true), Verdict::Admit);
+        tokio::time::advance(PERIOD).await;
+        assert_eq!(door.knock(flood, false), Verdict::Admit);
+    }
+}

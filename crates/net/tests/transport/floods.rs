@@ -1,0 +1,72 @@
+//! One source that floods with many keys, and an honest stranger at another.
+
+use std::time::Duration;
+
+use sectionstore_net::{Config, Incoming};
+use sectionstore_protocol::wire::{self, Request};
+use tokio::time::timeout;
+
+use crate::hostile::{dial, frame, rogue_with};
+use crate::party::*;
+
+fn flooder(number: u32) -> Config {
+    Config { listen: ([127, 0, 0, 2], 0).into(), ..config(100 + number) }
+}
+
+#[tokio::test]
+async fn keys_that_each_hold_a_little_do_not_keep_a_reader_or_a_writer_out() {
+    let (mut node, mut held) = (Party::node(0).await, Vec::new());
+    for number in 0..80 {
+        let rogue = rogue_with(flooder(number)).await;
+        let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+        for len in [wire::MAX_CONTROL_BYTES].into_iter().chain([16_000; 30]) {
+            let (mut to, from) = connection.open_bi().await.unwrap();
+            to.write_all(&frame(0, len, 0, &[])).await.unwrap();
+            held.push((rogue.clone(), to, from));
+        }
+    }
+    until(|| node.transport.stats().refused > 0).await;
+    let (peer, mut honest) = (node.peer.clone(), Party::node(1).await);
+    let calls = async {
+        assert_eq!(honest.call(&peer, write(MIB)).await.unwrap().response, PONG);
+        let read = honest.call(&peer, read(MIB)).await.unwrap();
+        assert!(read.response == wire::Response::Whole(bytes(MIB)));
+    };
+    node.serve_during(calls).await;
+}
+
+#[tokio::test]
+async fn a_request_does_not_wait_behind_a_flood() {
+    let (mut node, mut flooders) = (Party::node(0).await, Vec::new());
+    let heard = |node: &Party| node.transport.stats().messages_received.agreement;
+    let mut honest = Party::node(1).await;
+    honest.begin(&node.peer, Request::Ping);
+    node.request().await;
+    let ping_bytes = heard(&node);
+    for number in 0..10 {
+        let mut flooder = Party::new(flooder(number)).await;
+        (0..100).for_each(|_| _ = flooder.begin(&node.peer, Request::Ping));
+        flooders.push(flooder);
+    }
+    until(|| heard(&node) == 1001 * ping_bytes).await;
+    honest.begin(&node.peer, Request::Ping);
+    until(|| heard(&node) == 1002 * ping_bytes).await;
+    // It waits for the 64 that are queued already, and a turn.
+    for _ in 0..70 {
+        if matches!(node.next().await, Incoming::Request(_, from, _) if from.key == honest.peer.key)
+        {
+            return;
+        }
+    }
+    panic!("the flood went first");
+}
+
+#[tokio::test]
+async fn a_stranger_can_leave_only_a_narrow_window_of_bytes_unread() {
+    let (rogue, node) = (rogue_with(flooder(0)).await, Party::node(0).await);
+    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    // A write takes what the windows allow, before the node has had a chance to read.
+    let (mut to, _from) = connection.open_bi().await.unwrap();
+    let taken = timeout(Duration::from_secs(5), to.write(&vec![0; MIB])).await.unwrap().unwrap();
+    assert!(taken <= 64 * 1024, "{taken}");
+}

@@ -1,0 +1,58 @@
+//! Strangers whose cheap requests could use up what others need.
+
+use sectionstore_protocol::custody::{self, Limits, Need};
+use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
+use sectionstore_protocol::{Address, Hash};
+use sectionstore_sim::{HostId, Message, Setup, World, millis, secs};
+
+const BUSY: Response = Response::Refused(Refusal::Busy);
+
+/// Seven nodes in as many zones, one chunk on all of them, and a stranger.
+fn stocked(limits: Limits) -> (World, Address, HostId) {
+    let mut world = World::grown(Setup { limits, zones: 7, ..Setup::new(1).one_section(4) }, 7);
+    let (chunk, stranger) = (world.stock(1, 100_000)[0], world.add_client());
+    (world, chunk, stranger)
+}
+
+fn send(world: &mut World, from: HostId, to: HostId, count: usize, request: &Request) {
+    let call = Call { known: world.section_of(to).mark(), request: request.clone() };
+    (0..count).for_each(|_| world.inject(from, to, Message::Call(call.clone())));
+    world.run_for(millis(100));
+}
+
+/// Has `flooder` send a flood of `request`, which must be refused in part. Then `other` sends one,
+/// which must not be.
+fn assert_served(world: &mut World, [node, flooder, other]: [HostId; 3], request: &Request) {
+    let refusals = world.record(move |e| e.from == node && e.message.response() == Some(&BUSY));
+    send(world, flooder, node, 300, request);
+    assert!(!refusals.take().is_empty());
+    send(world, other, node, 1, request);
+    assert!(refusals.take().iter().all(|refusal| refusal.to != other));
+}
+
+#[test]
+fn a_stranger_cannot_use_up_the_copies_that_a_node_promises_to_repair() {
+    let (mut world, address, stranger) =
+        stocked(Limits { upload: Some(100_000), ..<_>::default() });
+    let (nodes, need) = (world.nodes(), Need::Urgent { copies: 0 });
+    let fetch = custody::Request::Fetch { address, need }.into();
+    assert_served(&mut world, [nodes[0], stranger, nodes[1]], &fetch);
+}
+
+#[test]
+fn a_stranger_cannot_keep_members_from_the_history() {
+    let (mut world, _, stranger) = stocked(Limits::default());
+    let (nodes, entries) = (world.nodes(), Request::Entries { last: Hash([0; 32]), max_bytes: 0 });
+    world.slow_disk(nodes[0], Some(secs(2)));
+    assert_served(&mut world, [nodes[0], stranger, nodes[1]], &entries);
+}
+
+#[test]
+fn a_stranger_who_fills_a_disks_queue_leaves_room_for_a_reader_elsewhere() {
+    let (mut world, address, stranger) = stocked(Limits::default());
+    // A node that is no member yet is a stranger with a source of its own.
+    let (node, reader) = (world.nodes()[0], world.add_node());
+    world.kill(reader);
+    world.slow_disk(node, Some(secs(2)));
+    assert_served(&mut world, [node, stranger, reader], &Request::Read { address, range: None });
+}
