@@ -80,7 +80,8 @@ impl Disk {
         }
     }
 
-    pub(crate) fn execute(&mut self, op: DiskOp) -> DiskResult {
+    /// Does `op` at once.
+    pub fn execute(&mut self, op: DiskOp) -> DiskResult {
         match op {
             DiskOp::Append(records) => records.into_iter().for_each(|record| self.append(record)),
             DiskOp::ReadEntries { last, max_bytes } => {

@@ -133,6 +133,7 @@ impl Host {
 }
 
 /// The state machine that a process drives.
+#[allow(missing_docs)]
 pub enum Machine {
     Node(Box<Node>),
     Client(Box<Client>),
@@ -141,6 +142,7 @@ pub enum Machine {
 }
 
 /// Something for a machine to handle.
+#[allow(missing_docs)]
 pub enum Input {
     Request(RequestId, Origin, Call),
     Note(PublicKey, Note),
@@ -152,6 +154,7 @@ pub enum Input {
 }
 
 impl Machine {
+    /// Hands `input` to the machine.
     pub fn handle(&mut self, now: Time, input: Input) {
         match (self, input) {
             (Self::Node(node), Input::Request(id, from, call)) => {
@@ -173,6 +176,7 @@ impl Machine {
         }
     }
 
+    /// The next work for the transport.
     pub fn poll_net(&mut self) -> Option<NetOp> {
         match self {
             Self::Node(node) => node.poll_net(),
@@ -181,6 +185,7 @@ impl Machine {
         }
     }
 
+    /// When [`Input::Timeout`] is due.
     pub fn poll_timeout(&self) -> Option<Time> {
         match self {
             Self::Node(node) => node.poll_timeout(),

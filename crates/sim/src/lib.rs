@@ -41,7 +41,7 @@ mod world;
 pub use check::{Decision, History, Violation};
 pub use churn::Churn;
 pub use disk::Disk;
-pub use host::HostId;
+pub use host::{HostId, Input, Machine};
 pub use link::Bandwidth;
 pub use load::Load;
 pub use message::{Count, Envelope, Kind, Message, Traffic};

@@ -1,0 +1,209 @@
+//! Everything that is decoded from a peer, a user or a disk. The first byte picks the decoder.
+
+use std::fmt::Debug;
+use std::str::FromStr;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use sectionstore_protocol::chunk::{self, Chunk, Slice};
+use sectionstore_protocol::client::{Client, Saved};
+use sectionstore_protocol::map::Map;
+use sectionstore_protocol::wire::{self, Call, Note, Priority, Reply};
+use sectionstore_protocol::{Address, Grant, Invite, Network, Prefix, Ticket, Time, Zone, codec};
+use sectionstore_sim::Message;
+
+use crate::private::file::Shape;
+use crate::private::folder::{self, Page, Run};
+use crate::private::frame::{self, Frame, Header};
+use crate::private::{chunk_file, range};
+use crate::stage::{STAGE, Task};
+use crate::{Entry, FileLink, Link, manifest::Manifest, pick};
+
+/// Gives none for input that it refuses.
+type Decoder = fn(&[u8]) -> Option<()>;
+
+const DECODERS: [Decoder; 11] = [
+    framed::<Call>,
+    framed::<Reply>,
+    framed::<Note>,
+    words,
+    invite,
+    manifest,
+    checkpoint,
+    saved_map,
+    chunk_file,
+    slice,
+    http_range,
+];
+
+/// A chunk of three leaves, with its address.
+static DATA: LazyLock<(Address, Vec<u8>)> = LazyLock::new(|| {
+    let bytes: Vec<u8> = (0..40_000).map(|at| (at % 251) as u8).collect();
+    (Address::of_chunk(&bytes), bytes)
+});
+
+pub fn run(input: &[u8]) {
+    if let [decoder, input @ ..] = input {
+        pick(&DECODERS, *decoder)(input);
+    }
+}
+
+fn framed<M: frame::Message + Clone + Debug + PartialEq>(input: &[u8]) -> Option<()> {
+    let (header, rest) = input.split_at_checked(Header::BYTES)?;
+    let most = wire::max_message_bytes(STAGE.captured.params());
+    let header = Header::decode(header, most).ok()?;
+    assert!(header.len() <= most);
+    // Both parts are cut from the end, so that a mutation need not get the message's length right.
+    let (message, payload) = rest.split_at(rest.len().saturating_sub(header.payload_len));
+    let message: M = frame::assemble([message.to_vec(), payload.to_vec()]).ok()?;
+    let [head, payload] = Frame::new(header.priority, message.clone()).parts;
+    let again = frame::assemble::<M>([head[Header::BYTES..].to_vec(), payload.to_vec()]);
+    assert_eq!(again.unwrap(), message);
+    Some(())
+}
+
+fn words(input: &[u8]) -> Option<()> {
+    fn reads<T: FromStr + ToString>(word: &str) -> bool {
+        let again = |value: T| assert!(value.to_string().parse::<T>().is_ok());
+        word.parse().map(again).is_ok()
+    }
+    let word = str::from_utf8(input).ok()?;
+    let kinds = [reads::<Ticket>, reads::<Invite>, reads::<Grant>, reads::<Link>, reads::<Address>];
+    _ = Zone::labelled(word);
+    kinds.iter().any(|reads| reads(word)).then_some(())
+}
+
+/// What is behind a word's checksum. An invite holds a ticket.
+fn invite(input: &[u8]) -> Option<()> {
+    let invite: Invite = codec::decode(input).ok()?;
+    let network = Network::new(invite.ticket.genesis.clone()).ok()?;
+    invite.invitation().address(&network);
+    Client::new(Time::default(), network, &invite.ticket, None, [0; 32])
+        .locate(Time::default(), DATA.0);
+    Some(())
+}
+
+/// A link, and the manifest that it is said to name.
+fn manifest(input: &[u8]) -> Option<()> {
+    let (link, chunk): (Link, _) = postcard::take_from_bytes(input).ok()?;
+    let (shape, manifest) = (Shape { chunk_bytes: 1024 }, Manifest::decode(chunk).ok()?);
+    match link {
+        Link::File(file) => {
+            let span = shape.top(&file).ok()?.pop().filter(|span| !span.is_data())?;
+            let children = shape.children(&span, manifest).ok()?;
+            assert_eq!(children.iter().map(|child| child.bytes).sum::<u64>(), span.bytes);
+        }
+        Link::Folder(folder) => {
+            if let Page::Entries(entries) = Run::whole(folder).open(manifest).ok()? {
+                let inside = |name: &String| {
+                    std::path::Path::new(name).file_name().is_some_and(|last| last == &**name)
+                };
+                assert!(entries.iter().all(|entry| inside(&entry.name)));
+            }
+        }
+    }
+    Some(())
+}
+
+fn checkpoint(input: &[u8]) -> Option<()> {
+    let mut map = Map::new(&STAGE.captured);
+    map.skip_to(&Map::from_checkpoint(&STAGE.captured, input).ok()?);
+    assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, map.anchors().keys().copied()));
+    Some(())
+}
+
+fn saved_map(input: &[u8]) -> Option<()> {
+    let (saved, now): (Saved, _) = (codec::decode(input).ok()?, Time::default());
+    let ticket = &STAGE.clients[0].ticket;
+    Client::new(now, STAGE.captured.clone(), ticket, Some(saved), [0; 32]).read(now, DATA.0, None);
+    Some(())
+}
+
+fn chunk_file(input: &[u8]) -> Option<()> {
+    let ((file_len, range), tail) = postcard::take_from_bytes(input).ok()?;
+    let len = chunk_file::chunk_len(file_len)?;
+    assert!(u64::from(len) < file_len);
+    let tree = chunk_file::parse_tail(DATA.0, tail).map_or(tail, |(tree, _)| tree);
+    Slice::cut(DATA.0, &DATA.1[..], len, tree, &range).ok().map(drop)
+}
+
+fn slice(input: &[u8]) -> Option<()> {
+    let ((chunk_len, start, end), encoded): ((u32, u32, u32), _) =
+        postcard::take_from_bytes(input).ok().filter(|((_, start, end), _)| start < end)?;
+    let slice = Slice { chunk_len, encoded: Bytes::copy_from_slice(encoded) };
+    let within = |at: u32| DATA.1.len().min(at as usize);
+    assert_eq!(slice.verify(DATA.0, &(start..end)).ok()?, DATA.1[within(start)..within(end)]);
+    Some(())
+}
+
+fn http_range(input: &[u8]) -> Option<()> {
+    let (bytes, header) = postcard::take_from_bytes(input).ok()?;
+    let range = range::select(str::from_utf8(header).ok()?, bytes).ok()??;
+    assert!(range.start < range.end && range.end <= bytes);
+    Some(())
+}
+
+/// Each sample, for every decoder that takes it. Every decoder must take one.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let samples = [frames(), files(), outsiders()].concat();
+    let seeds = |(number, decode): (u8, Decoder)| {
+        let taken = samples.iter().filter(|sample| decode(sample).is_some());
+        let seeds: Vec<_> = taken.map(|sample| [&[number], &sample[..]].concat()).collect();
+        assert!(!seeds.is_empty(), "decoder {number} takes no sample");
+        seeds
+    };
+    (0..).zip(DECODERS).flat_map(seeds).collect()
+}
+
+fn frames() -> Vec<Vec<u8>> {
+    let nodes = STAGE.nodes.iter().flat_map(|scene| &scene.tape);
+    let heard = nodes.chain(STAGE.clients.iter().flat_map(|scene| &scene.tape));
+    let frames = heard.map(|heard| match heard.message.clone() {
+        Message::Call(call) => Frame::new(Priority::Reader, call),
+        Message::Reply(reply) => Frame::new(Priority::Reader, reply),
+        Message::Note(note) => Frame::new(Priority::Agreement, note),
+    });
+    frames.map(|frame| frame.parts.concat()).collect()
+}
+
+fn files() -> Vec<Vec<u8>> {
+    let ((address, data), len) = (&*DATA, DATA.1.len() as u32);
+    let Task::Write(Chunk { stamp, .. }) = STAGE.clients[1].task.clone() else { panic!() };
+    let tail = chunk_file::tail(*address, &Chunk { stamp, bytes: data.clone().into() });
+    let file = Link::File(FileLink { bytes: 5000, top: vec![*address] });
+    let children = Manifest::File { bytes: 5000, children: vec![*address; 5] };
+    let mut samples = vec![
+        file.to_string().into_bytes(),
+        [codec::encode(&file), children.encode().into()].concat(),
+        [codec::encode(&((data.len() + tail.len()) as u64, 0..10u32)), tail].concat(),
+        b"\x64bytes=10-19".to_vec(),
+    ];
+    for range in [0..10, 16_000..17_000, 39_990..50_000] {
+        let slice = Slice::cut(*address, &data[..], len, &chunk::tree(data), &range).unwrap();
+        samples.push([codec::encode(&(len, range)), slice.encoded.into()].concat());
+    }
+    for count in [2, 40] {
+        let entries = (0..count).map(|at| Entry { name: format!("{at:02}"), link: file.clone() });
+        let mut top = Bytes::new();
+        let link = folder::build(entries.collect(), 1024, &mut |page| {
+            top = page;
+            Ok(*address)
+        });
+        samples.push([codec::encode(&Link::Folder(link.unwrap())), top.into()].concat());
+    }
+    samples
+}
+
+fn outsiders() -> Vec<Vec<u8>> {
+    let (network, invite) = (&STAGE.captured, &STAGE.nodes[0].disk.identity.invite);
+    let client = Client::new(Time::default(), network.clone(), &invite.ticket, None, [0; 32]);
+    let mut samples = vec![codec::encode(invite), codec::encode(&client.saved())];
+    samples.extend([invite.to_string(), invite.ticket.to_string()].map(String::into_bytes));
+    let mut map = Map::new(network);
+    for (section, _) in &STAGE.history {
+        // A section may be shown again after the other side of a split has moved on.
+        map.adopt(section).ok();
+        samples.push(map.checkpoint(network).concat());
+    }
+    samples
+}
