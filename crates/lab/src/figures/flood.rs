@@ -63,11 +63,11 @@ impl Flood {
     pub fn measure(&self, network: &Network) -> Result<Value> {
         let (records, chunks) = network.fill(20, CHUNK_BYTES, 5)?;
         let (before, chunk) = (network.settle()?, chunks.first().context("no chunk")?);
-        let holders = network.nodes()?.into_iter().filter(|node| {
+        let victim = network.nodes()?.into_iter().rfind(|node| {
             before.elders().contains(&node.address)
                 && node.dir.join("chunks").join(chunk.to_string()).exists()
         });
-        let victim = holders.last().context("no elder has the chunk")?;
+        let victim = victim.context("no elder has the chunk")?;
         let target = Arc::new(Target::new(network, &victim, chunk.to_string().parse()?)?);
         let calm_mib = victim.rss_mib()?;
         let strangers =
