@@ -1,6 +1,7 @@
 //! A node among liars: f elders, a member and a stranger, whose signatures always verify. Any
 //! reply may be a lie too. It must not panic, leave the true history or raise a false alarm.
 
+use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::elder::{Message, Proposal};
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::{Boot, Event, Node};
@@ -13,11 +14,16 @@ use crate::stage::{NodeScene, STAGE};
 use crate::{pick, script};
 
 pub fn run(input: &[u8]) {
-    let [scene, steps @ ..] = input else { return };
+    accepted(input);
+}
+
+/// Runs an input, and gives how many entries the node accepted.
+pub fn accepted(input: &[u8]) -> usize {
+    let [scene, steps @ ..] = input else { return 0 };
     let (scene, steps) = (pick(&STAGE.nodes, *scene), Vec::from_iter(script(steps)));
     // Most mutations spoil the lie, and the honest steps alone would take long to show nothing.
     if steps.iter().all(|step| matches!(step, Step::Play(_))) {
-        return;
+        return 0;
     }
     let machine = Machine::Node(Box::new(Node::new(Time::default(), boot(scene))));
     let mut replay = Replay::new(machine, Some(scene.disk.clone()), &scene.tape);
@@ -33,13 +39,13 @@ pub fn run(input: &[u8]) {
             step => replay.take(step),
         }
     }
-    while let Some(event) = node(&mut replay).poll_event() {
-        match event {
-            Event::Accepted(section) => assert!(STAGE.heads.contains(&section.head()), "a fork"),
-            Event::Rivals(_) => panic!("a false alarm"),
-            _ => {}
-        }
-    }
+    let events = std::iter::from_fn(|| node(&mut replay).poll_event());
+    let heads = events.filter_map(|event| match event {
+        Event::Accepted(section) => Some(section.head()),
+        Event::Rivals(_) => panic!("a false alarm"),
+        _ => None,
+    });
+    heads.inspect(|head| assert!(STAGE.heads.contains(head), "a fork")).count()
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -47,6 +53,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for (number, scene) in (0u8..).zip(&STAGE.nodes) {
         let next =
             STAGE.history.iter().find(|(at, _)| scene.disk.journal.head.as_ref() == Some(at));
+        seeds.push(codec::encode(&(number, Step::Play(12), Step::Leave, Step::Play(80))));
         seeds.extend(next.map(|(_, entry)| {
             let propose = Step::Propose(0, Change::clone(&entry.change));
             codec::encode(&(number, Step::Play(12), propose, Step::Wait(20)))
@@ -61,7 +68,7 @@ fn boot(scene: &NodeScene) -> Boot {
         identity: scene.disk.identity.clone(),
         journal: scene.disk.journal.clone(),
         chunks: scene.disk.files().collect(),
-        limits: Default::default(),
+        limits: Limits { upload: Some(100_000), ..Limits::default() },
         reach: Default::default(),
         seed: [0; 32],
     }

@@ -27,6 +27,8 @@ pub enum Step {
     Swap(Reply),
     /// The lying elder makes a draft with the right hashes, and proposes it in this round.
     Propose(u32, Change),
+    /// The node's owner asks it to leave.
+    Leave,
 }
 
 /// For every message on a tape, an input in which the fuzzer sends it, and the tape goes on.
@@ -75,6 +77,7 @@ impl<'a> Replay<'a> {
                     self.end_call(id, Ok(reply));
                 }
             }
+            Step::Leave => self.handle(Input::Leave),
             Step::Call(..) | Step::Note(..) | Step::Propose(..) => {}
         }
     }

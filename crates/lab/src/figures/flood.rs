@@ -116,7 +116,11 @@ impl Flood {
         let reader = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (mut direct, mut through, mut failed) = (Vec::new(), Vec::new(), Vec::new());
         let (start, mut records) = (Instant::now(), records.chunks(1).cycle());
+        let mut memory = Vec::new();
         while start.elapsed().as_secs() < self.seconds {
+            if start.elapsed().as_secs() >= 10 * memory.len() as u64 {
+                memory.push(victim.rss_mib()?.round());
+            }
             let began = Instant::now();
             failed.extend(reader.block_on(target.read()).err().map(|error| error.to_string()));
             direct.push(began.elapsed().as_secs_f64());
@@ -127,7 +131,9 @@ impl Flood {
         }
         let (reads, mib) = (2 * direct.len(), victim.peak_rss_mib()?);
         ensure!(failed.is_empty(), "of {reads} reads, with the node at {mib:.0} MiB: {failed:?}");
-        Ok(json!({ "node_read_s": spread(direct), "gateway_read_s": spread(through) }))
+        Ok(
+            json!({ "node_read_s": spread(direct), "gateway_read_s": spread(through), "node_mib_every_10_s": memory }),
+        )
     }
 }
 
