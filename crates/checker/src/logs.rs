@@ -51,7 +51,10 @@ impl Follower {
 
     /// Follows one more log, from its start.
     pub fn follow(&self, node: Address, path: &Path) -> Result<()> {
-        let log = Log { node, file: File::open(path)?, unread: Vec::new(), last_look: 0 };
+        let file = File::open(path)?;
+        // Lines that are there already may be of any age.
+        let last_look = if file.metadata()?.len() == 0 { now() } else { 0 };
+        let log = Log { node, file, unread: Vec::new(), last_look };
         let sent = self.0.as_ref().and_then(|(sender, _)| sender.send(log).ok());
         sent.context("the reader of the logs has ended")
     }

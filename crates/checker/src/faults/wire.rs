@@ -78,7 +78,8 @@ impl Wire {
         }
         let chain = format!("type filter hook prerouting priority raw\n{drops}{delays}");
         let table = "table ip faults";
-        let script = format!("{table}\ndelete {table}\n{table} {{\nchain all {{\n{chain}}}\n}}\n");
+        let script =
+            format!("{table}\ndelete {table}\n{table} {{\nchain incoming {{\n{chain}}}\n}}\n");
         fs::write(&self.script, script)?;
         output(Command::new("nft").arg("-f").arg(&self.script)).map(drop)
     }

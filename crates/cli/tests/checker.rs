@@ -1,0 +1,196 @@
+//! One short run of the checker on real processes. Its record is then doctored in one way for each
+//! check, to show that each can fail.
+
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use clap::Parser;
+use sectionstore_checker::judge::{Check, REPAIR_MS, judge};
+use sectionstore_checker::record::{
+    self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
+};
+use sectionstore_checker::run::{Options, run};
+use sectionstore_protocol::history::{Certified, Change, Entry};
+use sectionstore_protocol::{Address, Hash};
+
+type Doctor = fn(&mut Vec<Event>);
+
+/// The check that must object, what it must say, and what is done to the record.
+const DOCTORED: &[(Check, &str, Doctor)] = &[
+    (Check::Receipts, "only 3 holders", |events| {
+        let holders = &mut proof(events).holders;
+        *holders = holders.clone().into_iter().take(3).collect();
+    }),
+    (Check::Receipts, "only 0 holders", |events| proof(events).receipt.nonce = Hash([0; 32])),
+    (Check::Durability, "signed while no sync", |events| {
+        let holders = proof(events).holders.keys().copied().collect();
+        always(events, Kind::StalledDisk, holders);
+    }),
+    (Check::Durability, "voted for it while no sync", |events| {
+        let signer = a_signer(events);
+        always(events, Kind::StalledDisk, signer);
+    }),
+    (Check::Survival, "on no running node", |events| {
+        census(events).disks.values_mut().for_each(|disk| disk.sound.clear());
+    }),
+    (Check::Survival, "unavailable", |events| {
+        let read = last_read(events);
+        (read.due, read.answer) = (true, Answer::Error("unavailable".into()));
+    }),
+    (Check::Bytes, "wrong bytes", |events| {
+        last_read(events).answer = Answer::Bytes { hash: Address([0; 32]), length: 9, cut: true };
+    }),
+    (Check::Denial, "not found, but saved", |events| last_read(events).answer = Answer::NotFound),
+    (Check::Chain, "FORK, with", |events| {
+        let mut accepted = events.iter().filter_map(|event| match event {
+            Event::Accepted(accepted) => Some(accepted.clone()),
+            _ => None,
+        });
+        let rival = record::Accepted { hash: Hash([0; 32]), ..accepted.next_back().unwrap() };
+        events.push(Event::Accepted(rival));
+    }),
+    (Check::Chain, "is followed by all of", |events| {
+        let mut rival = entry(events).clone();
+        certified(&mut rival).header.change = Hash([0; 32]);
+        events.push(Event::Entry(rival));
+    }),
+    (Check::Chain, "no chain has", |events| {
+        events.retain(|event| !matches!(event, Event::Entry(e) if e.header().generation == 2));
+    }),
+    (Check::Quorum, "2 of 4 elders signed", |events| {
+        let precommits = &mut certified(entry(events)).certificate.precommits;
+        *precommits = precommits.clone().into_iter().take(2).collect();
+    }),
+    (Check::Quorum, "both sides of a partition", |events| {
+        let signer = a_signer(events);
+        always(events, Kind::Partition, signer);
+    }),
+    (Check::Currency, "0 of 4 elders confirmed", |events| proof(events).elders.clear()),
+    (Check::Currency, "older than its receipts", |events| proof(events).covers.clear()),
+    (Check::Currency, "its generation had ended", |events| {
+        let end = census(events).span.end;
+        first_write(events).span = Span { start: end, end };
+    }),
+    (Check::Authority, "not by the elders that were sitting", |events| {
+        let mut retired = events.iter().filter_map(|event| match event {
+            Event::Entry(entry) if entry.header().generation == 1 => Some(entry.header().clone()),
+            _ => None,
+        });
+        let retired = retired.next().unwrap().authority;
+        let root = |entry: &Entry| entry.header().authority.prefix == retired.prefix;
+        let entry = entries(events).find(|e| root(e) && e.header().authority.seats.len() > 1);
+        certified(entry.unwrap()).header.authority = retired;
+    }),
+    (Check::Authority, "no good evidence for the admission", |events| {
+        for entry in entries(events) {
+            if let Change::Batch(batch) = Arc::make_mut(&mut entry.change) {
+                batch.joins.iter_mut().for_each(|join| join.seen += 1);
+            }
+        }
+    }),
+    (Check::Placement, "copies, none on", |events| {
+        let disks = census(events).disks.values_mut();
+        let disk = disks.max_by_key(|disk| disk.sound.len()).unwrap();
+        disk.damaged = std::mem::take(&mut disk.sound);
+    }),
+    (Check::Recovery, "is no member", |events| {
+        census(events).disks.values_mut().next().unwrap().key.0 = [0; 32];
+    }),
+    (Check::Recovery, "no quorum", |events| {
+        let write = first_write(events);
+        (write.due, write.outcome) = (true, Err("no quorum".into()));
+    }),
+    (Check::Conduct, "aborted", |events| {
+        events.push(Event::Crashed { who: "node 1".into(), at: 0, how: "aborted".into() });
+    }),
+    (Check::Vacuity, "too late", |events| census(events).span.end += REPAIR_MS),
+    (Check::Vacuity, "faults", |events| events.retain(|event| !matches!(event, Event::Fault(_)))),
+    (Check::Vacuity, "writes", |events| events.retain(|event| !matches!(event, Event::Write(_)))),
+    (Check::Vacuity, "did not end", |events| events.retain(|e| !matches!(e, Event::End(_)))),
+];
+
+#[test]
+fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
+    let mut out = tempfile::tempdir().unwrap();
+    out.disable_cleanup(true);
+    let mut words = vec!["run", "--binary", env!("CARGO_BIN_EXE_sectionstore")];
+    words.extend(["--out", out.path().to_str().unwrap()]);
+    words.extend(["--parameters", "--elders 4 --split-at 8 --merge-at 7"]);
+    words.extend("--nodes 24 --rounds 1 --storm 30 --rate 30".split(' '));
+    eprintln!("if this fails, the record and the logs are in {:?}", out.path());
+    run(&Options::parse_from(words)).unwrap();
+    let events = record::read(&out.path().join("record")).unwrap();
+    let verdict = judge(&events, 0).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}");
+
+    for (check, words, doctor) in DOCTORED {
+        let mut events = events.clone();
+        doctor(&mut events);
+        let verdict = judge(&events, 0).unwrap();
+        let mut said = verdict.violations.get(check).into_iter().flatten();
+        assert!(said.any(|what| what.contains(words)), "{check:?} misses {words:?}:\n{verdict}");
+    }
+    out.disable_cleanup(false);
+}
+
+/// The write with a proof that was started first.
+fn first_write(events: &mut [Event]) -> &mut Written {
+    let writes = events.iter_mut().filter_map(|event| match event {
+        Event::Write(write @ Written { outcome: Ok(Acknowledgment::Proof(_)), .. }) => Some(write),
+        _ => None,
+    });
+    writes.min_by_key(|write| write.span.start).unwrap()
+}
+
+fn proof(events: &mut [Event]) -> &mut Proof {
+    let Ok(Acknowledgment::Proof(proof)) = &mut first_write(events).outcome else { unreachable!() };
+    proof
+}
+
+/// It is one of those that read the saved chunks back.
+fn last_read(events: &mut [Event]) -> &mut Read {
+    let read = events.iter_mut().rev().find_map(|event| match event {
+        Event::Read(read) => Some(read),
+        _ => None,
+    });
+    read.unwrap()
+}
+
+fn census(events: &mut [Event]) -> &mut Census {
+    let census = events.iter_mut().find_map(|event| match event {
+        Event::Census(census) => Some(census),
+        _ => None,
+    });
+    census.unwrap()
+}
+
+fn entries(events: &mut [Event]) -> impl Iterator<Item = &mut Entry> {
+    events.iter_mut().filter_map(|event| match event {
+        Event::Entry(entry) => Some(entry),
+        _ => None,
+    })
+}
+
+/// The first entry that four elders decided.
+fn entry(events: &mut [Event]) -> &mut Entry {
+    let entries = entries(events).filter(|entry| entry.header().authority.seats.len() == 4);
+    entries.min_by_key(|entry| entry.header().generation).unwrap()
+}
+
+fn certified(entry: &mut Entry) -> &mut Certified {
+    Arc::make_mut(&mut entry.certified)
+}
+
+fn a_signer(events: &mut [Event]) -> BTreeSet<Address> {
+    let Certified { header, certificate } = &*entry(events).certified;
+    let seats = certificate.precommits.keys().take(1);
+    seats.map(|seat| header.authority.seats[usize::from(*seat)].address).collect()
+}
+
+/// Adds a fault that is in force from first to last.
+fn always(events: &mut Vec<Event>, kind: Kind, nodes: BTreeSet<Address>) {
+    let span = Span { start: 0, end: 0 };
+    events.push(Event::Fault(Fault { id: 0, kind, nodes, chunks: BTreeSet::new(), span }));
+}
