@@ -23,21 +23,23 @@ back to five copies, of 7 runs:
 
 ## With the real code
 
-`cargo run --profile sim --bin sim -- outage --spares S --seeds 2`, at `57bdeb5`. It takes about ten minutes of a core for
-each seed. Every section that the outage hits runs the real custody code alone, on home links. First come two hours in
+`cargo run --profile sim --bin sim -- outage --spares S --seed N`: seeds 0 and 1 at `57bdeb5`, and for 2 and 3 spares
+seeds 2 and 3 at `fc2f432`. Each takes about ten minutes of a core.
+
+Every section that the outage hits runs the real custody code alone, on home links. First come two hours in
 which 4% of the nodes leave for good each hour and as many join, which is harsher than the 4% in all that we plan for.
-Seconds until the slowest section has every chunk on five holders, for seeds 0 and 1, and in brackets the sections, of
+Seconds until the slowest section has every chunk on five holders, seed by seed, and in brackets the sections, of
 about 380, that took over 180 s:
 
 | nodes dropped at once | 0 spares | 1 spare | 2 spares | 3 spares |
 |---|---|---|---|---|
-| 1 | 2,664, 791 (1, 1) | 1,233, 0 (1, 0) | 0, 0 | 0, 0 |
-| 30 | 2,011, 1,677 (27, 28) | 1,068, 444 (2, 2) | 603, 0 (1, 0) | 0, 0 |
-| 250 (1%) | 2,507, 2,865 (184, 183) | 1,704, 1,436 (28, 26) | 1,035, 418 (3, 2) | 0, 0 |
-| 500 (2%) | 3,449, 3,903 (273, 280) | 1,739, 2,899 (66, 50) | 1,362, 259 (8, 2) | 366, 0 (1, 0) |
+| 1 | 2664, 791 (1, 1) | 1233, 0 (1, 0) | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 30 | 2011, 1677 (27, 28) | 1068, 444 (2, 2) | 603, 0, 0, 0 (1, 0, 0, 0) | 0, 0, 0, 0 |
+| 250 (1%) | 2507, 2865 (184, 183) | 1704, 1436 (28, 26) | 1035, 418, 0, 1086 (3, 2, 0, 2) | 0, 0, 0, 0 |
+| 500 (2%) | 3449, 3903 (273, 280) | 1739, 2899 (66, 50) | 1362, 259, 1385, 2053 (8, 2, 5, 9) | 366, 0, 136, 0 (1, 0, 0, 0) |
 
 No run lost a chunk. The cell that decides is 30 nodes with 2 spares, so it got twelve more seeds
-(`outage --spares 2 --at-most 30 --seed 4 --seeds 12`, at `b8af51f`). All took 0 s. That makes 13 of 14.
+(`outage --spares 2 --at-most 30 --seed 4 --seeds 12`, at `b8af51f`). All took 0 s. That makes 15 of 16.
 
 Chunks weigh 64 MiB here, which makes times coarse by up to a minute or so. Nobody reads, a dead node is removed after 12 s,
 and sections neither split nor merge. Sections that the outage misses are not run, although with few spares their ordinary
@@ -49,9 +51,9 @@ or more to refill, and in some section one is always being refilled, so ordinary
 ## The choice
 
 The default stays at **2 spares**. They cost 40% more disk than none, and they cover the failure that we set out to
-survive, 30 nodes at once, in 13 of 14 runs. A steward who expects 1% of the nodes to drop together should found the
+survive, 30 nodes at once, in 15 of 16 runs. A steward who expects 1% of the nodes to drop together should found the
 network with `--spares 3`, for 14% more disk again.
 
 **Where the promise ends,** at 12 GB of holders' copies a node on home links: with 2 spares at about 30 of 25,000 nodes at
-once, and with 3 between 250 and 500. Beyond that a few sections take 5 to 25 minutes, and their chunks stay readable
+once, and with 3 between 250 and 500. Beyond that a few sections take 4 to 35 minutes, and their chunks stay readable
 meanwhile. With fewer than 2 it does not hold at this size even for one node. At 2 GB a node, see [repair.md](repair.md).
