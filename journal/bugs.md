@@ -127,6 +127,12 @@ made 30 calls and 9 dials a second, against about 1 and 0.1 when calm. Three thi
 There was one run for each step, under changing load, so how much each change gives is not known. A trial with 250 nodes on
 one shared core never got ready, with or without the first change. A network that shares too little CPU can still stall.
 
+**Open: 1,000 nodes restarted at once did not calm down** (`lab storm --scale 200 --chunk-kib 64`, when it brings the
+network back with its limits). All were adults again within 35 s and nobody was removed. But two minutes later `dev` had
+still not seen a settled map, and gave up. The nodes wanted 24,000 further copies, as if standing in for neighbours that
+they took for silent, and the one that we looked at had 98 connections. The machine's load was over 400 and the uplinks
+were 12.5 kB/s; which of the two mattered is not known. The same step worked with 200 and 400 nodes.
+
 **Steady deaths starved a split** (scenario 3). With one death a second among 40 nodes the test took from 27 to 256 s. A
 split needs "ready" from all 14 elders-to-be, and the verdict on a dead one waited up to 11 s for other suspects, by which
 time another had died. Now a member that a split waits for is judged as fast as an elder. Doing so for handovers too made
