@@ -1,10 +1,11 @@
 //! What can be done to nodes and to the network.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use sectionstore_protocol::Address;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, Identity};
-use sectionstore_protocol::{Address, Peer};
 
 use super::{Cut, Direction, Fate, FilterId, World, require};
 use crate::host::{HostId, Input, Pace, Volunteer};
@@ -77,21 +78,29 @@ impl World {
         self.replace_disk(node, Disk::new(Identity { key, invite }));
     }
 
-    /// Restarts the node with a fresh ticket if it knows of no member that runs, as its owner
-    /// would have to. Nothing else can help a node that has outlived all its contacts.
+    /// Restarts the node with a fresh ticket if no chain of running nodes leads from it to a
+    /// member, as its owner would have to. Nothing else can help one that has outlived them all.
     pub fn rescue_if_lost(&mut self, node: HostId) {
+        let (mut reached, mut todo) = (BTreeSet::from([node]), vec![node]);
+        while let Some(next) = todo.pop() {
+            if self.is_member(next) {
+                return;
+            }
+            todo.extend(self.acquaintances(next).filter(|host| reached.insert(*host)));
+        }
+        self.volunteer(node).disk.identity.invite.ticket = self.ticket();
+        self.restart(node);
+    }
+
+    /// The running nodes that the node's disk says how to reach.
+    fn acquaintances(&self, node: HostId) -> impl Iterator<Item = HostId> {
         let Disk { identity, journal, .. } = self.disk(node);
         let contacts = journal.contacts.iter().map(|contact| &contact.peer);
         let leads = journal.leads.iter().map(|lead| &lead.peer);
-        let mut known = contacts.chain(leads).chain(&identity.invite.ticket.peers);
-        let is_of_use = |peer: &Peer| {
+        contacts.chain(leads).chain(&identity.invite.ticket.peers).filter_map(|peer| {
             let host = self.host_with(&peer.key);
-            self.node(host).is_some() && self.is_member(host) && self.peer(host) == *peer
-        };
-        if !known.any(is_of_use) && !self.is_member(node) {
-            self.volunteer(node).disk.identity.invite.ticket = self.ticket();
-            self.restart(node);
-        }
+            (self.node(host).is_some() && self.peer(host) == *peer).then_some(host)
+        })
     }
 
     fn replace_disk(&mut self, node: HostId, disk: Disk) {

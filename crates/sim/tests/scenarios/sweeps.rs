@@ -47,10 +47,9 @@ fn a_growing_network_under_churn_breaks_no_promise() {
     let (elders, split_at, merge_at) = (13, 20, 16);
     let churn =
         Churn { sections: 8, minutes: 1, joins: 4, operations: 4, elders, split_at, merge_at };
-    // One seed has only a handful of splits, and may have no overlap among them. Then the
-    // next one runs too; a broken promise in any of them fails the test.
+    // One seed has only a handful of splits, and may have no overlap among them.
     let overlaps = |seed| churn.run(seed, Detail::Nothing).get("split: overlapping a handover");
-    assert!((0..3).any(|seed| overlaps(seed) > 0));
+    assert!((0..3).map(overlaps).sum::<u64>() > 0);
 }
 
 #[test]
