@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use sectionstore_client::{Client, Ticket};
+use sectionstore_client::{Client, Survey, Ticket};
 use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
@@ -48,12 +48,27 @@ impl Status {
                 let ticket = Ticket { peers, ..self.access.ticket()? }.to_string();
                 return console.report(&json!({ "ticket": ticket }), &ticket);
             }
-            let sections: Vec<_> = client.sections().await?.iter().map(Shown::from).collect();
-            console.report(&json!({ "sections": sections }), self.table(client, &sections))
+            self.show_map(client, console).await
         };
         let shown = shown.await;
         // A fork may also be why the map could not be fetched.
         raise_alarm(client).await.and(shown)
+    }
+
+    /// Prints the sections that answer, and fails if there are others.
+    async fn show_map(&self, client: &Client, console: Console) -> Result<()> {
+        let Survey { sections, unreached } = client.survey().await?;
+        let sections: Vec<_> = sections.iter().map(Shown::from).collect();
+        let prefixes: Vec<_> = unreached.keys().map(ToString::to_string).collect();
+        let Some(cause) = unreached.into_values().next() else {
+            return console.report(&json!({ "sections": sections }), self.table(client, &sections));
+        };
+        if sections.is_empty() {
+            return Err(cause.into());
+        }
+        let partial = json!({ "sections": sections, "unreachable": prefixes });
+        console.report(&partial, self.table(client, &sections))?;
+        bail!("the map lacks /{}: {cause}", prefixes.join(", /"))
     }
 
     fn table(&self, client: &Client, sections: &[Shown]) -> String {

@@ -1,6 +1,6 @@
 //! The handle on a network: chunks, sections and tickets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 use std::path::Path;
@@ -29,6 +29,15 @@ use crate::{Error, Publisher, Reader, Sink, Source, Stats};
 const LOOKUPS_AT_ONCE: usize = 64;
 /// One live peer is enough. With half of the nodes gone, one ticket in 256 has none.
 const TICKET_PEERS: usize = 8;
+
+/// The network as far as it answers. The two parts together tile the address space.
+#[derive(Debug)]
+pub struct Survey {
+    /// The sections that were fetched, in the order of their prefixes.
+    pub sections: Vec<Section>,
+    /// The other prefixes, each of which may be several sections, and why they were not.
+    pub unreached: BTreeMap<Prefix, Error>,
+}
 
 /// A connection to a network. Clones share one socket and one verified map.
 #[derive(Clone)]
@@ -104,33 +113,39 @@ impl Client {
     }
 
     /// Every section, each fetched afresh, in the order of their prefixes. They tile the address
-    /// space. If one cannot be reached, [`Self::map`] still has what was learnt of the others.
+    /// space.
     pub async fn sections(&self) -> Result<Vec<Section>, Error> {
+        let Survey { sections, mut unreached } = self.survey().await?;
+        unreached.pop_first().map_or(Ok(sections), |(_, cause)| Err(cause))
+    }
+
+    /// Fetches every section afresh, and makes do with those that can be reached.
+    pub async fn survey(&self) -> Result<Survey, Error> {
         let mut fresh = BTreeSet::new();
-        let mut failed = BTreeSet::new();
-        let mut error = None;
+        let mut failed = BTreeMap::new();
         // Each round learns of the siblings of the sections that it finds, a level further down.
         for _ in 0..=Prefix::MAX_DEPTH {
             let map = self.map().await?;
-            let stale = (map.anchors().iter())
-                .filter(|(prefix, anchor)| anchor.section().is_none() || !fresh.contains(*prefix))
-                .map(|(prefix, _)| *prefix);
-            let wanted: Vec<_> = stale.filter(|prefix| !failed.contains(prefix)).collect();
-            if wanted.is_empty() {
-                let sections = map.anchors().values().filter_map(|a| a.section().cloned());
-                return error.map_or_else(|| Ok(sections.collect()), Err);
+            let (mut sections, mut stale) = (Vec::new(), BTreeSet::new());
+            for (prefix, anchor) in map.anchors() {
+                match anchor.section().filter(|_| fresh.contains(prefix)) {
+                    Some(section) => sections.push(section.clone()),
+                    None => drop(stale.insert(*prefix)),
+                }
             }
-            let mut found = stream::iter(wanted)
+            // Another lookup may have got further, and then the failure is moot.
+            failed.retain(|prefix, _| stale.remove(prefix));
+            if stale.is_empty() {
+                return Ok(Survey { sections, unreached: failed });
+            }
+            let mut found = stream::iter(stale)
                 .map(|prefix| async move { (prefix, self.locate(prefix.first()).await) })
                 .buffer_unordered(LOOKUPS_AT_ONCE);
             while let Some((prefix, result)) = found.next().await {
                 match result {
-                    Ok(section) => fresh.insert(section.prefix()),
-                    Err(cause) => {
-                        error = Some(cause);
-                        failed.insert(prefix)
-                    }
-                };
+                    Ok(section) => drop(fresh.insert(section.prefix())),
+                    Err(cause) => drop(failed.insert(prefix, cause)),
+                }
             }
         }
         Err(Error::Lookup(LookupError::Behind))

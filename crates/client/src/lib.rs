@@ -60,7 +60,7 @@ pub mod testing;
 mod tests;
 mod window;
 
-pub use client::Client;
+pub use client::{Client, Survey};
 pub use error::{Error, Flaw};
 pub use folder::Entry;
 pub use link::{FileLink, FolderLink, Link};

@@ -1,4 +1,4 @@
-//! `audit` on real processes. Its own tests give it doctored histories.
+//! `audit` and `status` on real processes. The audit's own tests give it doctored histories.
 
 use anyhow::Result;
 use sectionstore_lab::{Address, wait_for};
@@ -14,12 +14,13 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
     shell.write("scan", Vec::from_iter((0..30_000u32).flat_map(u32::to_le_bytes)));
     let link = shell.run("put scan")?;
     let chunks = network.census()?.chunks();
-    network.await_copies(&chunks, 5)?;
+    network.await_copies(&chunks, 7)?;
 
     let (all, sections) = (shell.json("audit")?, network.map()?.sections.len());
     assert!(sections > 1);
     assert_eq!(all["histories"]["splits"], sections - 1);
     assert_eq!((&all["sound"], &all["copies"]["chunks"]), (&json!(true), &json!(chunks.len())));
+    assert_eq!(all["copies"]["missing_spares"], 0);
     // The other chunk is the file that `dev` saved.
     assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], chunks.len() - 1);
     Ok(())
@@ -51,4 +52,22 @@ fn audit_fails_while_a_holder_is_without_its_copy() -> Result<()> {
 
     network.restart(&[victim])?;
     wait_for("the holder to be back", || shell.run("audit")).map(drop)
+}
+
+#[test]
+fn status_shows_what_it_can_reach_and_names_the_rest() -> Result<()> {
+    let network = start("--nodes 32 --elders 4 --split-at 7");
+    let (shell, map) = (Shell::of(&network), network.settle()?);
+    shell.run("status")?;
+    let (dead, living) = map.sections.split_last().unwrap();
+    let victims = network.nodes()?.into_iter().filter(|n| n.address.starts_with(&dead.prefix));
+    victims.into_iter().try_for_each(|node| network.kill(&node))?;
+
+    let output = shell.command("status --json").output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!((output.status.code(), &report["unreachable"]), (Some(1), &json!([dead.prefix])));
+    let shown = report["sections"].as_array().unwrap().iter().map(|section| &section["prefix"]);
+    assert!(shown.eq(living.iter().map(|section| &section.prefix)), "{report}");
+    assert!(String::from_utf8(output.stderr)?.contains(&format!("lacks /{}:", dead.prefix)));
+    Ok(())
 }
