@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use sectionstore_protocol::network::{HOLDERS, RECEIPTS};
 use sectionstore_protocol::{Address, Time};
 
+use super::promised::{HOLDERS, RECEIPTS, holders};
 use super::{History, Verdict, Violation, ensure};
 
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Tracked {
     /// Ends the repair window if five holders have the chunk.
     fn close_window(&mut self, history: &History, chunk: &Address) {
         if self.failures > 0 {
-            let holders = history.section(chunk).holders(chunk);
+            let holders = holders(history.section(chunk), chunk);
             if holders.iter().filter(|(holder, _)| self.keepers.contains(holder)).count() == HOLDERS
             {
                 (self.failures, self.vanished) = (0, false);

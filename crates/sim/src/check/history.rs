@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sectionstore_protocol::history::{Change, Draft, Entry, Section, Slot, Term};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Time};
 
+use super::promised::is_supermajority;
 use super::{Verdict, Violation, ensure};
 
 /// One entry of the true history.
@@ -91,7 +92,8 @@ impl History {
     /// Whether `voters` are a quorum of the elders who decide `slot`.
     pub(crate) fn is_quorum(&self, slot: &Slot, voters: &[PublicKey]) -> bool {
         self.terms.get(&slot.authority).is_some_and(|term| {
-            voters.iter().filter_map(|voter| term.index_of(voter)).count() >= term.quorum()
+            let seated = voters.iter().filter_map(|voter| term.index_of(voter));
+            is_supermajority(seated.count(), term.seats.len())
         })
     }
 
@@ -117,6 +119,10 @@ impl History {
         if let Change::Absorb { sealed, .. } = &*entry.change {
             self.end_chain(sealed.prefix(), sealed.head(), hash)?;
         }
+        let (signers, elders) =
+            (entry.certified.certificate.precommits.len(), before.authority.seats.len());
+        let too_few = Violation::NoSupermajority(before.mark(), signers, elders);
+        ensure(is_supermajority(signers, elders), too_few)?;
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
         let after = (before.check(&self.network, &draft))
             .and_then(|()| before.advance(&self.network, entry))

@@ -2,12 +2,15 @@
 //! not by what any machine says of itself.
 
 mod copies;
+mod deletions;
 mod history;
+pub mod promised;
 mod removals;
 mod votes;
 mod writes;
 
 pub use copies::Copies;
+pub use deletions::Deletions;
 pub use history::{Decision, History};
 pub use removals::Witnesses;
 use sectionstore_protocol::history::{Finding, Invalid, Mark, Vote};
@@ -27,12 +30,16 @@ pub enum Violation {
     TwoCertified(Hash, Hash),
     #[error("an invalid entry was certified after {0:?}: {1}")]
     InvalidEntry(Mark, Invalid),
+    #[error("an entry was certified after {0:?} by only {1} of {2} elders")]
+    NoSupermajority(Mark, usize, usize),
     #[error("false alarm: {0:?} reports rival histories")]
     FalseAlarm(HostId),
     #[error("honest {0:?} contradicted itself with {1:?}")]
     HonestEquivocation(HostId, Vote),
     #[error("honest {0:?} sent {1:?} before it was on disk")]
     VoteNotDurable(HostId, Vote),
+    #[error("honest {0:?} confirmed a generation after it had precommitted the next")]
+    LateConfirmation(HostId),
     #[error("honest {0:?} gave a receipt for {1:?} without a sound copy on disk")]
     ReceiptNotDurable(HostId, Address),
     #[error("the write of {0:?} was acknowledged without receipts from 4 current holders")]
@@ -43,6 +50,8 @@ pub enum Violation {
     NotFound(Address),
     #[error("the saved chunk {0:?} is lost after only {1} failures in one repair window")]
     Lost(Address, usize),
+    #[error("a sound copy of {0:?} was deleted after proofs from only {1} closer nodes")]
+    UnprovedDeletion(Address, usize),
     #[error("180 s after the last fault, {0:?} is still missing on {1:?}")]
     NotRepaired(Address, HostId),
     #[error("healthy {0:?} was found {1:?}")]

@@ -12,6 +12,7 @@ use std::time::Duration;
 use sectionstore_protocol::history::{Change, Finding, Section};
 use sectionstore_protocol::{PublicKey, Time};
 
+use super::promised::is_supermajority;
 use super::{Verdict, Violation, ensure};
 use crate::host::{Host, Pace};
 use crate::world::Cut;
@@ -58,7 +59,7 @@ impl Witnesses<'_> {
             && host.liar.is_none()
             && host.process.as_ref().is_some_and(|process| process.pace == Pace::Normal)
             && !is_recent(host.last_trouble)
-            && accusers.count() < section.authority.quorum()
+            && !is_supermajority(accusers.count(), section.authority.seats.len())
     }
 
     fn host(&self, key: &PublicKey) -> &Host {

@@ -1,4 +1,5 @@
-//! An honest elder never contradicts itself, and sends no vote before it is on disk.
+//! An honest elder never contradicts itself, and sends no vote before it is on disk. Nor does it
+//! confirm a generation once it has precommitted an entry that would end it.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,11 @@ use super::{Verdict, Violation, ensure};
 use crate::HostId;
 
 #[derive(Default)]
-pub struct Votes(BTreeMap<(Slot, u32, VoteKind), Step>);
+pub struct Votes {
+    steps: BTreeMap<(Slot, u32, VoteKind), Step>,
+    /// The latest slot in which each elder has sent a precommit for a value.
+    precommitted: BTreeMap<PublicKey, Slot>,
+}
 
 /// The votes of one step of one round.
 #[derive(Default)]
@@ -34,6 +39,9 @@ impl Votes {
 
     /// Anybody sends `vote`. The first time, it gives all who have now cast the same.
     pub fn sent(&mut self, vote: &SignedVote) -> Option<Vec<PublicKey>> {
+        if vote.vote.kind == VoteKind::Precommit && vote.vote.value.is_some() {
+            self.precommitted.insert(vote.voter, vote.vote.slot);
+        }
         let (step, cast) = (self.step(vote), (vote.voter, vote.vote.value));
         if step.sent.contains(&cast) {
             return None;
@@ -42,8 +50,13 @@ impl Votes {
         Some(step.sent.iter().filter(|sent| sent.1 == cast.1).map(|(voter, _)| *voter).collect())
     }
 
+    /// The slot that `elder` must not confirm any more.
+    pub fn precommitted(&self, elder: &PublicKey) -> Option<Slot> {
+        self.precommitted.get(elder).copied()
+    }
+
     fn step(&mut self, SignedVote { vote, .. }: &SignedVote) -> &mut Step {
-        self.0.entry((vote.slot, vote.round, vote.kind)).or_default()
+        self.steps.entry((vote.slot, vote.round, vote.kind)).or_default()
     }
 }
 

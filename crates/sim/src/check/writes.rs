@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::network::RECEIPTS;
 use sectionstore_protocol::{Address, PublicKey, Time};
 
+use super::promised::{RECEIPTS, holders};
 use super::{History, Verdict, Violation, ensure};
 use crate::HostId;
 
@@ -30,7 +30,7 @@ impl Writes {
         let receipts = self.0.get(&(writer, chunk));
         let gave = |key| receipts.and_then(|r| r.get(&key)).is_some_and(|at| *at >= began);
         let saves = |section: &Section| {
-            let holders = section.holders(&chunk).into_iter();
+            let holders = holders(section, &chunk).into_iter();
             section.takes_writes() && holders.filter(|(_, key)| gave(*key)).count() >= RECEIPTS
         };
         ensure(history.current_since(&chunk, began).any(saves), Violation::BadAcknowledgment(chunk))

@@ -162,6 +162,9 @@ impl World {
 
     /// Makes `op` take effect on the host's disk.
     pub(super) fn apply(&mut self, host: HostId, op: DiskOp) -> DiskResult {
+        if let DiskOp::Delete(chunk) = op {
+            self.watch_deletion(host, chunk);
+        }
         let changed = match &op {
             DiskOp::Append(records) => {
                 self.watch_durable(records);

@@ -25,7 +25,7 @@ use sectionstore_protocol::io::{CallError, CallId, DiskId};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Grant, Hash, Network, PublicKey, Time};
 
-use crate::check::{Copies, History, Verdict, Votes, Writes};
+use crate::check::{Copies, Deletions, History, Verdict, Votes, Writes};
 use crate::host::{Host, HostId};
 use crate::queue::Queue;
 use crate::scheme::Transparent;
@@ -59,6 +59,7 @@ pub struct World {
     proposed: BTreeMap<Hash, Verdict>,
     votes: Votes,
     writes: Writes,
+    deletions: Deletions,
     copies: Copies,
     trace: Trace,
 }
@@ -107,6 +108,7 @@ impl World {
             proposed: BTreeMap::new(),
             votes: Votes::default(),
             writes: Writes::default(),
+            deletions: Deletions::default(),
             copies: Copies::default(),
             trace: Trace::new(setup.detail),
             cast,

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use sectionstore_protocol::history::{Role, Section};
-use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::{Address, Time};
 
 use super::{World, require};
 use crate::check::ensure;
+use crate::check::promised::HOLDERS;
 use crate::host::Host;
 use crate::{HostId, Violation, millis, secs};
 

@@ -1,11 +1,11 @@
 //! Showing the checkers what happens.
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::disk::Record;
 use sectionstore_protocol::elder::{self, Logged};
 use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::node::{Event, Standing};
-use sectionstore_protocol::wire::{Note, Notice, Request, Response};
+use sectionstore_protocol::wire::{Confirmation, Note, Notice, Request, Response};
+use sectionstore_protocol::{Address, custody};
 
 use super::{World, require};
 use crate::check::{Witnesses, ensure};
@@ -81,6 +81,14 @@ impl World {
         }
     }
 
+    /// The host's file of `chunk` is about to be deleted.
+    pub(super) fn watch_deletion(&mut self, id: HostId, chunk: Address) {
+        let volunteer = self.hosts[id.index()].volunteer();
+        if volunteer.disk.has(&chunk) {
+            require(self.deletions.deleted(volunteer.address, chunk));
+        }
+    }
+
     /// The host's file of `chunk` has been written or deleted.
     pub(super) fn watch_file(&mut self, id: HostId, chunk: Address) {
         let host = &self.hosts[id.index()];
@@ -151,13 +159,30 @@ impl World {
     }
 
     pub(super) fn watch_reply(&mut self, from: HostId, asked: &Asked, response: &Response) {
-        if let (&Request::Write { address, .. }, Response::Receipt(_)) = (&asked.request, response)
-        {
-            let host = &self.hosts[from.index()];
-            let durable = host.volunteer().disk.had_after(&address, asked.at);
-            let violation = Violation::ReceiptNotDurable(from, address);
-            require(ensure(durable || !host.serves_chunks(), violation));
-            self.writes.receipt(self.now, asked.by, address, host.key);
+        let host = &self.hosts[from.index()];
+        match (&asked.request, response) {
+            (&Request::Write { address, .. }, Response::Receipt(_)) => {
+                let durable = host.volunteer().disk.had_after(&address, asked.at);
+                let violation = Violation::ReceiptNotDurable(from, address);
+                require(ensure(durable || !host.serves_chunks(), violation));
+                self.writes.receipt(self.now, asked.by, address, host.key);
+            }
+            (&Request::Confirm { nonce }, Response::Confirmed(signature)) => {
+                let confirms = |slot| {
+                    self.network().verify(&host.key, &Confirmation { slot, nonce }, signature)
+                };
+                let late = self.votes.precommitted(&host.key).is_some_and(confirms);
+                require(ensure(!late || host.may_equivocate(), Violation::LateConfirmation(from)));
+            }
+            (
+                &Request::Custody(custody::Request::Prove { address, .. }),
+                Response::Custody(custody::Response::Proof(_)),
+            ) => {
+                if let Some(asker) = &self.hosts[asked.by.index()].volunteer {
+                    self.deletions.proved(host.volunteer().address, address, asker.address);
+                }
+            }
+            _ => {}
         }
     }
 }
