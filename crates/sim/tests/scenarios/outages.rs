@@ -60,6 +60,22 @@ fn s11_a_partition_leaves_neither_side_a_quorum() {
     assert!(side.iter().all(|node| world.is_adult(*node)));
 }
 
+/// A leave needs no elder's report, so here the larger side has something to vote on.
+#[test]
+fn s11_a_majority_that_is_no_quorum_lets_nobody_go() {
+    let mut world = one_section(11, 7, 20);
+    let (before, leaver, cut) = (root(&world), adults(&world)[0], elders(&world)[..3].to_vec());
+    world.partition(&cut, Direction::Both);
+    let cast = world.record(|e| !votes(e).is_empty());
+    world.leave(leaver);
+    world.run_for(secs(90));
+    assert!(cast.count() > 0);
+    assert_eq!(root(&world), before);
+
+    world.heal();
+    world.run_until("the leaver is let go", secs(60), |w| !w.is_member(leaver));
+}
+
 #[test]
 fn s11_a_partition_leaves_one_side_a_quorum() {
     let mut world = one_section(11, 7, 20);
