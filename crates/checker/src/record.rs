@@ -67,6 +67,8 @@ pub enum Event {
     Census(Census),
     /// The run has come to its end. Entries that were accepted after this time were not fetched.
     End(Millis),
+    /// From before the first write, this liar proves no chunk.
+    Withholds(Address),
 }
 
 /// A write of the chunk that `seed` makes.

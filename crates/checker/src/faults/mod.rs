@@ -24,6 +24,8 @@ use crate::shell::Process;
 
 /// A rolled-back elder counts among the f for this long, by when its section has moved on.
 const ROLLED_BACK_MS: Millis = 60_000;
+/// The kinds of liar that never send a chunk's true bytes.
+const WITHHOLDERS: [&str; 3] = ["corrupter", "pretender", "refuser"];
 const SYNCS: &str = "fsync,fdatasync";
 
 impl Kind {
@@ -86,6 +88,9 @@ impl Faults {
         for (index, kind) in nodes.iter().zip(kinds.iter().cycle()) {
             self.fleet.node(*index).liar = Some((binary.into(), kind.clone()));
             self.fleet.start(*index)?;
+            if WITHHOLDERS.contains(&kind.as_str()) {
+                self.recorder.add(Event::Withholds(self.fleet.address(*index)));
+            }
         }
         self.record(fastrand::u64(..), Kind::Liar, &nodes, BTreeSet::new(), start);
         Ok(())

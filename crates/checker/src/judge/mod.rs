@@ -2,6 +2,7 @@
 
 mod chains;
 mod copies;
+mod deletions;
 mod facts;
 mod figures;
 mod operations;
@@ -33,6 +34,8 @@ pub enum Check {
     Durability,
     /// Promise 1: a saved chunk is on a disk and can be read, after the faults.
     Survival,
+    /// Promise 1: no copy is deleted without proofs from the five holders.
+    Deletion,
     /// Promise 2: no wrong byte.
     Bytes,
     /// Promise 2: no "not found" for a saved chunk.
@@ -95,6 +98,7 @@ pub fn judge(events: &[Event], skew: Millis) -> Result<Verdict> {
     chains.check(&facts, &mut verdict);
     for census in facts.censuses.values() {
         copies::check(&facts, &chains, census, &mut verdict);
+        deletions::check(&facts, &chains, census, &mut verdict);
     }
     operations::check(&facts, &chains, &mut verdict);
     figures::check(&facts, &mut verdict);
