@@ -59,13 +59,17 @@ now counts as a try.
 **With no spares, nobody stood in for a holder that sends wrong bytes** (sweep seed 1046, at b169b05). The sixth closest
 adult had not fetched the chunk after 180 s, so there were only four true copies.
 
-**The last entries of an absorbed section can be on no running node** (sweep seed 844, at d41c387), if its members all
-leave before anyone has fetched them. No promise depends on those entries, but an audit will find the hole.
-`sim sweep` counts them.
+**The last entries of a section can be on no running node**, if all who have them crash or lose their disks before anyone
+has fetched them. No promise depends on those entries, but an audit will find the hole. `sim sweep` counts them.
 
-## Found by reading, as an adversary
+**If nearly a whole section asks to leave at the same moment, chunks can be lost** (by reading, not reproduced). A leaver
+waits only for neighbours that stay, and the section merges only once they have gone.
 
-A reviewer who wrote none of the code found these. Each test failed before its fix.
+**A node keeps every step that it has verified**, in memory and on disk, at about 2 KB each (by reading, not measured).
+
+## Found in review
+
+A reviewer who wrote none of the code found these, two of them through new sweep seeds. Each test failed before its fix.
 
 **One elder could stop every handover.** Valid work from any elder started a height at once, and an elder with one
 accomplice can always make some up: a join, a leave, a join. Slots then lasted 150 ms, so the one-second tick that finds an
@@ -88,6 +92,16 @@ waits for a chunk that fewer than four claim, if none of them has delivered anyt
 
 **One adult could make its neighbours "full".** It claimed a chunk of 4 GB, which did not fit a node with less room than
 that. A claimed length now counts as one chunk at most. Test: `a_huge_chunk_that_does_not_exist_makes_nobody_full`.
+
+**One stale or lying node could hide a seal for good** (sweep seed 5265, where the absorb took 58 s). The absorber's elders
+asked the same lead each time, or whoever had last asked for a merge, and an old answer is as well signed as a new one. The
+sealed side took no writes meanwhile. Every other look now goes to one of that side's elders, each in turn. Test:
+`one_member_cannot_hide_a_seal_from_its_absorber`.
+
+**The last members of a side left with its chunks** (sweep seed 5241: "not found" for a saved chunk). All who remained were
+leaving, so each had nobody to wait for, and their requests were granted just after the merge that brought others. A merge
+now voids those requests, and the handing over starts again. Test:
+`the_last_members_of_a_side_hand_their_chunks_to_the_other`.
 
 ## In the simulator
 

@@ -2,7 +2,8 @@
 //!
 //! It says that it is leaving, so that its neighbours stand in for it, and only then asks them what
 //! they have. Of several that leave together, the later therefore know about the earlier. With
-//! spares, a node that leaves alone is done after one round of surveys.
+//! spares, a node that leaves alone is done after one round of surveys. After a merge it starts
+//! again, as a side that has emptied had nobody to wait for.
 
 use std::time::Duration;
 

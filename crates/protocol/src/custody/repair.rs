@@ -60,6 +60,8 @@ pub struct Repair {
     reunion: Option<Time>,
     demoted: bool,
     bequest: Option<Bequest>,
+    /// The depth of the section's prefix, which a merge lowers.
+    depth: u8,
 }
 
 impl Repair {
@@ -84,6 +86,7 @@ impl Repair {
             reunion: returned.then_some(cx.now + REUNION),
             demoted: false,
             bequest: None,
+            depth: cx.section.prefix().depth(),
         }
     }
 
@@ -116,6 +119,10 @@ impl Repair {
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
+        let depth = cx.section.prefix().depth();
+        if depth < std::mem::replace(&mut self.depth, depth) && self.bequest.take().is_some() {
+            self.leave(cx.now);
+        }
         self.sweeper.hurry();
         self.review(cx, shelf);
     }

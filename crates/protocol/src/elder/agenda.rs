@@ -86,6 +86,11 @@ impl Agenda {
         self.evidence = Evidence::new(network, section);
     }
 
+    /// Forgets what members have asked for. Those who still want it ask again.
+    pub fn drop_petitions(&mut self) {
+        self.petitions.clear();
+    }
+
     pub fn slot(&self) -> Slot {
         self.evidence.slot
     }

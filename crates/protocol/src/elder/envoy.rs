@@ -27,6 +27,8 @@ pub struct Envoy {
     asking: BTreeMap<Prefix, PublicKey>,
     next_look: Time,
     pause: Duration,
+    /// How many times it has looked.
+    looks: usize,
     /// The latest roll call of the sibling's elders.
     pings: BTreeSet<CallId>,
     /// How many more of them must answer; none before the first roll call.
@@ -61,8 +63,16 @@ impl Envoy {
         let sibling = section.pledge.and(section.prefix().sibling());
         let sides: BTreeSet<_> = asking.keys().copied().chain(sibling).collect();
         self.pause = (self.pause + LOOK_EVERY).min(LOOK_AT_LEAST_EVERY);
-        self.next_look = now + self.pause;
+        (self.next_look, self.looks) = (now + self.pause, self.looks.wrapping_add(1));
         sides.into_iter().map(|side| (side.first(), asking.get(&side).copied())).collect()
+    }
+
+    /// Every other look goes first to one of the side's elders, each in turn. A lookup takes any
+    /// answer that is not behind the map, so one stale or lying node could hide a seal for good.
+    pub fn witness(&self, map: &Map, side: &Address) -> Option<PublicKey> {
+        let seats = &map.anchor(side).1.last_seen.as_ref()?.authority.seats;
+        let seat = seats.get((self.looks / 2).checked_rem(seats.len())?)?;
+        self.looks.is_multiple_of(2).then_some(seat.key)
     }
 
     /// Acts on a fresh look at the sibling's side: asks it to pledge, or calls its roll.

@@ -125,6 +125,9 @@ impl Elder {
         if (section.prefix(), section.pledge) != (before.prefix(), before.pledge) {
             self.envoy.hurry();
         }
+        if section.prefix().depth() < before.prefix().depth() {
+            self.agenda.drop_petitions();
+        }
         self.agenda.handle_section(cx.network, section);
         self.voter.handle_section(cx);
         self.pass_on_bans(cx);
@@ -196,6 +199,8 @@ impl Elder {
                 let at_most = cx.section.members.len();
                 addresses.into_iter().take(at_most).for_each(|a| liveness.check(cx, a));
             }
+            // It is from before a merge, after which a leaver has others to hand its chunks to.
+            Notice::Petition(_) if note.mark.prefix.depth() > cx.section.prefix().depth() => {}
             Notice::Report(_) | Notice::Ready(_) if note.mark != cx.section.mark() => {
                 if note.mark.generation > cx.section.generation {
                     self.early.insert((from, matches!(note.notice, Notice::Ready(_))), note);
@@ -338,7 +343,13 @@ impl Elder {
                     self.stirred |= self.agenda.add_ban(cx.network, cx.section, *evidence).is_ok();
                     cx.notify_elders(&Notice::Equivocation(evidence));
                 }
-                None => return self.lookups.pop().map(|(side, asker)| Need::Locate(side, asker)),
+                None => {
+                    let (side, asker) = self.lookups.pop()?;
+                    return Some(Need::Locate(
+                        side,
+                        self.envoy.witness(senses.map, &side).or(asker),
+                    ));
+                }
             }
         }
     }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, Finding, Invalid, Report, Section};
+use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::Notice;
-use sectionstore_sim::{Kind, Setup, World, secs};
+use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response};
+use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_sim::{Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -249,5 +251,62 @@ fn the_history_of_an_absorbed_side_outlives_all_of_its_members() {
             let mut entries = w.history().decisions().iter().map(|d| d.entry.header().hash());
             entries.all(|hash| w.nodes().iter().all(|node| w.disk(*node).has_entry(&hash)))
         });
+    }
+}
+
+/// With nobody left who stays, they need wait for nobody. But then the merge brings others.
+#[test]
+fn the_last_members_of_a_side_hand_their_chunks_to_the_other() {
+    for side in ["0", "1"].map(prefix) {
+        let mut world = shaped(40, &[("0", 12), ("1", 12)]);
+        let (chunks, mut leavers) = (world.stock(100, 1024), nodes_under(&world, side));
+        let unmerged = world.drop_messages(|e| matches!(notice(e), Some(Notice::Merge)));
+        let last = leavers.pop().unwrap();
+        see_off(&mut world, &leavers);
+        world.leave(last);
+        world.run_for(secs(10));
+        let slow = world.drop_messages(|e| e.kind == Kind::Custody);
+        world.unfilter(unmerged);
+        world.run_until("the sides merge", secs(60), |w| prefixes(w) == [Prefix::ROOT]);
+        world.run_for(secs(20));
+        assert!(world.is_member(last), "it has gone with the only copies");
+        world.unfilter(slow);
+        world.step_until("it has left", secs(120), |w| w.standing(last) == Some(Standing::Left));
+        world.kill(last);
+        let reader = world.add_client();
+        chunks.iter().for_each(|chunk| drop(world.read(reader, *chunk).unwrap()));
+    }
+}
+
+/// Proves its section as it was just before the seal, for ever.
+#[derive(Debug, Default)]
+struct HidesTheSeal(Option<Correction>);
+
+impl Liar for HidesTheSeal {
+    fn reply(&mut self, _: &mut Lies, _: &Request, mut reply: Reply) -> Option<Reply> {
+        if let Response::Map(correction) = &mut reply.response {
+            if correction.section.as_ref().is_some_and(|section| !section.sealed) {
+                self.0 = Some(correction.clone());
+            }
+            *correction = self.0.clone()?;
+        }
+        Some(reply)
+    }
+}
+
+#[test]
+fn one_member_cannot_hide_a_seal_from_its_absorber() {
+    let mut world = shaped(41, &[("0", 12), ("1", 12)]);
+    let one = world.sections()[1].clone();
+    let liar = world.plain_adults(&one)[0];
+    world.corrupt(liar, HidesTheSeal::default());
+    shrink(&mut world, prefix("0"));
+    // Whoever last asked for the merge is the first to be asked about it.
+    let (ask, start) = (Note { mark: one.mark(), notice: Notice::Merge }, world.now());
+    while prefixes(&world) != [Prefix::ROOT] {
+        assert!(world.now() - start < secs(120), "the seal is never absorbed");
+        let sitting = world.elders(&world.sections()[0]);
+        sitting.into_iter().for_each(|to| world.inject(liar, to, Message::Note(ask.clone())));
+        world.run_for(millis(100));
     }
 }

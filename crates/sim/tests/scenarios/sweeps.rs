@@ -38,7 +38,7 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 fn seeds_that_once_failed() {
     sweep([
         22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 576, 844, 968, 1046, 1094, 1257,
-        1271, 1562, 1936,
+        1271, 1562, 1936, 5241, 5265,
     ]);
 }
 

@@ -1,0 +1,37 @@
+# Fault tests that were changed
+
+When a fault test fails, the system is fixed. A test that is itself wrong is replaced with one as strict, and the change is
+checked by a reviewer who did not write it. These are that reviewer's verdicts, from every commit that alters or removes a line
+of a test, a checker or a harness. Commits that only add cases or follow an interface are left out.
+
+## Loosened, and made strict again
+
+| commit | change | verdict |
+|---|---|---|
+| 6e5d776 | The audit's test waited for five copies and not seven, and no longer demanded that no spare is missing. | The old test was right, and the commit's message does not mention the change. Restored. It passed five runs of five. |
+| 05ba550 | Scenario 4 waited 60 s for the split, and no longer checked for two sections once calm. | The wait adds a limit, but the check was lost. Both are there now. |
+| 04248f0 | Scenario 20 dropped its limit of ten payloads for a client, and forbade a second one to a node that had not refused. | Busy holders do make ten wrong, but nothing bounded the receivers any more. They are now ten at most. |
+| 43f0f7c, 488447c | The churn test tried further seeds until one had a split that overlaps a handover. | One seed's overlap was luck, but this is rerunning until it passes. All three seeds now always run, the first among them. |
+| 488447c, 07e264e | The sweep gave a fresh ticket to a node that knew no running member (seed 968). | Right in principle, but it also rescued nodes that could have found the way through others. Now only those that cannot. |
+
+## Wrong, and replaced with one as strict
+
+| commit | change | verdict |
+|---|---|---|
+| 7beb5ab | A saved chunk whose copies are all destroyed gives 503, not 404. | The old test demanded what the design forbids. The new one allows no waiting, and tests 404 on a chunk never saved. |
+| cae9959, 04248f0 | Scenario 19 allows a lookup for each generation gained, and corrections within 2 s of an entry. | A calm section may decide an entry. Without one the limits are the old ones. Seed and workload are unchanged. |
+| 0975e90 | Scenario 26 demands 100 missing copies of a run with three dead neighbours, and no longer of the random one with spares. | That demand was on the dice. Both old runs keep all their limits on the system, and a harder one is added. |
+| 57bdeb5 | The storm's network grows in steps. | It changes the addresses drawn, not the storm, and did not help a test to pass. |
+| b5d5b3b | A removal is judged when first proposed. | Locked elders must finish. The grace is the same 30 s, and trouble after the proposal no longer excuses a removal. |
+| b5d5b3b | The random runs gain four seeds with an elder that is never ready. | The 24 old seeds still run with every checker. Only the demand that some run ranks a member last was luck. |
+| 2eccd7d | A former liar goes on counting towards f (seed 1562). | The promises count keys that are ever misused, so the old run was outside them. |
+| 9e68807 | The copy of a banned or departed node counts as failed (seed 119). | Nobody asks such a node. The loss behind the seed was fixed in the system too (ef7f7cc), with its own test. |
+| 070f7c4 | A ticket may name members that are down. | It named nobody before, which no steward would hand out. |
+| b0ded71 | Scenario 26 on real processes picks scattered victims if it cannot find 30 crowded ones. | It failed in its own setup. It still kills 30, and still fails unless some chunk is left with two copies. |
+| 6e5d776 | Nodes leave by `node leave`, not by SIGTERM. | It follows the command's new meaning, and demands the same afterwards. |
+| fdd9746 | The storm on real processes limits the links only after filling the disks. | The limits during the storm are the same. |
+
+## Not a fault test
+
+d2315bc relaxed a count of round trips, from two for 16 MiB to three for 12 MiB, when transfers got a window that starts
+small. That is a real cost of the change.
