@@ -50,6 +50,9 @@ pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) ->
     for _ in 0..dice.u32(2..=5) {
         chaos.phase();
     }
+    if dice.u8(..4) == 0 {
+        chaos.siege();
+    }
     chaos.finish()
 }
 
@@ -156,6 +159,24 @@ impl Chaos {
         }
     }
 
+    /// A verdict on a member that answers and will not work takes half a minute, and few liars
+    /// of the mix get that long. So each section that can bear one gets one, for two more phases.
+    fn siege(&mut self) {
+        for section in self.world.sections() {
+            let elders = self.world.elders(&section);
+            let Some(node) = self.world.dice.choice(elders) else { continue };
+            if self.can_bear_losing(node) && self.world.node(node).is_some() {
+                self.tally.add("fault: Shirk", 1);
+                match self.world.dice.u8(..4) {
+                    0 => self.world.corrupt(node, liar::NeverReady),
+                    1 => self.world.corrupt(node, liar::Silent),
+                    _ => self.world.corrupt(node, liar::Refuser),
+                }
+            }
+        }
+        (0..2).for_each(|_| self.phase());
+    }
+
     fn tick(&mut self) {
         self.world.run_for(TICK);
         let now = self.world.now();
@@ -188,6 +209,10 @@ impl Chaos {
         self.world.nodes().iter().filter(stays).count() > self.world.setup.params.merge_at.into()
     }
 
+    fn can_bear_losing(&self, node: HostId) -> bool {
+        self.slack(self.world.section_of(node)) > 0 && self.has_nodes_to_spare()
+    }
+
     fn strike(&mut self) {
         let (nodes, dice) = (self.world.nodes(), &mut self.world.dice);
         let fault = self.mix[dice.usize(..self.mix.len())];
@@ -197,8 +222,7 @@ impl Chaos {
             let elders = self.world.elders(self.world.section_of(node));
             node = self.world.dice.choice(elders).unwrap_or(node);
         }
-        let bearable = self.slack(self.world.section_of(node)) > 0 && self.has_nodes_to_spare();
-        if self.world.node(node).is_some() && (bearable || !fault.lasts()) {
+        if self.world.node(node).is_some() && (!fault.lasts() || self.can_bear_losing(node)) {
             self.tally.add(format!("fault: {fault:?}"), 1);
             if fault.lasts() { self.strike_for_good(fault, node) } else { self.hit(fault, node) }
         }

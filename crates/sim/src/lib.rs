@@ -19,6 +19,7 @@
 //! One seed gives one trace. `SIM_TRACE=story` prints it, and `SIM_TRACE=messages` adds every
 //! message. `SIM_SEED` runs a scenario with another seed than its own.
 
+mod batch;
 pub mod chaos;
 mod check;
 mod churn;
@@ -38,6 +39,7 @@ mod tally;
 mod trace;
 mod world;
 
+pub use batch::Batch;
 pub use check::{Decision, History, Violation};
 pub use churn::Churn;
 pub use disk::Disk;

@@ -1,12 +1,12 @@
 //! Runs simulations from the command line.
 
-use std::ops::Range;
+use std::error::Error;
+use std::io;
 use std::process::ExitCode;
-use std::sync::Mutex;
-use std::thread;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use sectionstore_sim::{Churn, Detail, Outage, Storm, Tally, chaos, maps};
+use sectionstore_sim::{Batch, Churn, Detail, Outage, Storm, Tally, chaos, maps, secs};
 
 /// A large run spends a fifth of its time in the system's allocator.
 #[global_allocator]
@@ -18,7 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 struct Arguments {
     #[command(subcommand)]
-    run: Run,
+    command: Command,
     /// The first seed.
     #[arg(long, global = true, default_value_t = 0)]
     seed: u32,
@@ -31,6 +31,14 @@ struct Arguments {
     /// Print what happens.
     #[arg(long, global = true, default_value = "nothing", num_args = 0..=1, default_missing_value = "story")]
     trace: Detail,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Run(Run),
+    /// Adds up the output of several runs, which it reads from standard input.
+    Sum,
 }
 
 #[derive(Clone, Copy, Subcommand)]
@@ -58,43 +66,32 @@ impl Run {
         }
     }
 
-    /// The command that runs this one seed.
-    fn command(self, seed: u32) -> String {
-        let run = match self {
+    /// The arguments that choose this run.
+    fn arguments(self) -> String {
+        match self {
             Self::Sweep => "sweep".into(),
             Self::Churn(churn) => format!("churn {churn}"),
             Self::Maps(churn) => format!("maps {churn}"),
             Self::Storm(storm) => format!("storm {storm}"),
             Self::Outage(outage) => format!("outage {outage}"),
-        };
-        format!("cargo run --profile sim --bin sim -- {run} --seed {seed}")
+        }
+    }
+
+    /// A seed of the sweep takes about a second. The others take as long as their sizes ask for.
+    fn patience(self) -> Duration {
+        if matches!(self, Self::Sweep) { secs(300) } else { Duration::MAX }
     }
 }
 
-fn main() -> ExitCode {
-    let Arguments { run, seed, seeds, jobs, trace } = Arguments::parse();
-    let jobs = jobs.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
-    let (tally, mut failed) = run_all(run, seed..seed.saturating_add(seeds), jobs, trace);
-    failed.sort_unstable();
-    println!("{tally}{} of {seeds} seeds failed: {failed:?}", failed.len());
-    if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
-}
-
-/// Gives the counts of the seeds that passed, and the seeds that failed.
-fn run_all(run: Run, seeds: Range<u32>, jobs: usize, detail: Detail) -> (Tally, Vec<u32>) {
-    let state = Mutex::new((seeds, Tally::default(), Vec::new()));
-    let lock = || state.lock().expect("seeds fail in threads of their own");
-    let work = || {
-        for seed in std::iter::from_fn(|| lock().0.next()) {
-            // The thread's name appears in the message of its panic.
-            let thread = thread::Builder::new().name(run.command(seed));
-            match thread.spawn(move || run.seed(seed, detail)).expect("a thread starts").join() {
-                Ok(tally) => lock().1.merge(tally),
-                Err(_) => lock().2.push(seed),
-            }
+fn main() -> Result<ExitCode, Box<dyn Error>> {
+    let Arguments { command, seed, seeds, jobs, trace } = Arguments::parse();
+    let tally = match command {
+        Command::Run(run) => {
+            let batch = Batch { arguments: run.arguments(), jobs, patience: run.patience() };
+            batch.run(seed..seed.saturating_add(seeds), move |seed| run.seed(seed, trace))
         }
+        Command::Sum => io::read_to_string(io::stdin())?.parse()?,
     };
-    thread::scope(|scope| (0..jobs).for_each(|_| _ = scope.spawn(work)));
-    let (_, tally, failed) = state.into_inner().expect("every worker has ended");
-    (tally, failed)
+    print!("{tally}");
+    Ok(if tally.get(Batch::FAILED) == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::str::FromStr;
 
 use sectionstore_protocol::client::Outcome;
 use sectionstore_protocol::history::{Change, Finding, Wish};
 
 use crate::{Decision, World};
 
-/// Counts by name.
+/// Counts by name. The printed form of several, one after the other, parses as their sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally(BTreeMap<String, u64>);
 
@@ -92,5 +93,18 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(name, count)| writeln!(f, "{count:>12}  {name}"))
+    }
+}
+
+impl FromStr for Tally {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut tally = Self::default();
+        for line in text.lines() {
+            let (count, name) = line.trim_start().split_once("  ").unwrap_or_default();
+            tally.add(name, count.parse().map_err(|_| format!("no count: {line}"))?);
+        }
+        Ok(tally)
     }
 }

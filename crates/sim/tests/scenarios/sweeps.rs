@@ -1,17 +1,13 @@
 //! Random runs. `sim sweep` runs many more.
 
 use sectionstore_sim::liar::NeverReady;
-use sectionstore_sim::{Churn, Detail, Load, Setup, Tally, World, chaos, millis};
+use sectionstore_sim::{Batch, Churn, Detail, Load, Setup, Tally, World, chaos, millis, secs};
 
-/// Runs the seeds side by side, each in a thread that is named after the command that replays it.
-fn sweep(seeds: impl IntoIterator<Item = u32>) -> Tally {
-    let run = |seed| {
-        let name = format!("cargo run --profile sim --bin sim -- sweep --seed {seed}");
-        std::thread::Builder::new().name(name).spawn(move || chaos::run(seed, Detail::Nothing))
-    };
-    let runs: Vec<_> = seeds.into_iter().map(|seed| run(seed).unwrap()).collect();
-    let mut tally = Tally::default();
-    runs.into_iter().for_each(|run| tally.merge(run.join().unwrap()));
+/// Runs the seeds side by side, and demands that all pass.
+fn sweep(seeds: impl IntoIterator<Item = u32, IntoIter: Send>) -> Tally {
+    let batch = Batch { arguments: "sweep".into(), jobs: None, patience: secs(1800) };
+    let tally = batch.run(seeds.into_iter(), |seed| chaos::run(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
     tally
 }
 
