@@ -28,6 +28,9 @@ const IN_FLIGHT: (usize, usize, usize) = (12 << 20, 4, 16);
 /// bytes, so it is meant only for a source that trickles.
 const PATIENCE: u32 = 8;
 const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(600));
+/// Giving up on a small chunk wastes little, and each lost request costs this much of the time to
+/// repair. So the least timeout falls with the length, down to this.
+const BRIEFEST: Duration = Duration::from_secs(5);
 /// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// A source that has been asked for this long, and has delivered nothing, is barren.
@@ -50,6 +53,7 @@ struct Transfer {
     lot: Lot,
     source: Address,
     began: Time,
+    timeout: Duration,
 }
 
 /// What is left to fetch, as of the last plan.
@@ -187,14 +191,16 @@ impl Fetcher {
             let urgent = Need::Urgent { copies: lot.copies };
             let need = if lot.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
             let fetch = Request::Fetch { address, need };
-            let transfer = Transfer { chunk: address, lot, source, began: cx.now };
+            let timeout = self.timeout(len(&address));
+            let transfer = Transfer { chunk: address, lot, source, began: cx.now, timeout };
             self.owing.entry(source).or_insert(cx.now);
-            self.transfers.insert(neighbour.call(cx, fetch, self.timeout()), transfer);
+            self.transfers.insert(neighbour.call(cx, fetch, timeout), transfer);
         }
     }
 
-    fn timeout(&self) -> Duration {
-        self.usual.saturating_mul(PATIENCE).clamp(TIMEOUT.0, TIMEOUT.1)
+    fn timeout(&self, len: u64) -> Duration {
+        let least = TIMEOUT.0.mul_f64(len as f64 / self.chunk_bytes as f64).max(BRIEFEST);
+        self.usual.saturating_mul(PATIENCE).clamp(least, TIMEOUT.1)
     }
 
     /// The most pressing lot that has a source with time to spare, and the least busy such source.
@@ -231,12 +237,13 @@ impl Fetcher {
         neighbours: &Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Result<(), Address> {
-        let Some(Transfer { chunk: address, lot, source, began }) = self.transfers.remove(&id)
+        let Some(Transfer { chunk: address, lot, source, began, timeout }) =
+            self.transfers.remove(&id)
         else {
             return Ok(());
         };
         // A machine that has slept must not take that for the speed of its sources.
-        let took = (cx.now - began).min(self.timeout());
+        let took = (cx.now - began).min(timeout);
         let (rest, outcome) = match said(result) {
             Ok(wire::Response::Custody(Response::Chunk(chunk)))
                 if chunk.verify(cx.network, address).is_ok() =>

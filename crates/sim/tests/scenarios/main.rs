@@ -9,6 +9,7 @@ mod client;
 mod denials;
 mod detection;
 mod floods;
+mod found;
 mod handovers;
 mod maps;
 mod outages;
