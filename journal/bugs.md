@@ -59,8 +59,9 @@ now counts as a try.
 **With no spares, nobody stood in for a holder that sends wrong bytes** (sweep seed 1046, at b169b05). The sixth closest
 adult had not fetched the chunk after 180 s, so there were only four true copies.
 
-**The last entries of a section can be on no running node**, if all who have them crash or lose their disks before anyone
-has fetched them. No promise depends on those entries, but an audit will find the hole. `sim sweep` counts them.
+**A few entries can still end up on no running node**: 20 in all in `sim sweep --seed 5000 --seeds 900`, which counts them.
+In seed 5021 a side had dwindled to one member before its merge; the others were not traced. No promise depends on those
+entries, but an audit will find the hole.
 
 **If nearly a whole section asks to leave at the same moment, chunks can be lost** (by reading, not reproduced). A leaver
 waits only for neighbours that stay, and the section merges only once they have gone.
@@ -82,7 +83,7 @@ second, and can undo a demotion, as the waits between admissions and promotions 
 the other side was still asking its own elders for the entries, so `audit` would have failed for ever. Now the absorbed
 members are asked first, and an elder takes no request to leave while it is filling a gap. It gives up after twelve failures
 in a row. Waiting for the history *before* the absorb was rejected without a trial: one lost entry would then stop a merge for
-good. Members that crash together just after the absorb can still leave a hole. Test:
+good. Some holes remain, as said above. Test:
 `the_history_of_an_absorbed_side_outlives_all_of_its_members`.
 
 **One adult could keep its new neighbours from ever being promoted.** It offered chunks that do not exist, and was "busy"
