@@ -30,6 +30,8 @@ of a test, a checker or a harness. Commits that only add cases or follow an inte
 | b0ded71 | Scenario 26 on real processes picks scattered victims if it cannot find 30 crowded ones. | It failed in its own setup. It still kills 30, and still fails unless some chunk is left with two copies. |
 | 6e5d776 | Nodes leave by `node leave`, not by SIGTERM. | It follows the command's new meaning, and demands the same afterwards. |
 | fdd9746 | The storm on real processes limits the links only after filling the disks. | The limits during the storm are the same. |
+| f28322e | The transport's test of held room demands that an honest stranger is served, and no longer that it is refused. | The old one recorded a weakness. The new one is stricter. |
+| b608108, 1785746 | The checkers get their own numbers and more checks, and one seed in four gets lasting shirkers. | They only add. Each seed's earlier phases are unchanged. |
 
 ## Not a fault test
 
