@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::history::{Change, Entry, Finding, Slot, Vote, VoteKind};
+use sectionstore_protocol::history::{Change, Entry, Finding, Slot, Vote, VoteKind, Wish};
 use sectionstore_protocol::{Address, Hash, Prefix};
 
 use super::facts::Facts;
@@ -180,10 +180,12 @@ fn check_certificate(
         let what = format!("{} of {} elders signed", signers.len(), parent.seats.len());
         violate(Check::Quorum, what);
     }
-    // All of its votes were cast after its parent was decided, and before it was accepted.
+    // All of its votes were cast after its parent was decided and its change was asked for, and
+    // before it was accepted.
     let first = |hash| facts.first_accepted.get(hash);
     let (Some(before), Some(after)) = (first(&slot.parent), first(&hash)) else { return };
-    let voting = Span { start: before.start.saturating_sub(LAG_MS), end: after.end };
+    let start = before.start.saturating_sub(LAG_MS).max(asked_for(facts, &entry.change));
+    let voting = Span { start, end: after.end };
     for fault in facts.throughout(voting) {
         let hit = signers.iter().filter(|signer| fault.nodes.contains(signer)).count();
         match fault.kind {
@@ -196,6 +198,20 @@ fn check_certificate(
             _ => {}
         }
     }
+}
+
+/// A time before which nobody can have voted for `change`: a node in it had not yet been started,
+/// or told to leave. Without this, the first height after a fault would never count as within it.
+fn asked_for(facts: &Facts, change: &Change) -> Millis {
+    let Change::Batch(batch) = change else { return 0 };
+    let joins = batch.joins.iter().map(|j| (Kind::Join, j.invitation.address(&facts.network)));
+    let leaves = batch.petitions.iter().filter(|petition| petition.wish == Wish::Leave);
+    let first_cause = |(kind, node)| {
+        let causes = facts.faults.iter().filter(|(f, _)| f.kind == kind && f.nodes.contains(&node));
+        causes.map(|(fault, _)| fault.span.start).min()
+    };
+    let wishes = joins.chain(leaves.map(|petition| (Kind::Leave, petition.address)));
+    wishes.filter_map(first_cause).max().unwrap_or(0)
 }
 
 fn check_evidence(
