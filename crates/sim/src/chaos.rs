@@ -348,20 +348,28 @@ impl Chaos {
         self.expose_damage();
         self.world.tell(format_args!("the faults have stopped"));
         let start = self.world.now();
-        let mut repaired = false;
+        let mut repaired = None;
         while let Some(unrest) = self.world.unrest() {
             let waited = self.world.now() - start;
             assert!(waited < World::CALM_TIME, "the network does not calm down: {unrest}");
-            repaired = repaired || self.world.is_repaired_since(start);
+            repaired = repaired.or_else(|| self.world.is_repaired_since(start).then_some(waited));
             (0..5).for_each(|_| self.tick());
         }
-        while !(repaired || self.world.is_repaired_since(start)) {
+        self.count_wait("calm", self.world.now() - start);
+        while !(repaired.is_some() || self.world.is_repaired_since(start)) {
             self.tick();
         }
+        self.count_wait("repair", repaired.unwrap_or(self.world.now() - start));
         self.world.await_repair();
         self.load.demand_service(&mut self.world);
         self.tally.add_world(&self.world);
         self.tally
+    }
+
+    /// A near miss of a deadline is far commoner than a miss, and shows the same weakness.
+    fn count_wait(&mut self, what: &str, waited: Duration) {
+        let minutes = waited.as_secs() / 60 + 1;
+        self.tally.add(format!("waited: for {what}, until minute {minutes}"), 1);
     }
 
     /// Rot is no churn, and nothing promises that a node finds it within minutes. A reader does.
