@@ -142,6 +142,7 @@ impl Caller {
             () = self.evict.cancelled() => Err(Fault::Busy),
         };
         if let Err(fault) = outcome {
+            self.line.0.count_failed_call();
             self.fail(to, from, fault);
         }
     }

@@ -7,8 +7,8 @@
 //! the old stays silent. A peer that is only slow loses nothing by that.
 
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -32,6 +32,10 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// Notes that may wait for one peer. When it is dead, later ones are dropped.
 const MAX_NOTES: usize = 256;
 
+/// For each call that we end early, noq keeps about 100 bytes until the connection closes. So it is
+/// closed after this many. The peer dials again, and sends its other calls again.
+const MAX_FAILED_CALLS: usize = 2048;
+
 /// Held by the one message of a key, or of a source, that waits for the machine's queue.
 pub type Turn = tokio::sync::Mutex<()>;
 
@@ -45,6 +49,7 @@ pub struct Line {
     /// Shared by all lines of its source.
     pub turn: Arc<Turn>,
     wide: AtomicBool,
+    failed_calls: AtomicUsize,
     /// Of a peer's lines, the one with the latest rank is used.
     rank: Instant,
     /// The exchanges on it now, and when the last one ended.
@@ -68,13 +73,19 @@ impl Line {
         let fellow = others.iter().find(|other| other.origin.source() == origin.source());
         let turn = fellow.map_or_else(Arc::default, |fellow| fellow.turn.clone());
         let (wide, usage) = (AtomicBool::new(false), Mutex::new((0, now)));
-        Self { connection, remote, origin, turn, wide, rank, usage }
+        Self { connection, remote, origin, turn, wide, failed_calls: 0.into(), rank, usage }
     }
 
     /// Gives it a node's full window, for good: QUIC cannot take back what it has offered.
     pub fn widen(&self) {
         if !self.wide.swap(true, Relaxed) {
             self.connection.set_receive_window(NODE_WINDOW.into());
+        }
+    }
+
+    pub fn count_failed_call(&self) {
+        if self.failed_calls.fetch_add(1, Relaxed) == MAX_FAILED_CALLS {
+            self.close("worn out");
         }
     }
 

@@ -69,21 +69,20 @@ impl Flood {
         });
         let victim = victim.context("no elder has the chunk")?;
         let target = Arc::new(Target::new(network, &victim, chunk.to_string().parse()?)?);
-        let calm_mib = victim.rss_mib()?;
+        let gateway = Node { pid: network.dev()?.gateways[0].pid, ..victim.clone() };
         let strangers =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         self.unleash(&strangers, &target);
-        let reads = self.read(network, &victim, &target, &records);
+        let reads = self.read(network, [&victim, &gateway], &target, &records);
         drop(strangers);
         let (mut figures, sent) = (reads?, target.sent.each_ref().map(|sent| sent.load(Relaxed)));
+        eprintln!("during the flood: {figures}");
         ensure!(!sent.contains(&0), "a flood did not take place: {sent:?}");
         network.settle()?;
         let evicted = network.evicted_since(&before)?;
         ensure!(evicted.is_empty() && network.map()? == before, "the section changed: {evicted:?}");
         network.audit(&[])?;
-        let gateway = Node { pid: network.dev()?.gateways[0].pid, ..victim.clone() };
         figures["sent"] = json!({ "connections": sent[0], "requests": sent[1], "proofs": sent[2], "http": sent[3] });
-        figures["node_calm_mib"] = rounded(calm_mib).into();
         figures["node_peak_mib"] = rounded(victim.peak_rss_mib()?).into();
         figures["gateway_peak_mib"] = rounded(gateway.peak_rss_mib()?).into();
         Ok(figures)
@@ -109,7 +108,7 @@ impl Flood {
     fn read(
         &self,
         network: &Network,
-        victim: &Node,
+        [victim, gateway]: [&Node; 2],
         target: &Target,
         records: &[Record],
     ) -> Result<Value> {
@@ -119,7 +118,7 @@ impl Flood {
         let mut memory = Vec::new();
         while start.elapsed().as_secs() < self.seconds {
             if start.elapsed().as_secs() >= 10 * memory.len() as u64 {
-                memory.push(victim.rss_mib()?.round());
+                memory.push([victim.rss_mib()?.round(), gateway.rss_mib()?.round()]);
             }
             let began = Instant::now();
             failed.extend(reader.block_on(target.read()).err().map(|error| error.to_string()));
@@ -132,7 +131,7 @@ impl Flood {
         let (reads, mib) = (2 * direct.len(), victim.peak_rss_mib()?);
         ensure!(failed.is_empty(), "of {reads} reads, with the node at {mib:.0} MiB: {failed:?}");
         Ok(
-            json!({ "node_read_s": spread(direct), "gateway_read_s": spread(through), "node_mib_every_10_s": memory }),
+            json!({ "node_read_s": spread(direct), "gateway_read_s": spread(through), "node_and_gateway_mib_every_10_s": memory }),
         )
     }
 }

@@ -70,3 +70,15 @@ async fn a_stranger_can_leave_only_a_narrow_window_of_bytes_unread() {
     let taken = timeout(Duration::from_secs(5), to.write(&vec![0; MIB])).await.unwrap().unwrap();
     assert!(taken <= 64 * 1024, "{taken}");
 }
+
+#[tokio::test]
+async fn a_connection_on_which_call_after_call_fails_is_closed() {
+    let (rogue, node) = (rogue_with(flooder(0)).await, Party::node(0).await);
+    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    for _ in 0..3000 {
+        let Ok((to, mut from)) = connection.open_bi().await else { return };
+        drop(to);
+        assert!(from.read_to_end(100).await.is_err());
+    }
+    panic!("each failed call leaves a little memory behind, and there is no end to them");
+}
