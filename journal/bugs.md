@@ -159,3 +159,20 @@ admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_
 
 **In a test:** scenario 26 found only 29 nodes that could die within the promises, before any fault. Picking them in the
 order of their addresses falls short in about one network in thirty. It now falls back on a scattered choice.
+
+## Under attack
+
+[hostile-input.md](hostile-input.md) has the details. All but the first two were found by reading.
+
+**A flood got honest readers refused** (`lab flood`: 19 of 70 reads). Every bound was for one key, and keys are free.
+Strangers now share by source. Tests: `floods` in the transport's tests and in the scenarios.
+
+**Each refused request leaked 95 bytes** for as long as its connection lasted (`lab flood --seconds 150`). Test:
+`a_connection_on_which_call_after_call_fails_is_closed`.
+
+**A stranger could starve repair, or keep members from the history.** Tests:
+`a_stranger_cannot_use_up_the_copies_that_a_node_promises_to_repair`, `a_stranger_cannot_keep_members_from_the_history`.
+
+**One address could hold all of a gateway's connections.** Test: `one_source_that_holds_every_connection_shuts_nobody_out`.
+
+**A captured section could abort nodes with the largest generation.** Test: `not_even_a_quorum_can_claim_the_last_generation`.

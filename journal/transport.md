@@ -76,7 +76,7 @@ caller keeps at most six chunks in flight to one peer, which also leaves a quart
 Members and strangers have separate room and separate queues. Judging by priority alone would not do, as a stranger can
 claim any priority.
 
-What is still weak:
+What was still weak then, and led to sharing by source (hostile-input.md):
 
 - A few strangers can hold all the *strangers'* room, and so get honest readers refused. Members are not affected.
 - Bytes sent out of order wait in QUIC, up to 2 MiB on each of 512 strangers' connections.

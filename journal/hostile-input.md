@@ -1,0 +1,87 @@
+# Hostile input
+
+Figures are from a 32-core machine under a load of 120 to 800 from other work, and the floods ran on development
+builds. Times are therefore only rough.
+
+## Fuzzing
+
+Random bytes never get past a signature or name the current slot. So the targets start from a simulated network's real
+traffic, under a signature scheme that accepts anything from the liars. A node starts from its recorded disk and hears its
+recorded messages, with the fuzzer's in between: 506 of its 679 seeds get it to accept an entry. The commands are in
+[fuzz/README.md](../fuzz/README.md).
+
+| target | inputs | edges: from the seeds; at the end | findings |
+|---|---|---|---|
+| `decoders` | 10,000,000 | 4,178; 7,803 | none |
+| `proofs` | 10,000,000 | 2,437; 4,296 | none |
+| `client` | 10,000,000 | 4,331; 8,509 | none |
+| `node` | 4,784,517, and 6,762,800 on a later build (727b684) | 13,002; 18,950 | none |
+
+An input counts even if it does not decode, and many do not. Of the source lines that begin an instrumented block, derived
+`Debug` and panics included, `node` alone reached 80% in `node/`, 77% in `elder/`, 75% in the voter, 76% in `custody/`, 73%
+in `map/` and 67% in `history/`; `client` reached 78% in `client/`. We mapped libFuzzer's `-features_dir` through the
+binary's table of addresses, as the machine had no matching `llvm-cov`. Hardly reached: the farewell of an elder that has
+left (8%), and the deleting of copies (20%). The disk never fails in these targets.
+
+- At first `node` ran 1,200 inputs a second. Favouring quick inputs (`-entropic_scale_per_exec_time`) made it 3,000.
+- The one alarm was false. Seeds written by a stable build held an entry that the nightly, instrumented build took for a
+  fork. The two builds seem to simulate different histories; we did not find out why. Each target now writes its own seeds.
+
+So the fuzzers found nothing. Every bug below came from reading, or from the flood.
+
+## Found by reading
+
+- **A stranger could starve repair.** A node with an upload limit promises only two seconds of copies, the neediest first.
+  A stranger could plead the greatest need, and never take the bytes. Strangers' promises are now counted apart.
+- **A stranger could fill the disk's queue**, and every reader got `Busy`. Each source may now have four jobs beyond it.
+- **A stranger could take all eight places for reading history**, which a member needs to learn of a split. Now half.
+- **A captured section could certify generation 2^64 - 1**, and whoever counted on from it would abort. A map now refuses
+  any beyond 2^63. A contact's `version + 1` is safe, as only the node's own key can raise it.
+
+## Sharing by source
+
+Keys are free, so every bound for one key was void. Fixed shares for each address would waste a node on its one busy
+gateway. So all that strangers use goes to whoever asks until it runs out, and then the greediest source loses it
+(reasoning; fixed shares were not built).
+
+| what | bound | when it runs out |
+|---|---|---|
+| bytes of frames | 32 MiB | the greediest loses its newest claim, and sees `Busy` |
+| exchanges | 2,048 | the same |
+| the queue to the machine | 64 | sources take turns, and keys within a source |
+| connections | 512 | the source with the most loses the one longest unused |
+| unread bytes | 64 KiB a connection, and 2 MiB on 16 of them | an idle one, or the greediest source's, is closed |
+| handshakes | 128 in 10 s | QUIC retry, and then 8,192 / total for each source |
+| a gateway's connections | 8,192 | the source with the most loses its oldest |
+
+## `lab flood`
+
+One elder of seven nodes is flooded from three addresses, with 32 strangers each: new keys, costly requests and forged
+entries. The gateway gets junk and 9,000 unfinished requests from two more. An honest reader makes a new connection for
+every read, to the elder and to the gateway in turn.
+
+| | honest reads that failed | the node's memory |
+|---|---|---|
+| before, 90 s | 19 of 70, refused by the node | 170 MiB at the peak |
+| sharing by source, 150 s | 0 of 264 | 111 MiB at 10 s, 294 at 140 s, and rising |
+| and closing worn connections, 240 s | 0 of 494 | 139 to 151 MiB from 30 s on |
+
+The last run had 5,235 dials, 2.7 million requests, 341,000 forged entries and 252,000 HTTP connections, and no node was
+removed. A read from the elder took 0.41 s in the median and 2.6 s at worst; through the gateway, 6 and 79 ms.
+
+**The second row is a leak**, which a first run of 45 s had hidden: about 95 bytes for each request. noq keeps an entry for
+every stream whose end we have waited for, and drops it only if the stream finishes or the peer stops it afterwards, not
+if we reset it. A peer can always bring that about, so a connection is now closed after 2,048 failed calls.
+
+## Still weak
+
+- **The gateway's memory did not level off.** It rose by about 55 MiB each time that the 8,192 silent connections timed out
+  and came back, to 408 MiB after 240 s. With `MALLOC_ARENA_MAX=1` (and 4 strangers of each kind) it crept to 228 MiB, so
+  this looks like glibc's arenas and not a leak. One arena may slow a busy gateway; we did not measure that.
+- iroh never forgets a key that it has seen: two small table entries each (from its source; too little to see here).
+  Handshakes are rationed, but a flood of weeks would add up.
+- The node's own IP address is exempt from the ration of handshakes, as local networks need.
+- A dozen or more sources, each holding two chunks, can still get a reader of whole chunks refused.
+- Strangers can fill an elder's 1,024 places for confirmations during a height, and make a node scan its whole catalogue
+  with one small request. They take turns with the others, but a turn can be long.
+- `lab flood` uses our own transport, so it never withholds bytes or acknowledgments. The transport's tests do the former.
