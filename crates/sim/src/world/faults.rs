@@ -63,8 +63,10 @@ impl World {
     }
 
     /// The same with an earlier clone of its [`disk`](Self::disk). It then counts among the f.
-    pub fn restart_from(&mut self, node: HostId, backup: Disk) {
+    pub fn restart_from(&mut self, node: HostId, mut backup: Disk) {
         self.kill(node);
+        // A backup brings files back, and not the shortage of room under which it was taken.
+        backup.room_bytes = self.disk(node).room_bytes;
         self.volunteer(node).faulty = true;
         self.replace_disk(node, backup);
     }

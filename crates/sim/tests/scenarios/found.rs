@@ -24,3 +24,16 @@ fn a_run_of_lost_fetches_does_not_use_up_the_time_to_repair() {
     assert!(world.succeeded(write));
     assert!(world.await_repair().as_secs() > 30);
 }
+
+#[test]
+fn a_backup_of_a_full_disk_does_not_fill_it_again() {
+    let mut world = one_section(1, 4, 5);
+    let (client, node) = (world.add_client(), adults(&world)[0]);
+    world.fill_disk(node, Some(0));
+    let backup = world.disk(node).clone();
+    world.fill_disk(node, None);
+    world.restart_from(node, backup);
+    let chunk = world.save(client, 1)[0];
+    world.settle();
+    assert!(world.disk(node).has(&chunk));
+}
