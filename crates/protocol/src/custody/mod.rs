@@ -295,7 +295,7 @@ impl Custody {
                 _ => {}
             }
             if self.shelf.damaged > damaged {
-                repair.scrubber.allow(&self.shelf, true);
+                repair.found_damage(cx.now, &self.shelf);
             }
         }
         if let Purpose::Answer(question) = &job.purpose {

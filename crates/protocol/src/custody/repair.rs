@@ -215,6 +215,12 @@ impl Repair {
         self.spreader.stored(now, chunk, true);
     }
 
+    /// A copy is damaged or gone. While it was here, nothing made the node ask who else has one.
+    pub fn found_damage(&mut self, now: Time, shelf: &Shelf) {
+        self.scrubber.allow(shelf, true);
+        self.ask_around(now, None);
+    }
+
     /// The disk has stored a fetched chunk, or failed to.
     pub fn fetched(&mut self, now: Time, chunk: Address, durable: bool) {
         self.fetcher.stored(now, &chunk, durable);
@@ -263,7 +269,7 @@ impl Repair {
                 self.stir(cx.now);
             }
         } else if self.spreader.callee(id).is_some() {
-            match self.spreader.handle_reply(cx.now, neighbours, (id, result))? {
+            match self.spreader.handle_reply(cx, neighbours, (id, result))? {
                 Checked::Claims(chunk) => {
                     self.challenges.start(cx, &shelf.catalog, neighbours, nonces, (callee, chunk));
                 }

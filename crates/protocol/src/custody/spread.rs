@@ -1,7 +1,8 @@
 //! Tells the other keepers of chunks that have just been stored here, and checks that the
 //! other holders take writes.
 //!
-//! Offers only make repair prompt. If one is lost, the next survey finds the same.
+//! Offers only make repair prompt: a survey finds the same. But a round of visits takes minutes,
+//! and a keeper that was cut off for a moment has no other sign of it, so an offer is repeated.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,12 +18,15 @@ use crate::{Address, Hash, Time};
 /// Gathers a burst of writes into one offer, and lets the writer reach the fifth holder first.
 const GATHER: Duration = Duration::from_secs(1);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// A neighbour that misses more than this is away for long enough to notice, and then asks around.
+const OFFER_REPEATS: u8 = 2;
 /// The time from a write to the check of its other holders, for an answer, and until a second try.
 const CHECK_AFTER: Duration = Duration::from_secs(6);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Errand {
-    Offer,
+    /// With how often it may still be repeated.
+    Offer(Request, u8),
     /// Asks a holder for a receipt for this chunk. It is the last chance if the flag is set.
     Check(Address, bool),
 }
@@ -100,9 +104,14 @@ impl Spreader {
             }
         }
         for ((address, fresh), chunks) in offers {
-            let neighbour = neighbours.get(&address).expect("it was just found");
-            let call = neighbour.call(cx, Request::Offer { chunks, fresh }, OFFER_TIMEOUT);
-            self.calls.insert(call, (address, Errand::Offer));
+            self.send(cx, neighbours, address, Request::Offer { chunks, fresh }, OFFER_REPEATS);
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, all: &Neighbours, to: Address, offer: Request, left: u8) {
+        if let Some(neighbour) = all.get(&to).filter(|neighbour| neighbour.is_sound()) {
+            let call = neighbour.call(cx, offer.clone(), OFFER_TIMEOUT);
+            self.calls.insert(call, (to, Errand::Offer(offer, left)));
         }
     }
 
@@ -112,21 +121,24 @@ impl Spreader {
 
     pub fn handle_reply(
         &mut self,
-        now: Time,
+        cx: &mut Context,
         neighbours: &mut Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Option<Checked> {
         let (callee, errand) = self.calls.remove(&id)?;
         match (errand, said(result)) {
-            (Errand::Offer, Ok(wire::Response::Custody(Response::Noted { full }))) => {
+            (Errand::Offer(..), Ok(wire::Response::Custody(Response::Noted { full }))) => {
                 neighbours.note(&callee, |neighbour| neighbour.full = full);
             }
-            (Errand::Offer, _) => {}
+            (Errand::Offer(offer, left @ 1..), Err(_)) => {
+                self.send(cx, neighbours, callee, offer, left - 1);
+            }
+            (Errand::Offer(..), _) => {}
             (Errand::Check(chunk, _), Ok(wire::Response::Receipt(_))) => {
                 return Some(Checked::Claims(chunk));
             }
             (Errand::Check(chunk, false), _) => {
-                self.rechecks.entry(callee).or_insert((now + CHECK_AFTER, chunk));
+                self.rechecks.entry(callee).or_insert((cx.now + CHECK_AFTER, chunk));
             }
             (Errand::Check(chunk, true), _) => return Some(Checked::Refuses(chunk)),
         }

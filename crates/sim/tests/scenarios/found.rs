@@ -1,8 +1,8 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
 use sectionstore_protocol::custody;
-use sectionstore_protocol::wire::Request;
-use sectionstore_sim::{Fate, Kind};
+use sectionstore_protocol::wire::{Call, Request};
+use sectionstore_sim::{Direction, Fate, Kind, Message, secs};
 
 use crate::words::*;
 
@@ -36,4 +36,39 @@ fn a_backup_of_a_full_disk_does_not_fill_it_again() {
     let chunk = world.save(client, 1)[0];
     world.settle();
     assert!(world.disk(node).has(&chunk));
+}
+
+#[test]
+fn a_holder_that_finds_rot_asks_its_neighbours_at_once() {
+    let mut world = one_section(1, 4, 20);
+    let client = world.add_client();
+    let is_offer = |r: &Request| matches!(r, Request::Custody(custody::Request::Offer { .. }));
+    world.drop_messages(move |e| e.message.request().is_some_and(is_offer));
+    for _ in 0..5 {
+        let address = world.save(client, 1)[0];
+        world.run_for(secs(1));
+        let holder = world.holders(&address)[0];
+        world.damage(holder, address);
+        let (known, request) = (Default::default(), Request::Read { address, range: None });
+        world.inject(client, holder, Message::Call(Call { known, request }));
+        world.run_until("the copy is sound", secs(3), |w| w.disk(holder).has(&address));
+    }
+}
+
+#[test]
+fn a_holder_that_was_deaf_for_a_moment_is_offered_its_chunks_again() {
+    let mut world = one_section(1, 4, 30);
+    let (client, deaf) = (world.add_client(), adults(&world)[0]);
+    world.save(client, 1);
+    world.drop_messages(move |e| e.to == deaf && e.kind == Kind::Write);
+    // Its routine visits might happen to find the chunks.
+    let surveys = |r: &Request| matches!(r, Request::Custody(custody::Request::Compare { .. }));
+    world.drop_messages(move |e| e.from == deaf && e.message.request().is_some_and(surveys));
+    world.partition(&[deaf], Direction::Inbound);
+    let chunks: Vec<_> = (0..30).map(|_| world.new_chunk(64)).collect();
+    chunks.iter().for_each(|chunk| _ = world.begin_write(client, chunk.clone()));
+    world.run_for(secs(2));
+    world.heal();
+    assert!(world.missing_copy().is_some_and(|(_, lacking)| lacking == deaf));
+    assert!(world.await_repair() < secs(30));
 }
