@@ -258,3 +258,35 @@ impl World {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Setup;
+
+    /// Ends a read of "abcdef" with `bytes`. No real client can be made to give wrong ones.
+    fn end_read(range: Option<Range<u32>>, bytes: &'static str) {
+        let mut world = World::grown(Setup::new(1), 7);
+        let (client, (address, _)) = (world.add_client(), world.chunk_of("abcdef".into()));
+        let Op(host, id) = world.begin_read(client, address, range);
+        world.end_operation(host, id, Outcome::Read(Ok(bytes.into())));
+    }
+
+    #[test]
+    fn the_right_bytes_pass() {
+        end_read(None, "abcdef");
+        end_read(Some(4..9), "ef");
+    }
+
+    #[test]
+    #[should_panic(expected = "gave wrong bytes")]
+    fn one_wrong_byte_is_caught() {
+        end_read(None, "abcdeg");
+    }
+
+    #[test]
+    #[should_panic(expected = "gave wrong bytes")]
+    fn bytes_from_the_wrong_place_are_caught() {
+        end_read(Some(1..3), "cd");
+    }
+}

@@ -1,10 +1,10 @@
 //! The checkers can fail: each of these breaks an assumption, and is caught.
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::elder::Message as Consensus;
 use sectionstore_protocol::history::{SignedVote, Vote, VoteKind};
-use sectionstore_protocol::wire::{Note, Notice};
-use sectionstore_sim::liar::{Equivocator, Willing};
+use sectionstore_protocol::wire::{Note, Notice, Receipt, Reply, Request, Response};
+use sectionstore_protocol::{Address, PublicKey};
+use sectionstore_sim::liar::{Equivocator, Liar, Lies, Willing};
 use sectionstore_sim::{Direction, HostId, Kind, Message, World, secs};
 
 use crate::words::*;
@@ -34,6 +34,27 @@ fn a_vote_that_is_not_on_disk_is_caught() {
     let vote = SignedVote::new(world.network(), world.secret_key(voter), vote);
     let notice = Notice::Consensus(Consensus::Votes(vec![vote]));
     world.inject(voter, elders(&world)[1], Message::Note(Note { mark: section.mark(), notice }));
+}
+
+/// Passes for a sound holder, but signs its receipts before its disk has seen the chunk.
+#[derive(Debug)]
+struct Hasty;
+
+impl Liar for Hasty {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let &Request::Write { address, nonce, .. } = message.request()? else { return None };
+        let receipt = cx.network.sign(cx.key, &Receipt { address, nonce });
+        Some(Reply { mark: cx.mark(), response: Response::Receipt(receipt) })
+    }
+}
+
+#[test]
+#[should_panic(expected = "without a sound copy on disk")]
+fn a_receipt_for_a_chunk_that_is_not_on_disk_is_caught() {
+    let mut world = one_section(7, 4, 8);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    world.corrupt(world.holders(&chunk.0)[0], Hasty);
+    world.write(client, chunk).unwrap();
 }
 
 /// Cuts a client off with all the nodes of an ended generation, who willingly answer for it.
