@@ -54,10 +54,18 @@ busy section**. See [maps.md](maps.md) and [confirmation.md](confirmation.md).
 of its many callers the way. It did that only after two failed tries, and with no other member to ask it made none. That
 now counts as a try.
 
+**With no spares, nobody stood in for a holder that sends wrong bytes** (sweep seed 1046, at b169b05). There were only four
+true copies after 180 s, as challenges were spent on neighbours that claim nothing. Now each goes to one that claims
+something, and written chunks are challenged too.
+
+**A split could make a saved chunk "not found"** (by reading, then built by hand). Every copy was in the other half, and the
+keepers had restarted or come since, so they asked nobody there. A split now waits until such chunks have crossed. See
+[not-found.md](not-found.md). Tests: `s25_keepers_that_restart_around_a_split_never_deny_a_saved_chunk` and those beside it.
+
 ## Open
 
-**With no spares, nobody stood in for a holder that sends wrong bytes** (sweep seed 1046, at b169b05). The sixth closest
-adult had not fetched the chunk after 180 s, so there were only four true copies.
+**A split waits only eight minutes for chunks to cross** (by reading, not reproduced). If no copy of one has by then, and
+all of its keepers restart or are new, they deny it until one has.
 
 **A few entries can still end up on no running node**: 20 in all in `sim sweep --seed 5000 --seeds 900`, which counts them.
 In seed 5021 a side had dwindled to one member before its merge; the others were not traced. No promise depends on those

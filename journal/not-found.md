@@ -45,12 +45,44 @@ We wrote the test with three waves of seven newcomers to catch the first rule in
 `b87ae2b`. We think that is because a side with fewer than seven adults always counts as neighbours, and there the old
 holders were on such sides. It is the test with the split that catches it. We only knew because we ran the wrong rule.
 
+## A split that took the witnesses away
+
+While a half of a section has fewer than five adults, its chunks are saved partly or wholly in the other half. If it then
+fills up and splits off before they have crossed, its keepers have no witness that knows of them. At first only the nodes that
+lived through the split went on asking their old witnesses. We listed the rest as a limit, and then built it: with keepers
+that restart, and with keepers that join later, a read of a saved chunk gave "not found". These are the first two tests in
+`sim/tests/scenarios/strays.rs`.
+
+Only the last of these was built. The rest is reasoning.
+
+| fix | |
+|---|---|
+| The child's state names its foreign witnesses. | It never hears that one has died, so they need a second way of being removed, and are inherited by later splits. |
+| Elders-to-be withhold "ready". | One statement serves handovers too, and whoever withholds it for four seconds is found unfit. |
+| The state remembers that a half was thin. | Not needed. Only an adult that is older than the half's fifth oldest can have been a holder there. |
+| Wait until the old holders have deleted their strays. | They sweep every 20 s, and rightly keep a copy while they stand in for someone. |
+| **A split needs a quorum's finding that each stray is with four holders.** | Chosen: `custody/strays.rs`. It is evidence like any other, so a lying proposer cannot skip it, and handovers go on. |
+
+We wanted no clock in it, and did not manage. An old holder that says nothing may be a liar or the last honest copy, so either
+one liar stops the split for good, or the wait ends. It ends after eight minutes, and the holder counts as failed, as it does
+when it is removed for not answering.
+
+It costs each elder about ten small calls and one more report. Simulated seconds to grow from 7 nodes until calm, as means
+of 8 seeds, from a throwaway test:
+
+| network | before | after |
+|---|---|---|
+| 200 nodes, default sizes | 5.1 | 5.6 |
+| 100 nodes, split at 12 | 3.8 | 4.6 |
+| the same, with 200 chunks saved on the first 7 | 4.9 | 6.1 |
+
 ## Limits
 
 - While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
   deny nothing. Readers get "unavailable".
-- A split can leave every copy in the other section. Nodes that have not reconciled keep asking their old witnesses, and the
-  old holders hand the chunk over at their next sweep. A node that restarts between the split and its reconciling, or is
-  promoted after the split, does not know those witnesses. If all seven keepers are such nodes before the handover, they
-  deny. It takes a half that grows from at most one adult to the split size between a write and the next round trip.
+- An old holder that has not got its strays to their holders eight minutes after a split fell due counts as failed, even if
+  it is honest: the new half may be full, say. If no copy at all has crossed, and all keepers then restart or are new, they
+  deny until one has. This is reasoning; no test shows it.
+- One of the oldest adults can delay a split by those eight minutes, by lying, and again whenever more than f elders are
+  new. Meanwhile each entry waits a second for the split.
 - A chunk that has lost every copy at once is denied by nodes that never heard of it, even if a copy returns later.

@@ -118,7 +118,11 @@ impl Cast {
     pub fn succession(&self, section: &Section) -> Option<Change> {
         let params = self.network.params();
         if let Some([(_, zero), (_, one)]) = section.due_split(params) {
-            return Some(Change::Split { ready: self.ready(section, &[zero, one].concat()) });
+            let ready = self.ready(section, &[zero, one].concat());
+            return Some(Change::Split {
+                ready,
+                reports: self.reports(section, &[Finding::Gathered]),
+            });
         }
         Some(Change::Handover { ready: self.ready(section, &section.due_handover(params)?) })
     }

@@ -60,7 +60,7 @@ pub fn describe(network: &Network, change: &Change, name: impl Fn(&Address) -> S
     match change {
         Change::Batch(batch) => format!("batch [{}]", list(network, batch, &name).join(", ")),
         Change::Handover { ready } => format!("handover to {}", names(&mut ready.keys())),
-        Change::Split { ready } => format!("split to {}", names(&mut ready.keys())),
+        Change::Split { ready, .. } => format!("split to {}", names(&mut ready.keys())),
         Change::Pledge { depth, .. } => format!("pledge to merge up to depth {depth}"),
         Change::Seal { .. } => "seal".into(),
         Change::Absorb { sealed, .. } => format!("absorb {:?}", sealed.prefix()),

@@ -76,7 +76,7 @@ impl Section {
         match change {
             Change::Batch(batch) => next.apply(network, batch),
             Change::Handover { ready } => next.seat(ready),
-            Change::Split { ready } => {
+            Change::Split { ready, .. } => {
                 let child = |prefix: Prefix| {
                     let mut child = Self { prefix, ..next.clone() };
                     child.members.retain(|address, _| prefix.covers(address));

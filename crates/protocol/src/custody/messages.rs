@@ -38,6 +38,8 @@ pub enum Request {
     Complain { holder: Address, chunk: Address },
     /// Is the node full? Gives [`Response::Noted`].
     Room,
+    /// Which of these chunks, up to [`PAGE`], does the node have? Gives [`Response::Held`].
+    Has { chunks: Vec<Address> },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -58,7 +60,7 @@ impl Request {
         match self {
             // These are tiny, and "not found" waits for them.
             Self::Compare { .. } | Self::Complain { .. } | Self::Room => Priority::Reader,
-            Self::ListShare { .. } | Self::Offer { .. } => Priority::Urgent,
+            Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } => Priority::Urgent,
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } => Priority::Spare,
             Self::Prove { .. } => Priority::Scrub,
@@ -96,6 +98,8 @@ pub enum Response {
     Noted {
         full: bool,
     },
+    /// One answer for each chunk, in the order of the question.
+    Held(Vec<bool>),
 }
 
 impl From<Response> for wire::Response {

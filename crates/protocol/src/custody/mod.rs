@@ -21,6 +21,7 @@
 //! | `bequest` | when a leaving node may go |
 //! | `repair` | when each of those runs |
 //! | `inquiry` | an elder's test of an adult that is said not to store |
+//! | `strays` | an elder's test that a split leaves no chunk on the wrong side |
 //!
 //! # A saved chunk is never "not found"
 //!
@@ -43,8 +44,15 @@
 //!    generation after g. By then X had the chunk, so A has heard of it.
 //!
 //! None of this reads a clock or asks that A has fetched anything, and it holds however often the
-//! holders change. A merge only adds adults. A split can put a witness in the other section; a node
-//! that has not reconciled by then keeps asking it. A copy that is found damaged stays known.
+//! holders change. A copy that is found damaged stays known. A merge only adds adults.
+//!
+//! A split takes witnesses away, so no chunk may depend on an anchor in the other half:
+//!
+//! 4. A split needs a quorum's word, and so an honest elder's, that each chunk on a possible anchor
+//!    in the other half has been anchored anew at four holders in its own. That is step 1 again.
+//! 5. Such an anchor is passed over only if it has failed: it has been removed or demoted, or it
+//!    has not got its chunks to their holders in eight minutes. A node that has not reconciled by
+//!    the split goes on asking it even then.
 
 mod bequest;
 mod catalog;
@@ -58,6 +66,7 @@ mod serve;
 mod share;
 mod shelf;
 mod spread;
+mod strays;
 mod survey;
 mod sweep;
 mod watch;
@@ -72,6 +81,7 @@ use serde::{Deserialize, Serialize};
 use serve::{Ask, Question, Server};
 pub use share::Share;
 use shelf::{Job, Purpose, Shelf, Work};
+use strays::Strays;
 
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
@@ -124,6 +134,7 @@ pub struct Custody {
     /// While the node is a member.
     repair: Option<Box<Repair>>,
     inquiries: Inquiries,
+    strays: Strays,
     leaving: bool,
     totals: Stats,
     wake: Option<Time>,
@@ -139,6 +150,7 @@ impl Custody {
             server: Server::new(limits.upload),
             repair: None,
             inquiries: Inquiries::default(),
+            strays: Strays::default(),
             leaving: false,
             totals: Stats::default(),
             wake: None,
@@ -160,6 +172,7 @@ impl Custody {
             }
         }
         self.inquiries.handle_section(cx);
+        self.strays.handle_section(cx);
         self.drive(cx);
     }
 
@@ -213,6 +226,9 @@ impl Custody {
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();
                 return Ok(Response::Digests { parts, full, leaving: self.leaving });
             }
+            Request::Has { chunks } if chunks.len() <= PAGE => {
+                return Ok(Response::Held(chunks.iter().map(|c| catalog.holds(c)).collect()));
+            }
             Request::Offer { chunks, fresh } => {
                 let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
                 let chunks = chunks.into_iter().take(PAGE);
@@ -240,13 +256,17 @@ impl Custody {
 
     /// Whether this call is custody's.
     pub fn awaits(&self, id: CallId) -> bool {
-        self.inquiries.awaits(id) || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
+        self.inquiries.awaits(id)
+            || self.strays.awaits(id)
+            || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
 
     /// A call has ended.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
         if self.inquiries.awaits(id) {
             self.inquiries.handle_reply(cx, id, result);
+        } else if self.strays.awaits(id) {
+            self.strays.handle_reply(cx, &self.shelf.catalog, id, result);
         } else if let Some(repair) = &mut self.repair {
             match repair.handle_reply(cx, &mut self.shelf, id, result) {
                 Some(Report::Refuses { holder, chunk }) => self.complain(cx, holder, chunk),
@@ -361,6 +381,11 @@ impl Custody {
         self.inquiries.refusers().collect()
     }
 
+    /// Whether a split is due, and this elder has itself found each half to have its chunks.
+    pub fn is_gathered(&self) -> bool {
+        self.strays.are_gathered()
+    }
+
     /// The counters.
     pub fn stats(&self) -> Stats {
         let (chunks, bytes) = self.shelf.catalog.usage();
@@ -372,6 +397,7 @@ impl Custody {
     fn drive(&mut self, cx: &mut Context) {
         self.inquiries.send_due(cx, &mut self.nonces);
         let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
-        self.wake = earliest([repair, self.inquiries.poll_timeout()]);
+        let strays = self.strays.drive(cx, &self.shelf.catalog);
+        self.wake = earliest([repair, strays, self.inquiries.poll_timeout()]);
     }
 }

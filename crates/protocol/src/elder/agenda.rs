@@ -192,10 +192,19 @@ impl Agenda {
         self.evidence.split.iter().flatten().any(|seat| seat.address == *address)
     }
 
-    /// The split or handover, if all of its elders are ready.
-    pub fn succession(&self) -> Option<Change> {
+    /// Whether a split or handover is due.
+    pub fn awaits_succession(&self) -> bool {
+        self.evidence.candidates().next().is_some()
+    }
+
+    /// The split or handover, if all of its evidence is in.
+    pub fn succession(&self, section: &Section) -> Option<Change> {
         let evidence = &self.evidence;
-        let split = evidence.all_ready(&evidence.split).map(|ready| Change::Split { ready });
+        let split = evidence.all_ready(&evidence.split).and_then(|ready| {
+            let reports = evidence.backing(&[Finding::Gathered].into());
+            (reports.len() >= section.authority.quorum())
+                .then_some(Change::Split { ready, reports })
+        });
         split.or_else(|| Some(Change::Handover { ready: evidence.all_ready(&evidence.handover)? }))
     }
 

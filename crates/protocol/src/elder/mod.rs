@@ -320,6 +320,7 @@ impl Elder {
 
     /// Reports and proposes whatever has become due, and says what the node must do next.
     pub fn poll(&mut self, cx: &mut Context, senses: &Senses) -> Option<Need> {
+        self.stirred |= senses.custody.is_gathered() != self.findings.contains(&Finding::Gathered);
         loop {
             if std::mem::take(&mut self.stirred) {
                 let findings = self.find(cx, senses);
@@ -363,6 +364,7 @@ impl Elder {
         let unfit =
             self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
         (self.envoy.findings(section, senses.map))
+            .chain(senses.custody.is_gathered().then_some(Finding::Gathered))
             .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
             .chain(unfit.map(|(address, _)| Finding::Unfit(*address)))
             .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
@@ -377,12 +379,12 @@ impl Elder {
         added.expect("an elder's own report is sound");
     }
 
-    /// A succession goes first. While its "ready" statements are on their way, all else waits for
-    /// a tick: they are good for one slot only, so steady churn could otherwise outrun them.
+    /// A succession goes first. While its evidence is on the way, all else waits for a tick: that
+    /// is good for one slot only, so steady churn could otherwise outrun it.
     fn next_change(&self, cx: &Context, map: &Map) -> Option<Change> {
         let (network, section) = (cx.network, cx.section);
-        self.agenda.succession().or_else(|| {
-            if self.fresh && self.agenda.unready().next().is_some() {
+        self.agenda.succession(section).or_else(|| {
+            if self.fresh && self.agenda.awaits_succession() {
                 return None;
             }
             let sibling = section.prefix().sibling().and_then(|side| map.section(&side.first()));

@@ -17,8 +17,9 @@ pub enum Change {
     Batch(Batch),
     /// Installs the preferred elders, each of whom is [`Ready`].
     Handover { ready: BTreeMap<Address, Signature> },
-    /// Creates both children, whose preferred elders are all [`Ready`].
-    Split { ready: BTreeMap<Address, Signature> },
+    /// Creates both children, whose preferred elders are all [`Ready`]. The reports find the
+    /// chunks [gathered](Finding::Gathered).
+    Split { ready: BTreeMap<Address, Signature>, reports: BTreeMap<SeatIndex, Report> },
     /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
     /// if the section is too small itself and `depth` is its parent's.
     Pledge { depth: u8, reports: BTreeMap<SeatIndex, Report> },
@@ -198,6 +199,8 @@ pub enum Finding {
     SiblingWaits,
     /// The sibling has sealed, in the entry with this hash.
     SiblingSealed(Hash),
+    /// A split is due, and neither half depends on the other for a saved chunk.
+    Gathered,
 }
 
 /// All that one elder finds, said for one slot and worthless in any other.

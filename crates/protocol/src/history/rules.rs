@@ -114,9 +114,10 @@ impl Section {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
                 self.check_ready(network, ready, &seats)
             }
-            Change::Split { ready } => {
+            Change::Split { ready, reports } => {
                 let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
-                self.check_ready(network, ready, &[zero, one].concat())
+                self.check_ready(network, ready, &[zero, one].concat())?;
+                self.check_reports(network, reports, &[Finding::Gathered])
             }
             Change::Pledge { depth, reports } => {
                 let asked = self.due_pledge(params) != Some(*depth);

@@ -17,5 +17,6 @@ mod refusals;
 mod repair;
 mod replays;
 mod splits;
+mod strays;
 mod sweeps;
 mod words;
