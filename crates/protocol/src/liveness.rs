@@ -151,6 +151,12 @@ impl Liveness {
         2 * self.suspects().count() > self.watches.len()
     }
 
+    /// Whether it has been stranded for so long that its section has probably moved on without it.
+    pub fn is_forsaken(&self) -> bool {
+        let gone = self.watches.values().filter(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
+        2 * gone.count() > self.watches.len()
+    }
+
     /// The members that have missed a few probes.
     pub fn suspects(&self) -> impl Iterator<Item = (Address, PublicKey)> {
         self.watches.iter().filter(|(_, w)| w.is_suspect()).map(|(key, w)| (w.address, *key))

@@ -158,7 +158,10 @@ impl Node {
             }
             Request::Map { ref address, .. } => leads(address),
             Request::Leads(ref address) => {
-                let response = leads(address);
+                // Routes that took it for a live lead would never look for the real members.
+                let forsaken = self.liveness.is_forsaken();
+                let response =
+                    if forsaken { Response::Refused(Refusal::Starting) } else { leads(address) };
                 chain.appeal(now, routes, from.key);
                 response
             }

@@ -310,3 +310,25 @@ fn one_member_cannot_hide_a_seal_from_its_absorber() {
         world.run_for(millis(100));
     }
 }
+
+#[test]
+fn nodes_that_have_outlived_their_section_do_not_hide_it() {
+    let mut world = shaped(39, &[("0", 12), ("1", 12)]);
+    let (outside, old) = (nodes_under(&world, prefix("0")), nodes_under(&world, prefix("1")));
+    let away = world.plain_adults(&world.sections()[1])[..2].to_vec();
+    away.iter().for_each(|node| world.cut_power(*node));
+    // The other side hears of no newcomer, so that its routes can settle on those who return.
+    let known = [outside.clone(), old.clone()].concat();
+    let blindfold = world.drop_messages(move |e| {
+        outside.contains(&e.from) && !known.contains(&e.to) && e.message.request().is_some()
+    });
+    (0..10).for_each(|_| _ = world.add_node_under(prefix("1")));
+    world.calm_down();
+    see_off(&mut world, &old.into_iter().filter(|n| !away.contains(n)).collect::<Vec<_>>());
+    away.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(300));
+    assert!(!away.iter().any(|node| world.is_member(*node)));
+
+    world.unfilter(blindfold);
+    world.run_until("they are back", secs(180), |w| away.iter().all(|node| w.is_adult(*node)));
+}
