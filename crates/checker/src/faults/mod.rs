@@ -99,6 +99,21 @@ impl Faults {
     /// Does a fault that lasts `until` then, unless it finds no victim.
     pub fn inject(&mut self, kind: Kind, until: Millis) -> Result<()> {
         let nodes = self.victims(kind);
+        // An elder whose disk has stalled can be caught only at its next vote, so there must be one.
+        let stalled = nodes.first().filter(|_| kind == Kind::StalledDisk);
+        let joiner = stalled.and_then(|index| self.joiner_beside(*index));
+        self.inflict(kind, nodes, until)?;
+        self.inflict(Kind::Join, Vec::from_iter(joiner), until)
+    }
+
+    /// An unused invite for the section of node `index`.
+    fn joiner_beside(&self, index: usize) -> Option<usize> {
+        let (sections, address) = (self.observer.sections(), self.fleet.address(index));
+        let prefix = sections.iter().map(|s| s.prefix()).find(|prefix| prefix.covers(&address))?;
+        victims::unused(&self.fleet).find(|unused| prefix.covers(&self.fleet.address(*unused)))
+    }
+
+    fn inflict(&mut self, kind: Kind, nodes: Vec<usize>, until: Millis) -> Result<()> {
         if nodes.is_empty() {
             return Ok(());
         }
