@@ -33,7 +33,8 @@ impl Victims<'_> {
         let targets = if self.rng.bool() { &seats } else { &members };
         match kind {
             Kind::Kill | Kind::Pause | Kind::SlowDisk => self.some(targets, few),
-            Kind::StalledDisk => self.some(targets, 2),
+            // More than f, or certificates would simply be made of the others' votes.
+            Kind::StalledDisk => self.some(targets, (seats.len() - 1) / 3 + 1),
             Kind::Corruption => self.neighbours(&members, few),
             Kind::FullDisk => self.neighbours(&members, 2 * few),
             Kind::OldDisk | Kind::Replace => {
