@@ -1,0 +1,85 @@
+# Planted bugs: can the checks fail?
+
+A run without violations means nothing unless a wrong system would have had some. So we broke the system on purpose, one
+bug at a time. Each bug is a patch in `plants/`, and never a switch in the code. The patch names the commands that must
+catch it and what they must say. `plants/run [PLANT...]` applies it to a scratch copy and runs them, and `.ci/run` fails when
+a patch no longer applies.
+
+## What caught what
+
+"At first" is the simulator's 92 scenarios and the unit tests of `protocol`, `sim` and `store`, as they were at 1d13906.
+One of them failed there without any plant, for not reaching a rare path, and that failure is not counted.
+The checker ran 30 real processes through two storms of 30 s, once for each plant, with the faults that the patch names.
+
+| plant | real processes: the checker | simulator and unit tests now | at first |
+|---|---|---|---|
+| `three-receipts` | `Receipts`, 622 times: "only 3 holders signed" | random runs: "acknowledged without receipts from 4 current holders" | **No random run noticed.** Three hand-made scenarios (29, 32, a write's errors) failed. |
+| `no-confirmation` | `Currency`, 599 times: "0 of 7 elders confirmed" | scenario 21 and random runs: no receipts from *current* holders | 11 scenarios failed. |
+| `unsynced-chunk` | `Durability`, 31 times: "signed while no sync returned". After real power cuts on separate machines, `Survival` (3,869 of about 4,100 chunks gone) and `Denial`. | `store`'s `power_loss`: "the power cut took a chunk" | **No test looked at syncs.** |
+| `unsynced-vote` | `Durability`, once in each of three runs: "an elder voted for it while no sync returned". **It survived the first two fault plans, and real power cuts** (below). | `store`'s `power_loss`: "the power cut took a vote" | **No test looked at syncs.** |
+| `majority-quorum` | `Quorum`, 4 times: "4 of 7 elders signed"; `Currency`, 605 times | "certified by only 4 of 7 elders" | **No random run noticed, nor scenario 11**, which is about this. Scenario 33 and one test of the voter failed. |
+| `unproved-deletion` | `Deletion`, 65 of 717 deletions: "could have no proofs" | random runs: "deleted after proofs from only 4 closer nodes" | **No random run noticed.** Scenario 27 failed. |
+| `unverified-read` | `Bytes`, 87 times, with a corrupter | scenario 32 and random runs: "gave wrong bytes" | 5 scenarios failed. |
+
+Some of these bugs can be made in a second place, so there are four more plants:
+
+| plant | caught by | note |
+|---|---|---|
+| `early-confirmation`: an elder confirms after its precommit | random runs: "confirmed a generation after it had precommitted the next" | At first four tests of the voter, and **no scenario**. The checker was not tried: it cannot see precommits. |
+| `early-vote`: a vote does not wait for the journal | scenario 12: "sent before it was on disk" | The checker was not tried. |
+| `unsynced-name`: the file is synced, its folder is not | `power_loss` | The checker was not tried: the file's own sync would stall and hide it. |
+| `unverified-disk`: a holder does not hash what it reads | `store`'s `a_torn_or_flipped_file_is_never_served…` | The checker was not tried: clients verify too, so no reader would get a wrong byte. |
+
+`spec/` shares no code with the system, so no plant can reach it. It has flaws of its own, three of which match plants here:
+no confirmation, confirming despite a precommit, and a restart that forgets a precommit. The simulator replaces `store`, so
+it cannot see the plants in that.
+
+## The holes, and how they were closed
+
+**The simulator asked the protocol what is right.** Its checkers used the protocol's `RECEIPTS` and `quorum()`, so a wrong
+number changed the promise along with the system. They now have their own (`check/promised.rs`), and count the signers of
+every entry. They still share the XOR order and the rules of validity with the protocol; the checker does not.
+
+**Scenario 11 passed with a majority for a quorum.** Its larger side, 4 of 7 elders, had nothing to vote on: the only leaver
+was on the other side, and an elder that misses more than f others removes nobody. We had expected this scenario to be the
+first to fail. `s11_a_majority_that_is_no_quorum_lets_nobody_go` gives that side a leave.
+
+**Checks of outcomes miss a bug whose outcome is rare.** A careless deletion loses a chunk only if all the other copies fail too,
+and an early confirmation does harm only if that very entry changes the holders. The simulator now checks the rules themselves, from the
+messages (`check/deletions.rs`, `check/votes.rs`). 300 seeds without a plant gave no false alarm.
+
+**The checker could not see a deletion at all.** No promise was broken in the planted run, and proofs travel encrypted. But a
+corrupter, a pretender or a refuser never proves a chunk, so no copy may go while one is among the holders
+(`judge/deletions.rs`). Two runs without the plant had 390 deletions and no alarm. **This check, and `Bytes` against a client
+that does not verify, have little to see in a run without `--liars`.**
+
+**Nothing on one machine tested a sync.** Killing a process loses nothing that it has written. We thought of `strace`, FUSE and
+device-mapper, which all need more than Rust. `crates/store/tests/power_loss.rs` instead defines `fsync` and `fdatasync` itself,
+and the linker prefers those. They copy what is being synced, and a "power cut" opens a folder made of only those copies.
+It says nothing about whether a real disk honours a sync.
+
+**A vote that is not synced was the hardest to catch.** Five real power cuts did not show it, as no elder happened to vote
+twice. Nor did the checker's stalled disks, where no sync returns and so no vote may come. It took three changes, each of
+which only makes the checker stricter:
+
+1. The judge looked only at entries whose parent came after the stall. But a stalled elder gets stuck on writing that parent,
+   with or without the plant. So an entry's voting now also counts as begun no earlier than its join or leave was asked for.
+   Missed, in 9 stalls.
+2. We guessed that there was too seldom a vote just after a stall, and now start a node at each one. Missed, in 24 stalls.
+3. The record suggested why: a certificate holds only the first five votes, and with two of seven elders stalled the others
+   were enough. A stall now hits f+1. Caught with each of the seeds 0, 1 and 2, and no alarm in two runs without the plant.
+
+That is one violation in a run, which is thin. `power_loss.rs` is the check to rely on. `unsynced-chunk` was run against the
+checker before these changes.
+
+## Liars as real processes
+
+`liar <kind> node --dir D` runs the real node with one of the simulator's liars between it and the transport. The seam is
+`node::Tap`, two methods that the shipped binary fills with plain forwarding. It logs when it has really changed a message,
+and the checker refuses a run in which no liar did.
+
+One run had all ten kinds among 50 nodes (`checker run --nodes 50 --rounds 2 --storm 30 --rate 30 --faults
+kill,pause,join,leave --liar-count 10 --liars equivocator,silent,…`, a debug build on an overloaded machine). Every kind
+lied at least 32 times, one node was banned and two were demoted, and there was no violation. But the copies were in
+place only **158 s and 150 s** after the last fault, against 6 and 7 s in a run of 30 nodes with only pretenders and
+corrupters. We did not find out which liar costs the time.
