@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::debug;
 
+use crate::dialler::Dialler;
 use crate::door::{Door, Verdict, most_expendable};
 use crate::fault::Fault;
 use crate::inbound::{self, Delivery};
@@ -26,8 +27,6 @@ use crate::pacer::Pacer;
 use crate::room::Room;
 use crate::{Config, Role, Stats, endpoint};
 
-/// Covers four tries of the first packet, so a peer that comes back is found within 2 s.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Handshakes that others may have under way. Beyond half, they must prove their address first.
 const MAX_HANDSHAKES: usize = 128;
 /// Connections that strangers may have dialled. At 100 KiB each, this is 50 MiB.
@@ -74,6 +73,7 @@ pub struct Hub {
     pub endpoint: Endpoint,
     pub key: PublicKey,
     pub max_message_bytes: usize,
+    pub dialler: Dialler,
     pub upload: Pacer,
     pub download: Pacer,
     pub stop: CancellationToken,
@@ -101,6 +101,7 @@ impl Hub {
             endpoint,
             key: config.key.public(),
             max_message_bytes,
+            dialler: Dialler::new(config.role),
             upload: Pacer::new(config.upload),
             download: Pacer::new(config.download),
             stop: CancellationToken::new(),
@@ -183,10 +184,10 @@ impl Hub {
         let address = EndpointAddr::from_parts(id, sockets.copied().map(TransportAddr::Ip));
         lock(&self.counted).dials += 1;
         let alpn = endpoint::alpn(&self.config.network);
-        match timeout(HANDSHAKE_TIMEOUT, self.endpoint.connect(address, &alpn)).await {
-            Ok(Ok(connection)) => self.adopt(connection),
-            Ok(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
-            Err(_) => debug!(peer = ?key, "a dial got no answer"),
+        match self.dialler.run(self.endpoint.connect(address, &alpn)).await {
+            Some(Ok(connection)) => self.adopt(connection),
+            Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
+            None => debug!(peer = ?key, "a dial got no answer"),
         }
     }
 
@@ -214,7 +215,7 @@ impl Hub {
             {
                 let hub = self.clone();
                 self.spawn(async move {
-                    match timeout(HANDSHAKE_TIMEOUT, incoming).await {
+                    match timeout(hub.dialler.patience(), incoming).await {
                         Ok(Ok(connection)) => hub.adopt(connection),
                         Ok(Err(error)) => debug!("a peer's handshake failed: {error:#}"),
                         Err(_) => debug!("a peer's handshake stalled"),

@@ -18,6 +18,7 @@
 
 mod config;
 mod congestion;
+mod dialler;
 mod door;
 mod endpoint;
 mod fault;

@@ -203,7 +203,7 @@ impl Link {
     ) {
         let rtt = line.connection.rtt(PathId::ZERO).unwrap_or_default();
         loop {
-            sleep(SILENCE + 3 * rtt).await;
+            sleep(SILENCE + 3 * rtt.max(2 * hub.dialler.usual())).await;
             if line.heard() != heard {
                 return;
             }

@@ -77,7 +77,9 @@ impl Server {
             Ok(Some(work)) => shelf.submit(cx, question.address, work, Purpose::Answer(question)),
             Ok(None) => {
                 let known = shelf.catalog.get(&question.address).is_some();
-                let denies = !known && place.is_some_and(|p| p.may_deny(&question.address));
+                let denies = !known
+                    && place.is_some_and(|p| p.may_deny(&question.address))
+                    && !cx.section.may_have_lost(&question.address);
                 cx.out.reply(question.id, absent(&question.asks, denies));
             }
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),

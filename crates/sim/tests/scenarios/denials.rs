@@ -117,6 +117,23 @@ fn a_missing_chunk_is_not_found_soon_after_the_last_change() {
 }
 
 #[test]
+fn a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them() {
+    let mut world = one_section(3, 13, 60);
+    let client = world.add_client();
+    let chunks = world.save(client, 20);
+    let seats = |chunk: &&_| world.keepers(chunk).iter().filter(|k| world.is_elder(**k)).count();
+    let chunk = *chunks.iter().min_by_key(seats).unwrap();
+    let keepers = world.keepers(&chunk);
+    keepers.iter().for_each(|node| world.kill(*node));
+    await_removal(&mut world, &keepers);
+    world.run_for(secs(10));
+    assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
+    keepers.iter().for_each(|node| world.restart(*node));
+    world.settle();
+    assert!(world.read(client, chunk).is_ok());
+}
+
+#[test]
 fn a_chunk_whose_copies_have_all_rotted_is_unavailable_and_not_denied() {
     let mut world = one_section(2, 4, 10);
     let client = world.add_client();
