@@ -23,6 +23,10 @@ use crate::{
 /// How often the plan acts.
 const TICK: Duration = millis(100);
 
+/// Seeds from here on lean to few elders, lossy links, many faults and shrinking. They are cheaper
+/// and find more, but reach less of what large sections do.
+const HARSH_FROM: u32 = 1_000_000_000;
+
 /// Runs the seed, and counts what happened. Panics if a promise is broken.
 pub fn run(seed: u32, detail: Detail) -> Tally {
     run_after(seed, detail, |_| ())
@@ -31,7 +35,12 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
 /// The same, with something done to the calm network first.
 pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) -> Tally {
     let mut dice = Rng::with_seed(!u64::from(seed));
-    let setup = Setup { seed, detail, ..draw_setup(&mut dice) };
+    let harsh = seed >= HARSH_FROM;
+    let mut setup = draw_setup(&mut dice);
+    while harsh && is_too_mild(&setup, &mut dice) {
+        setup = draw_setup(&mut dice);
+    }
+    let setup = Setup { seed, detail, ..setup };
     let split_at = usize::from(setup.params.split_at);
     let mut world = World::grown(setup, dice.usize(split_at..=4 * split_at));
     world.tell(format_args!("{setup:?}"));
@@ -47,6 +56,9 @@ pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) ->
         tally: Tally::default(),
         world,
     };
+    if harsh {
+        chaos.fault_chance = 0.04 + dice.f64() * 0.05;
+    }
     for _ in 0..dice.u32(2..=5) {
         chaos.phase();
     }
@@ -68,6 +80,11 @@ fn draw_setup(dice: &mut Rng) -> Setup {
     };
     let params = Params { elders, split_at, merge_at, spares, ..Params::default() };
     Setup { params, conditions, zones: pick(dice, [0, 3, 6]), ..Setup::new(0) }
+}
+
+fn is_too_mild(setup: &Setup, dice: &mut Rng) -> bool {
+    let elders = setup.params.elders;
+    elders > 7 || elders > 4 && dice.u8(..6) > 0 || setup.conditions.loss < 0.05 && dice.bool()
 }
 
 fn pick<T: Copy, const N: usize>(dice: &mut Rng, options: [T; N]) -> T {
@@ -144,7 +161,10 @@ impl Chaos {
     fn phase(&mut self) {
         let dice = &mut self.world.dice;
         let part = Prefix::of(&Address([dice.u8(..); 32]), dice.u8(0..=2));
-        let (grows, churn_chance) = (dice.bool(), 0.02 + dice.f64() * 0.1);
+        let (mut grows, mut churn_chance) = (dice.bool(), 0.02 + dice.f64() * 0.1);
+        if self.world.setup.seed >= HARSH_FROM {
+            (grows, churn_chance) = (grows && dice.u8(..3) > 0, 0.06 + dice.f64() * 0.08);
+        }
         for _ in 0..dice.u32(100..400) {
             if self.world.dice.f64() < churn_chance {
                 self.churn(part, grows);
