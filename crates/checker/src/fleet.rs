@@ -114,6 +114,8 @@ impl Fleet {
         let node = Node { address, port, disk, clock, liar: None, process: None, log };
         if index == 0 && !node.dir().exists() {
             copy(&self.kit.dir.join("founder"), &node.dir())?;
+            // The steward made that folder durable, and a power cut must not undo our copy of it.
+            rustix::fs::sync();
         }
         self.nodes.insert(index, node);
         self.start(index)

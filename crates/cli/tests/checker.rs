@@ -12,7 +12,7 @@ use sectionstore_checker::record::{
     self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
 };
 use sectionstore_checker::run::{Options, run};
-use sectionstore_protocol::history::{Certified, Change, Entry};
+use sectionstore_protocol::history::{Authority, Certified, Change, Entry};
 use sectionstore_protocol::{Address, Hash};
 
 type Doctor = fn(&mut Vec<Event>);
@@ -74,14 +74,10 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         first_write(events).span = Span { start: end, end };
     }),
     (Check::Authority, "not by the elders that were sitting", |events| {
-        let mut retired = events.iter().filter_map(|event| match event {
-            Event::Entry(entry) if entry.header().generation == 1 => Some(entry.header().clone()),
-            _ => None,
-        });
-        let retired = retired.next().unwrap().authority;
-        let root = |entry: &Entry| entry.header().authority.prefix == retired.prefix;
-        let entry = entries(events).find(|e| root(e) && e.header().authority.seats.len() > 1);
-        certified(entry.unwrap()).header.authority = retired;
+        let founder = entries(events).find(|entry| entry.header().generation == 1).unwrap();
+        let seats = founder.header().authority.seats.clone();
+        let header = &mut certified(entry(events)).header;
+        header.authority = Authority { seats, ..Authority::clone(&header.authority) }.into();
     }),
     (Check::Authority, "no good evidence for the admission", |events| {
         for entry in entries(events) {
