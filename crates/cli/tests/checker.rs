@@ -91,6 +91,12 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         let disk = disks.max_by_key(|disk| disk.sound.len()).unwrap();
         disk.damaged = std::mem::take(&mut disk.sound);
     }),
+    (Check::Deletion, "could have no proofs", |events| {
+        let disks = &mut census(events).disks;
+        disks.values_mut().for_each(|disk| disk.sound.clear());
+        let nodes: Vec<_> = disks.keys().copied().collect();
+        events.extend(nodes.into_iter().map(Event::Withholds));
+    }),
     (Check::Recovery, "is no member", |events| {
         census(events).disks.values_mut().next().unwrap().key.0 = [0; 32];
     }),
