@@ -1,8 +1,9 @@
 //! Promises 1 and 5 for the disks: what a census must show.
 //!
-//! A chunk must be on its five closest *usable* adults. An adult is not usable while it lies or its
-//! disk stays full, or while it is gone and its section has no quorum to remove it. A file that the
-//! checker damaged behind a node's back may stay damaged: nothing promises when that is noticed.
+//! A chunk must be on its five closest *usable* adults. An adult is not usable if it withholds its
+//! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
+//! has no quorum to remove it. A file that the checker damaged behind a node's back may stay
+//! damaged: nothing promises when that is noticed.
 
 use std::collections::BTreeSet;
 
@@ -88,7 +89,8 @@ impl Scene<'_> {
         let usable = section.closest(chunk).into_iter().filter(move |node| {
             let key = section.members[node].key;
             let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
-            let cannot = self.facts.liars.contains(node) || self.is_full(node) && !has(node);
+            let may_lack = self.facts.liars.contains(node) || self.is_full(node);
+            let cannot = self.facts.withholders.contains(node) || may_lack && !has(node);
             !(cannot || is_gone && is_excused)
         });
         usable.take(HOLDERS).filter(move |node| !has(node))

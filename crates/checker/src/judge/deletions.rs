@@ -4,22 +4,15 @@
 //! never prove a chunk. So a copy must stay for as long as one of those is among the holders, or
 //! its own node is. A node is known to have had a copy from its receipt, or from a census.
 
-use std::collections::BTreeSet;
-
 use sectionstore_protocol::Address;
 
 use super::chains::Chains;
 use super::facts::Facts;
 use super::{Check, HOLDERS, Verdict};
 use crate::content;
-use crate::record::{Acknowledgment, Census, Event, Kind, Span, Written};
+use crate::record::{Acknowledgment, Census, Kind, Span, Written};
 
 pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verdict) {
-    let withholders = facts.events.iter().filter_map(|event| match event {
-        Event::Withholds(node) => Some(*node),
-        _ => None,
-    });
-    let withholders: BTreeSet<_> = withholders.collect();
     for write in facts.saved.values().filter(|w| w.span.end + facts.skew < census.span.start) {
         let chunk = content::address(write.seed);
         for (node, kept) in keepers(facts, census, write, &chunk) {
@@ -33,7 +26,8 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
                 let life = chains.life(section);
                 section.prefix.covers(&chunk) && life.start <= kept.end && kept.start <= life.end
             });
-            let can_prove = |holder: &Address| *holder != node && !withholders.contains(holder);
+            let can_prove =
+                |holder: &Address| *holder != node && !facts.withholders.contains(holder);
             if !sections.any(|s| s.closest(&chunk).iter().take(HOLDERS).all(can_prove)) {
                 let when = facts.clock(kept.end);
                 let what = format!("{node} deleted {chunk} by {when}, but could have no proofs");

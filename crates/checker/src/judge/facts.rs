@@ -22,6 +22,8 @@ pub struct Facts<'a> {
     /// Each fault, and when it was undone.
     pub faults: Vec<(&'a Fault, Span)>,
     pub liars: BTreeSet<Address>,
+    /// Those of them that prove no chunk.
+    pub withholders: BTreeSet<Address>,
     /// By round, with all machines together.
     pub censuses: BTreeMap<u32, Census>,
     /// None if the run broke off.
@@ -35,11 +37,13 @@ impl<'a> Facts<'a> {
         let (mut accepted, mut faults) = (Vec::new(), Vec::new());
         let (mut entries, mut undone) = (BTreeMap::new(), BTreeMap::new());
         let (mut saved, mut censuses) = (BTreeMap::new(), BTreeMap::new());
+        let mut withholders = BTreeSet::new();
         for event in events {
             match event {
                 Event::Network { genesis: this, .. } => genesis = Some(this.clone()),
                 Event::End(time) => end = Some(*time),
                 Event::Accepted(this) => accepted.push(this),
+                Event::Withholds(node) => withholders.extend([*node]),
                 Event::Fault(fault) => faults.push(fault),
                 Event::Entry(entry) => drop(entries.insert(entry.header().hash(), entry)),
                 Event::Undone(id, span) => drop(undone.insert(id, *span)),
@@ -72,6 +76,7 @@ impl<'a> Facts<'a> {
             accepted,
             saved,
             liars,
+            withholders,
             censuses,
             end,
         })
