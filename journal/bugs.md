@@ -56,7 +56,9 @@ now counts as a try.
 
 **With no spares, nobody stood in for a holder that sends wrong bytes** (sweep seed 1046, at b169b05). There were only four
 true copies after 180 s, as challenges were spent on neighbours that claim nothing. Now each goes to one that claims
-something, and written chunks are challenged too.
+something, and written chunks are challenged too. Built by hand, over 150 seeds, the fifth true copy came after a median of 31 s
+and at worst 151 s without the fix, and always after 7 s with it. So only the sweep's seed broke the promise itself.
+Test: `s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for`, which allows 60 s and fails without the fix.
 
 **A split could make a saved chunk "not found"** (by reading, then built by hand). Every copy was in the other half, and the
 keepers had restarted or come since, so they asked nobody there. A split now waits until such chunks have crossed. See

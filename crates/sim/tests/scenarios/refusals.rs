@@ -83,6 +83,22 @@ fn s32_readers_get_right_bytes_and_five_true_copies_exist_beside_a_liar() {
     }
 }
 
+/// With one chunk in the section, most neighbours have no claim that could be challenged. Finding
+/// the liar must not be left to luck, which only seldom takes longer than the promise allows.
+#[test]
+fn s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for() {
+    for seed in 0..16 {
+        let mut setup = Setup::new(seed).one_section(4);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 20);
+        let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+        world.corrupt(world.holders(&chunk.0)[0], Corrupter);
+        world.write(client, chunk).unwrap();
+        assert!(world.missing_copy().is_some());
+        assert!(world.await_repair() < secs(60), "seed {seed}");
+    }
+}
+
 #[test]
 fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted() {
     let faults: [fn(&mut World, HostId); 3] = [
