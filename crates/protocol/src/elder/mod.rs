@@ -1,8 +1,8 @@
 //! What an elder does: it observes, gathers what should be in the next entry, and votes.
 //!
-//! - [`agenda`] holds the requests and evidence, and makes changes of them.
-//! - [`envoy`] deals with the other side of a merge.
-//! - [`voter`] decides one entry after another, and confirms generations.
+//! - `agenda` holds the requests and evidence, and makes changes of them.
+//! - `envoy` deals with the other side of a merge.
+//! - `voter` decides one entry after another, and confirms generations.
 
 mod agenda;
 mod envoy;
