@@ -152,11 +152,17 @@ made 30 calls and 9 dials a second, against about 1 and 0.1 when calm. Three thi
 There was one run for each step, under changing load, so how much each change gives is not known. A trial with 250 nodes on
 one shared core never got ready, with or without the first change. A network that shares too little CPU can still stall.
 
-**Open: 1,000 nodes restarted at once did not calm down** (`lab storm --scale 200 --chunk-kib 64`, when it brings the
-network back with its limits). All were adults again within 35 s and nobody was removed. But two minutes later `dev` had
-still not seen a settled map, and gave up. The nodes wanted 24,000 further copies, as if standing in for neighbours that
-they took for silent, and the one that we looked at had 98 connections. The machine's load was over 400 and the uplinks
-were 12.5 kB/s; which of the two mattered is not known. The same step worked with 200 and 400 nodes.
+**1,000 nodes restarted at once did not calm down** (`lab storm`, when it brings the network back with its limits). `dev`
+gave up after two minutes, in three runs of three. Two such networks shared about 18 cores, and each node had made some 700
+dials. A peer that is silent for half a second is dialled again in case it has restarted, and a handshake was dropped after
+4 s, so on a starved machine most handshakes were wasted and each caused more. Now a node has four dials under way at a time,
+and both waits stretch with what its handshakes have lately taken (`net/dialler.rs`). In the same setting that gave 140
+dials for each node. **It was not enough.** The two networks still did not calm down in two minutes on 25 cores: doubts had
+made every section a full mesh of 90 connections a node, and a few healthy nodes were removed. When we stopped one network,
+the other was calm within half a minute. So a mass restart needs about 2% of a core for each node. Open.
+
+**"Not found" for chunks whose holders were all cut off and removed** (the checker's seeds 5 and 8, and sweep seed 23123).
+See [not-found.md](not-found.md).
 
 **Steady deaths starved a split** (scenario 3). With one death a second among 40 nodes the test took from 27 to 256 s. A
 split needs "ready" from all 14 elders-to-be, and the verdict on a dead one waited up to 11 s for other suspects, by which

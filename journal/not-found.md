@@ -76,6 +76,20 @@ of 8 seeds, from a throwaway test:
 | 100 nodes, split at 12 | 3.8 | 4.6 |
 | the same, with 200 chunks saved on the first 7 | 4.9 | 6.1 |
 
+## When every keeper has gone
+
+We had listed this as a limit: promise 1 allows a chunk to be lost if all its holders fail. The checker showed that it
+is worse than that. A partition alone put five holders on the minority's side, the majority removed them, and their
+successors, duly reconciled with neighbours who had never kept the range, said "not found" for chunks that were whole on
+five disks (seeds 5 and 8, 25 reads). A cache would have kept that 404.
+
+The state already lists the departures of the last 32 entries. So a keeper now denies nothing if, just before one of them,
+four of an address's five holders were nodes that have gone and are not back as adults (`State::may_have_lost`). It is a
+pure function, and needs no message. Its price is "unavailable" for some addresses that were never saved, for a while after
+four neighbours have gone. Remembering such ranges for ever was rejected without a trial: the state cannot tell four
+departures in one repair window from four in a year, so in the end no address would ever be "not found".
+Test: `a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them`.
+
 ## Limits
 
 - While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
@@ -85,4 +99,4 @@ of 8 seeds, from a throwaway test:
   deny until one has. This is reasoning; no test shows it.
 - One of the oldest adults can delay a split by those eight minutes, by lying, and again whenever more than f elders are
   new. Meanwhile each entry waits a second for the split.
-- A chunk that has lost every copy at once is denied by nodes that never heard of it, even if a copy returns later.
+- A chunk that has lost every copy at once is denied once its holders have been gone for 32 entries, until a copy returns.
