@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use super::catalog::Catalog;
 use super::messages::{PAGE, Request, Response};
+use super::survey::TIME_TO_LIST;
 use crate::history::{Generation, Member, State};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
@@ -24,7 +25,8 @@ use crate::{Address, Prefix, PublicKey, Time};
 /// How long a senior can hold a split up. It is over twice the time that repair may take, and a
 /// section that is somewhat too large comes to no harm.
 const PATIENCE: Duration = Duration::from_secs(8 * 60);
-/// The time for an answer. It doubles with each failure, until a page gets through a slow link.
+/// The time for an answer. It doubles with each list that does not come, until a page gets through
+/// a slow link. Waiting for repair must not double it, or one lost message would cost minutes.
 const TIMEOUT: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(90));
 /// The first wait before another try, and the longest. Most failures are a node that is an entry
 /// behind or ahead.
@@ -62,6 +64,8 @@ struct Search {
     /// The strays up to here are with their holders.
     after: Option<Address>,
     failures: u32,
+    /// Lists that have not come in time.
+    timeouts: u32,
     stage: Stage,
 }
 
@@ -125,11 +129,15 @@ fn filled_since(section: &State, half: Prefix) -> Option<Generation> {
     ages.get(HOLDERS - 1).copied()
 }
 
+fn back_off((least, most): (Duration, Duration), times: u32) -> Duration {
+    least.saturating_mul(2u32.saturating_pow(times)).min(most)
+}
+
 impl Search {
     fn new(cx: &Context, senior: Member, half: Prefix) -> Self {
         let (began, until, stage) =
             (cx.section.generation, cx.now + PATIENCE, Stage::Pause(cx.now));
-        Self { senior, half, began, until, after: None, failures: 0, stage }
+        Self { senior, half, began, until, after: None, failures: 0, timeouts: 0, stage }
     }
 
     fn awaits(&self, id: CallId) -> bool {
@@ -161,15 +169,12 @@ impl Search {
     }
 
     fn ask(&self, cx: &mut Context, whom: PublicKey, request: Request) -> CallId {
-        cx.call(whom, request.into(), self.back_off(TIMEOUT))
-    }
-
-    fn back_off(&self, (least, most): (Duration, Duration)) -> Duration {
-        least.saturating_mul(2u32.saturating_pow(self.failures)).min(most)
+        let named = if let Request::Has { chunks } = &request { chunks.len() as u32 } else { 0 };
+        cx.call(whom, request.into(), back_off(TIMEOUT, self.timeouts) + TIME_TO_LIST * named)
     }
 
     fn retry(&mut self, now: Time) {
-        self.stage = Stage::Pause(now + self.back_off(RETRY));
+        self.stage = Stage::Pause(now + back_off(RETRY, self.failures));
         self.failures = self.failures.saturating_add(1);
     }
 
@@ -184,6 +189,7 @@ impl Search {
             count.handle_reply(id, result);
             return self.judge(cx.now);
         }
+        self.timeouts = self.timeouts.saturating_add(result.is_err().into());
         match result {
             // A senior that is behind may still be giving receipts.
             Ok(Reply { mark, response: wire::Response::Custody(page) })

@@ -26,7 +26,7 @@ const MAX_STEPS: u32 = 1024;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PATIENCE: u32 = 6;
 /// And for each address in a list, which may get a kilobyte a second of a slow and busy link.
-const TIME_TO_LIST: Duration = Duration::from_millis(40);
+pub const TIME_TO_LIST: Duration = Duration::from_millis(40);
 /// The first wait before another try, and the longest. Most failures are a neighbour that has
 /// not yet had the latest entry.
 const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));

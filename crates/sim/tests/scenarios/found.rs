@@ -15,8 +15,14 @@ fn a_run_of_lost_fetches_does_not_use_up_the_time_to_repair() {
     world.filter(move |e| {
         let fetches =
             matches!(e.message.request(), Some(Request::Custody(custody::Request::Fetch { .. })));
+        // An inquiry would end in the holder's being given the chunk, or being demoted.
+        let complains = matches!(
+            e.message.request(),
+            Some(Request::Custody(custody::Request::Complain { .. }))
+        );
         let misses_write = e.to == unlucky && e.kind == Kind::Write;
-        let lost = misses_write || e.from == unlucky && fetches && losses.next().is_some();
+        let lost =
+            complains || misses_write || e.from == unlucky && fetches && losses.next().is_some();
         if lost { Fate::Drop } else { Fate::Deliver }
     });
     let write = world.begin_write(client, chunk);
