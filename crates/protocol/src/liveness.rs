@@ -145,16 +145,16 @@ impl Liveness {
         self.watches.iter().all(|(key, w)| !w.waiting && self.answered.contains_key(key))
     }
 
-    /// Whether most of the watched members are suspected. The few that answer may be as far
+    /// Whether half of the watched members are suspected. Those that answer may be as far
     /// behind as this node, if they were away together while the section moved on.
     pub fn is_stranded(&self) -> bool {
-        2 * self.suspects().count() > self.watches.len()
+        2 * self.suspects().count() >= self.watches.len().max(1)
     }
 
     /// Whether it has been stranded for so long that its section has probably moved on without it.
     pub fn is_forsaken(&self) -> bool {
         let gone = self.watches.values().filter(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
-        2 * gone.count() > self.watches.len()
+        2 * gone.count() >= self.watches.len().max(1)
     }
 
     /// The members that have missed a few probes.

@@ -605,6 +605,11 @@ impl Node {
         let (mut cx, map) = self.chain.cx_and_map(now);
         let section = map.section(&address).filter(|_| found);
         self.custody.handle_located(&mut cx, address, section);
+        // The absorber may know only nodes that left this side long ago, and never saw the seal.
+        let absorbs = |other: &&Section| cx.section.prefix().sibling() == Some(other.prefix());
+        if let Some(absorber) = section.filter(|other| cx.section.sealed && absorbs(other)) {
+            absorber.authority.seats.iter().for_each(|seat| cx.notify(seat.key, Notice::Merge));
+        }
         section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
         if let (Some(elder), Some(section)) = (&mut self.elder, section) {
             elder.handle_located(&mut cx, address, section);
