@@ -364,7 +364,7 @@ impl Chaos {
         for (_, undo) in self.undo.drain(..) {
             undo(&mut self.world);
         }
-        self.world.nodes().into_iter().for_each(|node| self.world.rescue_if_lost(node));
+        self.rescue_the_lost();
         self.expose_damage();
         self.world.tell(format_args!("the faults have stopped"));
         let start = self.world.now();
@@ -373,7 +373,11 @@ impl Chaos {
             let waited = self.world.now() - start;
             assert!(waited < World::CALM_TIME, "the network does not calm down: {unrest}");
             repaired = repaired.or_else(|| self.world.is_repaired_since(start).then_some(waited));
+            let leavers = self.leaving.len();
             (0..5).for_each(|_| self.tick());
+            if self.leaving.len() < leavers {
+                self.rescue_the_lost();
+            }
         }
         self.count_wait("calm", self.world.now() - start);
         while !(repaired.is_some() || self.world.is_repaired_since(start)) {
@@ -384,6 +388,11 @@ impl Chaos {
         self.load.demand_service(&mut self.world);
         self.tally.add_world(&self.world);
         self.tally
+    }
+
+    /// Those who asked to leave during the faults may go after them, and be somebody's last contact.
+    fn rescue_the_lost(&mut self) {
+        self.world.nodes().into_iter().for_each(|node| self.world.rescue_if_lost(node));
     }
 
     /// A near miss of a deadline is far commoner than a miss, and shows the same weakness.
