@@ -261,9 +261,10 @@ impl Source for Client {
         &self,
         address: Address,
         range: Option<Range<u32>>,
+        len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
-            match self.op(move |machine, now| machine.read(now, address, range)).await? {
+            match self.op(move |machine, now| machine.read(now, address, range, len)).await? {
                 Outcome::Read(Ok(bytes)) => Ok(bytes),
                 Outcome::Read(Err(ReadError::NotFound)) => Err(Error::NotFound(address)),
                 Outcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),

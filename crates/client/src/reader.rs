@@ -28,11 +28,13 @@ pub trait Source: Send + Sync {
     fn chunk_bytes(&self) -> usize;
 
     /// A whole chunk or a range of it, verified against `address`. A range gives fewer bytes than
-    /// were asked for only if the chunk ends sooner.
+    /// were asked for only if the chunk ends sooner. `len` is how many the caller expects, or 0 if it
+    /// cannot tell; only the speed depends on it.
     fn read(
         &self,
         address: Address,
         range: Option<Range<u32>>,
+        len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>>;
 }
 
@@ -194,8 +196,9 @@ impl Reader {
     pub(crate) async fn data(&self, span: &Span, range: &Range<u64>) -> Result<Bytes, Error> {
         let part = span.part_of(range);
         let slice = (part != (0..span.bytes)).then_some(part.start as u32..part.end as u32);
-        let bytes = self.source.read(span.address, slice).await?;
-        let sound = bytes.len() as u64 == part.end - part.start;
+        let len = (part.end - part.start) as u32;
+        let bytes = self.source.read(span.address, slice, len).await?;
+        let sound = bytes.len() == len as usize;
         sound.then_some(bytes).ok_or(Error::Flawed(span.address, Flaw::Size))
     }
 
@@ -212,7 +215,7 @@ impl Reader {
         address: Address,
         check: impl FnOnce(Manifest) -> Result<T, Flaw>,
     ) -> Result<T, Error> {
-        let chunk = self.source.read(address, None).await?;
+        let chunk = self.source.read(address, None, 0).await?;
         Manifest::decode(&chunk).and_then(check).map_err(|flaw| Error::Flawed(address, flaw))
     }
 }

@@ -73,6 +73,7 @@ impl Source for Memory {
         &self,
         address: Address,
         range: Option<Range<u32>>,
+        _len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             self.state().reads += 1;

@@ -71,7 +71,7 @@ impl Cache {
         })
     }
 
-    fn fetch(&self, key: Key) -> Fetch {
+    fn fetch(&self, key: Key, len: u32) -> Fetch {
         let (source, kept, metrics) =
             (self.source.clone(), self.kept.clone(), self.metrics.clone());
         let fetch = async move {
@@ -80,7 +80,7 @@ impl Cache {
                 return Ok(bytes);
             }
             metrics.misses.inc();
-            let bytes = source.read(key.0, key.1.clone()).await?;
+            let bytes = source.read(key.0, key.1.clone(), len).await?;
             metrics.fetched_bytes.inc_by(bytes.len() as u64);
             kept.insert(key, bytes.clone());
             metrics.cache_bytes.set(kept.weight() as i64);
@@ -90,13 +90,13 @@ impl Cache {
     }
 
     /// The fetch that is under way for `key`, or a new one.
-    fn join(&self, key: Key) -> (Fetch, Seat<'_>) {
+    fn join(&self, key: Key, len: u32) -> (Fetch, Seat<'_>) {
         let mut fetches = self.fetches();
         let (fetch, readers) =
-            fetches.entry(key.clone()).or_insert_with(|| (self.fetch(key.clone()), 0));
+            fetches.entry(key.clone()).or_insert_with(|| (self.fetch(key.clone(), len), 0));
         if fetch.peek().is_some() {
             // A stalled reader must not keep a result alive for those who come later.
-            *fetch = self.fetch(key.clone());
+            *fetch = self.fetch(key.clone(), len);
         } else if *readers > 0 {
             self.metrics.merges.inc();
         }
@@ -135,6 +135,7 @@ impl Source for Cache {
         &self,
         address: Address,
         range: Option<Range<u32>>,
+        len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             let key = (address, range);
@@ -142,7 +143,7 @@ impl Source for Cache {
                 self.metrics.hits.inc();
                 return Ok(bytes);
             }
-            let (fetch, _seat) = self.join(key);
+            let (fetch, _seat) = self.join(key, len);
             fetch.await
         })
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
@@ -10,7 +11,7 @@ use crate::Address;
 const BLOCK_BYTES: u64 = 4096;
 
 /// The bytes of one file. Different seeds share no chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Content {
     /// Decides the bytes.
     pub seed: u64,

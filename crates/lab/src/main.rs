@@ -1,5 +1,6 @@
 //! The `lab` command: load for any gateway, and the project's figures from real processes.
 
+use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -36,6 +37,9 @@ struct LoadArgs {
     /// The timeline, each as FAULT[=NODES]:SECONDS, with calm, kill, freeze, restart or add
     #[arg(long, value_delimiter = ',', default_value = "calm:30")]
     phases: Vec<Phase>,
+    /// List the records in this file; if it exists, read those again instead of saving new ones
+    #[arg(long)]
+    keep: Option<PathBuf>,
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -72,7 +76,7 @@ fn main() -> Result<()> {
 }
 
 fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
-    let LoadArgs { target, token, phases, json, workload, routes } = args;
+    let LoadArgs { target, token, phases, keep, json, workload, routes } = args;
     let network = match target.dev {
         Some(options) => Some(Network::start(binary, &options)?),
         None => target.dir.map(|dir| Network::attach(binary, dir)),
@@ -87,7 +91,14 @@ fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
 
     let gateways = urls.iter().map(|url| Gateway::new(url, token.as_deref(), routes.clone()));
     let length = phases.iter().map(|phase| phase.length).sum();
-    let mut load = Load::start(gateways.collect(), &workload, length).context("saving records")?;
+    let mut load = match keep.as_ref().filter(|file| file.exists()) {
+        Some(file) => {
+            let kept: Vec<_> = serde_json::from_slice(&fs::read(file)?)?;
+            ensure!(kept.len() >= workload.records as usize, "too few records were kept");
+            Load::over(gateways.collect(), &workload, kept)
+        }
+        None => Load::start(gateways.collect(), &workload, length).context("saving records")?,
+    };
     for phase in &phases {
         eprintln!("{} for {:?}", phase.name, phase.length);
         load.phase(&phase.name);
@@ -96,7 +107,10 @@ fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
             None => std::thread::sleep(phase.length),
         }
     }
-    let (report, _) = load.finish()?;
+    let (report, records) = load.finish()?;
+    if let Some(file) = keep.filter(|file| !file.exists()) {
+        fs::write(file, serde_json::to_vec(&records)?)?;
+    }
     if let Some(skipped) = victims.map(|victims| victims.skipped).filter(|skipped| *skipped > 0) {
         eprintln!("{skipped} faults were skipped, as they would have broken a quorum");
     }

@@ -9,11 +9,13 @@ mod bootstrap;
 mod confirm;
 mod op;
 mod outcome;
+mod paces;
 mod proof;
 mod read;
 mod round;
 mod speeds;
 mod stragglers;
+mod stripes;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -52,7 +54,7 @@ pub struct Stats {
     pub messages: u64,
     /// Replies that carried a proof.
     pub corrections: u64,
-    /// Reads that were sent to another copy because the first was late.
+    /// Reads and stripes that were sent to another copy because the first was late.
     pub hedges: u64,
     /// Bytes of corrections, leads and checkpoints received.
     pub proof_bytes: u64,
@@ -105,8 +107,18 @@ impl Client {
     }
 
     /// Reads a chunk, or a range of it. Ends in [`Outcome::Read`].
-    pub fn read(&mut self, now: Time, address: Address, range: Option<Range<u32>>) -> OpId {
-        self.start(now, address, Kind::Read(Read::new(range)))
+    ///
+    /// `len` is how many bytes the caller expects, or 0 if it cannot tell. Only the speed depends
+    /// on it: a read that is known to be long is shared among the chunk's copies.
+    pub fn read(
+        &mut self,
+        now: Time,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> OpId {
+        let len = len.min(self.shared.network.params().chunk_bytes() as u32);
+        self.start(now, address, Kind::Read(Box::new(Read::new(range, len))))
     }
 
     /// Saves the chunk of `address`. With `ask_first`, each holder is offered the address before

@@ -1,10 +1,12 @@
 //! What every operation has, and what all of them share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::confirm::Rounds;
+use super::paces::{Load, Paces};
 use super::read::Read;
 use super::round::Line;
 use super::speeds::Speeds;
@@ -44,6 +46,7 @@ pub(super) struct Shared {
     pub navigator: Navigator,
     pub rounds: Rounds,
     pub speeds: Speeds,
+    pub paces: Paces,
     pub stragglers: Stragglers,
     pub nonces: Nonces,
     pub rng: fastrand::Rng,
@@ -65,6 +68,7 @@ impl Shared {
             navigator,
             rounds: Rounds::default(),
             speeds: Speeds::default(),
+            paces: Paces::default(),
             stragglers: Stragglers::default(),
             rng: nonces.rng(),
             nonces,
@@ -105,6 +109,13 @@ impl Shared {
         self.inputs.pop_front().or_else(confirmed)
     }
 
+    /// An operation no longer waits for this call.
+    fn end_call(&mut self, id: CallId, sent: Sent) {
+        self.callers.remove(&id);
+        self.speeds.end(self.now, sent.to);
+        self.paces.end(&sent.to, sent.load);
+    }
+
     fn rounds(&mut self) -> (&mut Rounds, Line<'_>) {
         let Self { now, network, out, navigator, rounds, .. } = self;
         (rounds, Line { now: *now, network, out, navigator })
@@ -113,7 +124,7 @@ impl Shared {
 
 #[derive(Debug)]
 pub(super) enum Kind {
-    Read(Read),
+    Read(Box<Read>),
     Write(Box<Write>),
     Locate,
 }
@@ -123,6 +134,7 @@ pub(super) enum Kind {
 pub(super) struct Sent {
     pub to: PublicKey,
     pub at: Time,
+    pub load: Load,
 }
 
 /// What every kind of operation keeps.
@@ -178,8 +190,7 @@ impl Op {
     pub fn abandon(self, id: OpId, shared: &mut Shared) {
         shared.waiting.remove(&(self.common.address, id));
         for (call, sent) in self.common.calls {
-            shared.callers.remove(&call);
-            shared.speeds.end(shared.now, sent.to);
+            shared.end_call(call, sent);
             shared.out.cancel(call);
         }
     }
@@ -226,18 +237,46 @@ impl Cx<'_> {
 
     /// Calls a member of the operation's section.
     pub fn call(&mut self, to: PublicKey, request: Request, timeout: Duration) {
+        self.send(to, request, 0, timeout);
+    }
+
+    /// Asks one for the operation's chunk or a range of it, of about `len` bytes.
+    pub fn read(
+        &mut self,
+        from: PublicKey,
+        range: Option<Range<u32>>,
+        len: u32,
+        timeout: Duration,
+    ) -> CallId {
+        self.send(from, Request::Read { address: self.op.address, range }, len, timeout)
+    }
+
+    fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
         let known = self.map().mark(&self.op.address);
         let peer = self.shared.navigator.book().peer(to);
         let id = self.shared.out.call(peer, known, request, timeout);
-        self.op.calls.insert(id, Sent { to, at: self.shared.now });
+        let load = self.shared.paces.begin(self.shared.now, to, len);
+        self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
         self.shared.callers.insert(id, self.id);
         self.shared.speeds.begin(self.shared.now, to);
+        id
+    }
+
+    /// Ends a call whose result is no longer wanted.
+    pub fn cancel(&mut self, id: CallId) -> Sent {
+        self.shared.out.cancel(id);
+        self.end_call(id)
+    }
+
+    fn end_call(&mut self, id: CallId) -> Sent {
+        let sent = self.op.calls.remove(&id).expect("a call belongs to its operation");
+        self.shared.end_call(id, sent);
+        sent
     }
 
     /// Ends a call. If the reply shows that the map is behind, the map is refreshed in the background.
     pub fn receive(&mut self, id: CallId, result: &CallResult) -> Sent {
-        let sent = self.op.calls.remove(&id).expect("a call belongs to its operation");
-        self.shared.speeds.end(self.shared.now, sent.to);
+        let sent = self.end_call(id);
         let known = self.map().mark(&self.op.address);
         if let Some(reply) = result.as_ref().ok().filter(|reply| reply.mark.is_ahead_of(known)) {
             self.op.ahead = Some((sent.to, reply.mark));
@@ -250,8 +289,7 @@ impl Cx<'_> {
     pub fn release_calls(&mut self, bytes_each: usize) {
         let shared = &mut *self.shared;
         for (id, sent) in std::mem::take(&mut self.op.calls) {
-            shared.callers.remove(&id);
-            shared.speeds.end(shared.now, sent.to);
+            shared.end_call(id, sent);
             shared.stragglers.adopt(&mut shared.out, id, bytes_each);
         }
     }

@@ -10,27 +10,28 @@
 //! the read began was saved no later than that generation. Without such a verdict the read makes a
 //! few more passes, and then says "unavailable".
 //!
-//! A read of a range stands alone, so a chunk can be striped over its copies as several of these:
-//! [`Speeds`](super::speeds::Speeds) already spreads concurrent reads.
+//! A long read over slow links first tries [`Stripes`], and comes to all this only if they give up.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::ReadError;
 use super::op::{Cx, Input};
+use super::speeds::UNPAID_DELAY;
+use super::stripes::Stripes;
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
-use crate::wire::{Refusal, Reply, Request, Response};
+use crate::wire::{Refusal, Reply, Response};
 use crate::{Address, PublicKey};
 
 /// About as long as an HTTP client waits.
 const MAX_TIME: Duration = Duration::from_secs(30);
 /// Lets a whole chunk through at 0.4 Mbit/s. Nobody waits for it, thanks to the hedge.
-const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// With their pauses these take five seconds, which outlasts a handover or a node's restart. A read
 /// goes on beyond them only while some node has yet to answer.
 const PASSES: u32 = 8;
@@ -42,8 +43,6 @@ const SPARE_HANDICAP: u32 = 3;
 const SUSPICIOUS: usize = 2;
 /// Members asked at once on the walk outward. Most have nothing to send.
 const OUTWARD_WIDTH: usize = 4;
-/// Without credit for a hedge, a read waits this many times longer and then hedges anyway.
-const UNPAID_DELAY: u32 = 3;
 
 /// Shared work that a pass asks for at most once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,6 +80,9 @@ struct Pass {
 #[derive(Debug, Default)]
 pub(super) struct Read {
     range: Option<Range<u32>>,
+    /// How many bytes the caller expects, or 0.
+    len: u32,
+    stripes: Option<Stripes>,
     pass: Pass,
     passes: u32,
     waiting: Waiting,
@@ -92,11 +94,37 @@ pub(super) struct Read {
 }
 
 impl Read {
-    pub fn new(range: Option<Range<u32>>) -> Self {
-        Self { range, ..Self::default() }
+    pub fn new(range: Option<Range<u32>>, len: u32) -> Self {
+        Self { range, len, ..Self::default() }
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Bytes, ReadError>> {
+        if matches!(input, Input::Start) {
+            self.stripes = Stripes::plan(cx, self.range.clone(), self.len);
+        }
+        let outcome = match &mut self.stripes {
+            None => self.handle_plain(cx, input),
+            Some(stripes) => match stripes.handle(cx, input) {
+                ControlFlow::Continue(()) => None,
+                ControlFlow::Break(Some(bytes)) => Some(Ok(bytes)),
+                ControlFlow::Break(None) => self.begin_plain(cx),
+            },
+        };
+        let deadline = cx.op.began + MAX_TIME;
+        cx.op.due = Some(cx.op.due.map_or(deadline, |due| due.min(deadline)));
+        outcome.or((cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable)))
+    }
+
+    /// Starts afresh, without stripes.
+    fn begin_plain(&mut self, cx: &mut Cx) -> Option<Result<Bytes, ReadError>> {
+        (self.stripes, cx.op.due) = (None, None);
+        while let Some(&id) = cx.op.calls.keys().next() {
+            cx.cancel(id);
+        }
+        self.handle_plain(cx, Input::Start)
+    }
+
+    fn handle_plain(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Bytes, ReadError>> {
         let ask_another = match input {
             Input::Start if self.range.as_ref().is_some_and(Range::is_empty) => {
                 return Some(Ok(Bytes::new()));
@@ -124,9 +152,7 @@ impl Read {
         let exhausted = ask_another && self.waiting != Waiting::NextPass && !self.ask(cx);
         let spent =
             exhausted && self.end_pass(cx) && self.passes >= PASSES && cx.op.calls.is_empty();
-        let deadline = cx.op.began + MAX_TIME;
-        cx.op.due = Some(cx.op.due.map_or(deadline, |due| due.min(deadline)));
-        (spent || cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable))
+        spent.then_some(Err(ReadError::Unavailable))
     }
 
     /// Whether every call that is still out is late.
@@ -174,10 +200,11 @@ impl Read {
                 self.denials.extend(denied.then_some((sent.to, mark.generation)));
                 self.lacking.insert(sent.to);
             }
-            Ok(Reply { response, .. }) => match self.verify(address, response) {
+            Ok(Reply { response, .. }) => match verify(address, self.range.as_ref(), response) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
                     speeds.delivered(now, sent.to, now - sent.at);
+                    cx.shared.paces.delivered(now, sent.to, sent.load, now - sent.at);
                     for loser in cx.op.calls.values().filter(|other| other.at < sent.at) {
                         speeds.overtaken(now, loser.to, now - loser.at);
                     }
@@ -188,16 +215,6 @@ impl Read {
         self.pass.misses += 1;
         self.pass.doubt |= doubt;
         None
-    }
-
-    fn verify(&self, address: Address, response: Response) -> Option<Bytes> {
-        match (response, &self.range) {
-            (Response::Whole(bytes), None) => {
-                Some(bytes).filter(|b| Address::of_chunk(b) == address)
-            }
-            (Response::Slice(slice), Some(range)) => slice.verify(address, range).ok(),
-            _ => None,
-        }
     }
 
     /// Whether "not found" is proved.
@@ -239,8 +256,7 @@ impl Read {
         }
         for key in &next {
             self.pass.asked.insert(*key);
-            let request = Request::Read { address: cx.op.address, range: self.range.clone() };
-            cx.call(*key, request, CALL_TIMEOUT);
+            cx.read(*key, self.range.clone(), self.len, CALL_TIMEOUT);
             self.waiting = Waiting::Answer;
             cx.wake_after(cx.shared.speeds.hedge_after());
         }
@@ -307,8 +323,21 @@ impl Read {
     }
 }
 
+/// The bytes in `response`, if they are the right ones.
+pub(super) fn verify(
+    address: Address,
+    range: Option<&Range<u32>>,
+    response: Response,
+) -> Option<Bytes> {
+    match (response, range) {
+        (Response::Whole(bytes), None) => Some(bytes).filter(|b| Address::of_chunk(b) == address),
+        (Response::Slice(slice), Some(range)) => slice.verify(address, range).ok(),
+        _ => None,
+    }
+}
+
 /// The holders and then the spares.
-fn copies(cx: &Cx, section: &Section) -> Vec<PublicKey> {
+pub(super) fn copies(cx: &Cx, section: &Section) -> Vec<PublicKey> {
     let copies = section.closest(&cx.op.address, cx.shared.network.params().copies());
     copies.into_iter().map(|(_, key)| key).collect()
 }

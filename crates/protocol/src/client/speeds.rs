@@ -11,7 +11,7 @@ use crate::{PublicKey, Time};
 /// Before anything is measured: a new connection and a few hundred KiB over a home link.
 const FIRST_GUESS: Duration = Duration::from_millis(250);
 /// Below this, a hedge would race the scheduler and not a fault.
-const MIN_HEDGE: Duration = Duration::from_millis(30);
+pub(super) const MIN_HEDGE: Duration = Duration::from_millis(30);
 /// Even on a saturated link, a read should get a few tries within its time.
 const MAX_HEDGE: Duration = Duration::from_secs(5);
 /// Longer than a section takes to remove a dead member.
@@ -24,6 +24,8 @@ const NEVER: Duration = Duration::from_secs(3600);
 const HEDGE_COST: u32 = 5;
 /// Enough for the reads in flight to a few nodes that freeze together.
 const MAX_CREDIT: u32 = 64 * HEDGE_COST;
+/// Without credit for a hedge, a read waits this many times longer and then hedges anyway.
+pub(super) const UNPAID_DELAY: u32 = 3;
 /// The table is swept when it has grown to twice its size after the last sweep, plus this.
 const SLACK: usize = 256;
 
@@ -72,6 +74,16 @@ impl Speeds {
         self.nodes.get(key).is_some_and(|n| n.in_flight > 0 && now - n.moved >= self.hedge_after())
     }
 
+    /// Whether `key` has lately lied, or not answered at all.
+    pub fn has_failed(&self, now: Time, key: &PublicKey) -> bool {
+        self.nodes.get(key).is_some_and(|node| now < node.until && node.expected >= NEVER)
+    }
+
+    /// Adds the credit for one delivery.
+    pub fn earn_hedge(&mut self) {
+        self.credit = (self.credit + 1).min(MAX_CREDIT);
+    }
+
     /// Whether there is credit for a hedge, which is then spent.
     pub fn take_hedge(&mut self) -> bool {
         self.credit.checked_sub(HEDGE_COST).map(|left| self.credit = left).is_some()
@@ -99,7 +111,7 @@ impl Speeds {
     pub fn delivered(&mut self, now: Time, key: PublicKey, took: Duration) {
         self.deviation = (self.deviation * 7 + self.mean.abs_diff(took)) / 8;
         self.mean = (self.mean * 7 + took) / 8;
-        self.credit = (self.credit + 1).min(MAX_CREDIT);
+        self.earn_hedge();
         let node = self.nodes.entry(key).or_default();
         let known = now < node.until && node.expected < NEVER;
         node.expected = if known { (node.expected * 3 + took) / 4 } else { took };

@@ -86,9 +86,22 @@ impl World {
         self.begin(client, address, None, |client, now| client.write(now, address, chunk, true))
     }
 
-    /// Begins a read.
+    /// Begins a read that knows its length, as from a link.
     pub fn begin_read(&mut self, client: HostId, chunk: Address, range: Option<Range<u32>>) -> Op {
-        self.begin(client, chunk, range.clone(), |client, now| client.read(now, chunk, range))
+        let whole = self.contents.get(&chunk).map_or(0, Bytes::len);
+        let len = range.as_ref().map_or(whole, Range::len);
+        self.begin_read_expecting(client, chunk, range, len as u32)
+    }
+
+    /// Begins a read that expects `len` bytes, rightly or not.
+    pub fn begin_read_expecting(
+        &mut self,
+        client: HostId,
+        chunk: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> Op {
+        self.begin(client, chunk, range.clone(), |client, now| client.read(now, chunk, range, len))
     }
 
     /// Begins to fetch the section of `address` afresh.

@@ -18,5 +18,6 @@ mod repair;
 mod replays;
 mod splits;
 mod strays;
+mod stripes;
 mod sweeps;
 mod words;

@@ -1,0 +1,146 @@
+//! How long each node takes to send so many bytes, behind those that it already owes us.
+//!
+//! One number describes a node: its *pace*, the time for each KiB of a [`Load`]. That is no true
+//! model of a link, but it corrects itself. A node that is given too much shows a slower pace and
+//! is given less, until all finish together. An opinion fades into the mean of all nodes, so a node
+//! that has been left out is tried again, and with little at first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{PublicKey, Time};
+
+/// A round trip counts as this much of a load. It is what a home link could send meanwhile.
+const ROUND_TRIP_KIB: u32 = 150;
+/// Before anything is measured: a stripe over a new connection on a home link takes 300 ms.
+const FIRST_GUESS: Duration = Duration::from_millis(1);
+/// 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
+const FAST: Duration = Duration::from_micros(80);
+/// Longer than a section takes to remove a dead member.
+const FADE: Duration = Duration::from_secs(60);
+/// The table is swept when it has grown to twice its size after the last sweep, plus this.
+const SLACK: usize = 256;
+
+/// What a call adds to a node's work.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    kib: u32,
+    /// With the round trip, and all that the node owed us already.
+    total_kib: u32,
+}
+
+/// Some deliveries, added up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Deliveries {
+    took: Duration,
+    total_kib: u32,
+}
+
+impl Deliveries {
+    pub fn add(&mut self, load: Load, took: Duration) {
+        self.took += took;
+        self.total_kib += load.total_kib;
+    }
+
+    /// How long `load` takes at their pace; no time if there are none.
+    pub fn time_for(&self, load: Load) -> Duration {
+        self.took / self.total_kib.max(1) * load.total_kib
+    }
+}
+
+#[derive(Debug, Default)]
+struct Node {
+    owed_kib: u32,
+    /// When it last delivered, or began to owe.
+    moved: Time,
+    /// With when that was last measured.
+    pace: Option<(Duration, Time)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Paces {
+    nodes: BTreeMap<PublicKey, Node>,
+    sweep_at: usize,
+    mean: Duration,
+}
+
+impl Default for Paces {
+    fn default() -> Self {
+        Self { nodes: BTreeMap::new(), sweep_at: SLACK, mean: FIRST_GUESS }
+    }
+}
+
+impl Paces {
+    /// Whether one node is fast enough for any read.
+    pub fn are_fast(&self) -> bool {
+        self.mean < FAST
+    }
+
+    /// How long `key` would take over `bytes` more. One that is overdue is taken to be far off.
+    pub fn expect(&self, now: Time, key: &PublicKey, bytes: u32) -> Duration {
+        let (pace, load) = (self.pace(now, key), self.load(key, bytes));
+        let overdue = self.silence(now, key).saturating_sub(pace * (load.total_kib - load.kib));
+        pace * load.total_kib + 2 * overdue
+    }
+
+    /// For how long `key` has owed us bytes and sent none.
+    pub fn silence(&self, now: Time, key: &PublicKey) -> Duration {
+        let owing = self.nodes.get(key).filter(|node| node.owed_kib > 0);
+        owing.map_or(Duration::ZERO, |node| now - node.moved)
+    }
+
+    /// `key` is asked for `bytes`. The load must be given back to [`Self::end`].
+    pub fn begin(&mut self, now: Time, key: PublicKey, bytes: u32) -> Load {
+        if self.nodes.len() > self.sweep_at {
+            let matters = |node: &Node| node.pace.is_some_and(|(_, at)| now - at < FADE);
+            self.nodes.retain(|_, node| node.owed_kib > 0 || matters(node));
+            self.sweep_at = 2 * self.nodes.len() + SLACK;
+        }
+        let load = self.load(&key, bytes);
+        let node = self.nodes.entry(key).or_default();
+        if node.owed_kib == 0 {
+            node.moved = now;
+        }
+        node.owed_kib += load.kib;
+        load
+    }
+
+    pub fn end(&mut self, key: &PublicKey, load: Load) {
+        if let Some(node) = self.nodes.get_mut(key) {
+            node.owed_kib -= load.kib;
+        }
+    }
+
+    /// `key` has delivered right bytes.
+    pub fn delivered(&mut self, now: Time, key: PublicKey, load: Load, took: Duration) {
+        let pace = took / load.total_kib;
+        self.learn(now, key, pace).moved = now;
+        // One node that has been frozen for seconds says little about the rest.
+        self.mean = (self.mean * 7 + pace.min(4 * self.mean.max(FAST))) / 8;
+    }
+
+    /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
+    pub fn overtaken(&mut self, now: Time, key: PublicKey, load: Load, waited: Duration) {
+        self.learn(now, key, 2 * waited / load.total_kib);
+    }
+
+    fn learn(&mut self, now: Time, key: PublicKey, sample: Duration) -> &mut Node {
+        let pace = (self.pace(now, &key) * 7 + sample) / 8;
+        let node = self.nodes.entry(key).or_default();
+        node.pace = Some((pace, now));
+        node
+    }
+
+    fn pace(&self, now: Time, key: &PublicKey) -> Duration {
+        let Some((pace, at)) = self.nodes.get(key).and_then(|node| node.pace) else {
+            return self.mean;
+        };
+        let faded = (now - at).div_duration_f64(FADE).min(1.0);
+        pace.mul_f64(1.0 - faded) + self.mean.mul_f64(faded)
+    }
+
+    fn load(&self, key: &PublicKey, bytes: u32) -> Load {
+        let (kib, owed_kib) = (bytes.div_ceil(1024), self.nodes.get(key).map_or(0, |n| n.owed_kib));
+        Load { kib, total_kib: ROUND_TRIP_KIB + owed_kib + kib }
+    }
+}

@@ -1,0 +1,182 @@
+//! Reading one chunk, or a range of it, from all of its copies at once.
+//!
+//! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
+//! each from the copy that is expected to deliver it first, behind what that copy owes this read
+//! and all others. So a fast copy gets many stripes, and a slow one few or none.
+//!
+//! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
+//! loser is cancelled; but only from a copy that owes this read nothing. So when all copies are
+//! slow together, or the reader's own link is full, nothing is fetched twice.
+//!
+//! Striping gives bytes or gives up. Looking further, and every verdict, is left to the plain
+//! [`Read`](super::read::Read) that then takes over.
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::op::{Cx, Input};
+use super::paces::Deliveries;
+use super::read::{CALL_TIMEOUT, copies, verify};
+use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
+use crate::io::{CallId, CallResult};
+use crate::wire::Response;
+use crate::{PublicKey, Time};
+
+/// Two or three for each copy. More would share the work more evenly, but each costs a call.
+const STRIPES: u32 = 16;
+/// A stripe is a multiple of this: two leaves of the stored tree, and 13 ms of a home link.
+const UNIT_BYTES: u32 = 32 * 1024;
+/// A stripe is late after this many times what it should take. That leaves time to resend a packet.
+const LATE: f64 = 1.75;
+/// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
+const GIVE_UP: Duration = Duration::from_secs(4);
+
+#[derive(Debug)]
+struct Stripe {
+    range: Range<u32>,
+    expected_bytes: u32,
+    bytes: Option<Bytes>,
+    /// The calls for it, the latest last, each with how long it was expected to take.
+    calls: Vec<(CallId, Duration)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Stripes {
+    stripes: Vec<Stripe>,
+    /// The copies that have not let this read down.
+    copies: Vec<PublicKey>,
+    delivered: Deliveries,
+}
+
+/// `Break(None)` gives up.
+type Step = ControlFlow<Option<Bytes>>;
+
+impl Stripes {
+    /// Cuts up a read of about `len` bytes, if that pays. The last stripe runs to the end of the
+    /// range or of the chunk, so a wrong `len` changes nothing but the speed.
+    pub fn plan(cx: &mut Cx, range: Option<Range<u32>>, len: u32) -> Option<Self> {
+        let Range { start, end } = range.unwrap_or(0..u32::MAX);
+        let len = len.min(end.saturating_sub(start));
+        if len <= UNIT_BYTES || cx.shared.paces.are_fast() {
+            return None;
+        }
+        let size = len.div_ceil(STRIPES).next_multiple_of(UNIT_BYTES);
+        let stripes = (0..len).step_by(size as usize).map(|at| Stripe {
+            range: start + at..if len - at > size { start + at + size } else { end },
+            expected_bytes: size.min(len - at),
+            bytes: None,
+            calls: Vec::new(),
+        });
+        let anchor = cx.map().anchor(&cx.op.address).1;
+        let current = anchor.section().is_some();
+        let mut copies = copies(cx, anchor.last_seen.as_ref()?);
+        if !current {
+            cx.nudge();
+        }
+        let shared = &mut *cx.shared;
+        copies.retain(|key| {
+            !shared.speeds.has_failed(shared.now, key) && shared.navigator.book().get(key).is_some()
+        });
+        // Or all new clients would give the same copies the most.
+        shared.rng.shuffle(&mut copies);
+        Some(Self { stripes: stripes.collect(), copies, delivered: Deliveries::default() })
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Step {
+        if let Input::Reply(id, result) = input {
+            self.handle_reply(cx, id, result);
+        }
+        let all: Option<Vec<_>> = self.stripes.iter().map(|s| s.bytes.as_deref()).collect();
+        if let Some(all) = all {
+            return ControlFlow::Break(Some(all.concat().into()));
+        }
+        if self.copies.len() < 2 {
+            return ControlFlow::Break(None);
+        }
+        for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
+            if let Some(best) = stripe.best(cx, &self.copies) {
+                stripe.ask(cx, best);
+            }
+        }
+        let busy: BTreeSet<_> = cx.op.calls.values().map(|sent| sent.to).collect();
+        let silence = busy.iter().map(|key| cx.shared.paces.silence(cx.shared.now, key)).min();
+        if silence.is_some_and(|silence| silence >= GIVE_UP) {
+            return ControlFlow::Break(None);
+        }
+        let free: Vec<_> = self.copies.iter().copied().filter(|key| !busy.contains(key)).collect();
+        cx.op.due = self
+            .stripes
+            .iter_mut()
+            .filter_map(|stripe| stripe.hedge(cx, &free, self.delivered))
+            .min();
+        ControlFlow::Continue(())
+    }
+
+    fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) {
+        let (sent, now) = (cx.receive(id, &result), cx.shared.now);
+        let stripe = (self.stripes.iter_mut())
+            .find(|stripe| stripe.calls.iter().any(|(call, _)| *call == id))
+            .expect("every call is for a stripe");
+        stripe.calls.retain(|(call, _)| *call != id);
+        match result.map(|reply| reply.response) {
+            Err(_) => cx.shared.speeds.failed(now, sent.to),
+            Ok(Response::Refused(_) | Response::Absent { .. }) => {}
+            Ok(response) => match verify(cx.op.address, Some(&stripe.range), response) {
+                None => cx.shared.speeds.lied(now, sent.to),
+                Some(bytes) => {
+                    cx.shared.paces.delivered(now, sent.to, sent.load, now - sent.at);
+                    self.delivered.add(sent.load, now - sent.at);
+                    cx.shared.speeds.earn_hedge();
+                    return stripe.finish(cx, bytes, sent.at);
+                }
+            },
+        }
+        self.copies.retain(|key| *key != sent.to);
+    }
+}
+
+impl Stripe {
+    /// Which of `copies` would deliver it first, and how soon.
+    fn best(&self, cx: &Cx, copies: &[PublicKey]) -> Option<(PublicKey, Duration)> {
+        let expect = |key| cx.shared.paces.expect(cx.shared.now, key, self.expected_bytes);
+        copies.iter().map(|key| (*key, expect(key))).min_by_key(|(_, time)| *time)
+    }
+
+    fn ask(&mut self, cx: &mut Cx, (key, expected): (PublicKey, Duration)) {
+        let id = cx.read(key, Some(self.range.clone()), self.expected_bytes, CALL_TIMEOUT);
+        self.calls.push((id, expected));
+    }
+
+    /// Asks one of `free` too, if that is due and may help. Says when to look again.
+    fn hedge(&mut self, cx: &mut Cx, free: &[PublicKey], delivered: Deliveries) -> Option<Time> {
+        let (id, expected) = *self.calls.last()?;
+        let (sent, now) = (cx.op.calls[&id], cx.shared.now);
+        // The other stripes may have shown that everything is slower than expected.
+        let patience = expected.max(delivered.time_for(sent.load)).mul_f64(LATE).max(MIN_HEDGE);
+        let waited = now - sent.at;
+        if waited < patience {
+            return Some(sent.at + patience.min(waited + GIVE_UP));
+        }
+        if let Some(best) = self.best(cx, free).filter(|(_, expected)| *expected <= waited)
+            && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
+        {
+            cx.shared.stats.hedges += 1;
+            self.ask(cx, best);
+        }
+        Some(now + patience / 4)
+    }
+
+    /// Takes the bytes of a call made `at`, and cancels the others.
+    fn finish(&mut self, cx: &mut Cx, bytes: Bytes, at: Time) {
+        self.bytes = Some(bytes);
+        for (id, _) in self.calls.drain(..) {
+            let (loser, now) = (cx.cancel(id), cx.shared.now);
+            if loser.at < at {
+                cx.shared.paces.overtaken(now, loser.to, loser.load, now - loser.at);
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Reading whole chunks from all of their copies, over home links.
+
+use std::time::Duration;
+
+use sectionstore_protocol::Address;
+use sectionstore_protocol::client::{Outcome, ReadError};
+use sectionstore_sim::liar::{Corrupter, Trickler};
+use sectionstore_sim::{Bandwidth, Conditions, HostId, Kind, Setup, World, millis, secs};
+
+const MIB: usize = 1 << 20;
+/// What one home link needs for a chunk, with the round trip.
+const FROM_ONE: Duration = millis(480);
+
+/// A chunk on its seven copies, and a client that knows the map.
+fn stocked(setup: Setup) -> (World, HostId, Address) {
+    let mut world = World::grown(setup.one_section(4), 16);
+    let chunk = world.stock(1, MIB)[0];
+    let client = world.add_client();
+    world.locate(client, chunk).expect("the network is calm");
+    (world, client, chunk)
+}
+
+/// How long a read takes, how many calls it makes, and how many bytes are sent for it.
+fn cost(world: &mut World, client: HostId, chunk: Address) -> (Duration, u64, usize) {
+    let (traffic, calls) = (world.traffic(), world.sent_by(client).of(Kind::Read).messages);
+    let began = world.now();
+    assert_eq!(world.read(client, chunk).map(|bytes| bytes.len()), Ok(MIB));
+    let calls = world.sent_by(client).of(Kind::Read).messages - calls;
+    (world.now() - began, calls, world.traffic().since(&traffic).of(Kind::Read).bytes as usize)
+}
+
+#[test]
+fn all_copies_share_a_read_and_nothing_is_sent_twice() {
+    let (mut world, client, chunk) = stocked(Setup::new(1));
+    for _ in 0..10 {
+        let (took, _, sent) = cost(&mut world, client, chunk);
+        assert!(took < FROM_ONE / 3 && sent < MIB * 102 / 100, "{took:?}, {sent} bytes");
+    }
+}
+
+#[test]
+fn copies_that_are_all_slow_are_not_asked_twice() {
+    let (mut world, client, chunk) = stocked(Setup::new(2));
+    for node in world.nodes() {
+        world.set_bandwidth(node, Bandwidth { up: 100_000, ..Bandwidth::HOME });
+    }
+    for _ in 0..3 {
+        let (took, _, sent) = cost(&mut world, client, chunk);
+        assert!(took < secs(3) && sent < MIB * 115 / 100, "{took:?}, {sent} bytes");
+    }
+}
+
+#[test]
+fn slow_copies_come_to_be_given_less() {
+    let (mut world, client, chunk) = stocked(Setup::new(3));
+    for node in &world.holders(&chunk)[..2] {
+        world.set_bandwidth(*node, Bandwidth { up: Bandwidth::HOME.up / 4, ..Bandwidth::HOME });
+    }
+    let costs = Vec::from_iter((0..20).map(|_| cost(&mut world, client, chunk)));
+    let settled = |(took, _, sent): &(_, _, _)| *took < millis(220) && *sent < MIB * 102 / 100;
+    assert!(costs[10..].iter().all(settled), "{costs:?}");
+}
+
+#[test]
+fn stripes_pass_by_copies_that_lie_trickle_freeze_or_are_damaged() {
+    let (mut world, client, chunk) = stocked(Setup::new(4));
+    (0..3).for_each(|_| _ = cost(&mut world, client, chunk));
+    let holders = world.holders(&chunk);
+    world.corrupt(holders[0], Corrupter);
+    world.corrupt(holders[1], Trickler(secs(10)));
+    world.pause(holders[2]);
+    world.damage(holders[3], chunk);
+    for _ in 0..5 {
+        let (took, ..) = cost(&mut world, client, chunk);
+        assert!(took < 2 * FROM_ONE, "{took:?}");
+    }
+}
+
+#[test]
+fn the_last_copy_serves_a_read_alone() {
+    let (mut world, client, chunk) = stocked(Setup::new(5));
+    world.keepers(&chunk)[1..].iter().for_each(|node| world.kill(*node));
+    cost(&mut world, client, chunk);
+}
+
+#[test]
+fn a_chunk_is_found_when_every_copy_in_an_old_map_is_gone() {
+    let (mut world, client, chunk) = stocked(Setup::new(6));
+    for node in world.keepers(&chunk) {
+        world.kill(node);
+        world.settle();
+    }
+    cost(&mut world, client, chunk);
+}
+
+#[test]
+fn a_wrong_length_changes_no_answer() {
+    let (mut world, client, _) = stocked(Setup::new(7));
+    let (absent, _) = world.new_chunk(MIB);
+    for len in [0, 1, 65_536, 200_001] {
+        let chunk = world.stock(1, len)[0];
+        for expected in [32_769, 65_536, 131_072, 200_001, u32::MAX] {
+            for range in [None, Some(7..150_000), Some(190_000..u32::MAX)] {
+                // The world checks the bytes.
+                let read = world.begin_read_expecting(client, chunk, range, expected);
+                assert!(matches!(world.finish(read), Outcome::Read(Ok(_))));
+            }
+        }
+    }
+    assert_eq!(world.read(client, absent), Err(ReadError::NotFound));
+}
+
+#[test]
+fn fast_links_get_one_call_for_a_chunk() {
+    let conditions = Conditions { delay: millis(1), jitter: millis(1), ..Conditions::HOME };
+    let setup = Setup { conditions, bandwidth: Bandwidth::UNLIMITED, ..Setup::new(8) };
+    let (mut world, client, chunk) = stocked(setup);
+    let calls = Vec::from_iter((0..5).map(|_| cost(&mut world, client, chunk).1));
+    assert_eq!(calls[2..], [1, 1, 1], "{calls:?}");
+}
