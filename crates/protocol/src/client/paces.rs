@@ -16,6 +16,8 @@ const ROUND_TRIP_KIB: u32 = 150;
 const FIRST_GUESS: Duration = Duration::from_millis(1);
 /// 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
 const FAST: Duration = Duration::from_micros(80);
+/// A pace is the average of about this many samples: three reads, so one lost packet counts little.
+const SAMPLES: u32 = 8;
 /// Longer than a section takes to remove a dead member.
 const FADE: Duration = Duration::from_secs(60);
 /// The table is swept when it has grown to twice its size after the last sweep, plus this.
@@ -53,8 +55,18 @@ struct Node {
     owed_kib: u32,
     /// When it last delivered, or began to owe.
     moved: Time,
-    /// With when that was last measured.
-    pace: Option<(Duration, Time)>,
+    pace: Duration,
+    measured: Time,
+    /// How many samples `pace` stands for, up to [`SAMPLES`].
+    samples: u32,
+}
+
+impl Node {
+    /// How much its pace still counts, from 1 down to 0.
+    fn freshness(&self, now: Time) -> f64 {
+        let faded = (now - self.measured).div_duration_f64(FADE).min(1.0);
+        if self.samples == 0 { 0.0 } else { 1.0 - faded }
+    }
 }
 
 #[derive(Debug)]
@@ -92,8 +104,7 @@ impl Paces {
     /// `key` is asked for `bytes`. The load must be given back to [`Self::end`].
     pub fn begin(&mut self, now: Time, key: PublicKey, bytes: u32) -> Load {
         if self.nodes.len() > self.sweep_at {
-            let matters = |node: &Node| node.pace.is_some_and(|(_, at)| now - at < FADE);
-            self.nodes.retain(|_, node| node.owed_kib > 0 || matters(node));
+            self.nodes.retain(|_, node| node.owed_kib > 0 || node.freshness(now) > 0.0);
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }
         let load = self.load(&key, bytes);
@@ -116,7 +127,7 @@ impl Paces {
         let pace = took / load.total_kib;
         self.learn(now, key, pace).moved = now;
         // One node that has been frozen for seconds says little about the rest.
-        self.mean = (self.mean * 7 + pace.min(4 * self.mean.max(FAST))) / 8;
+        self.mean = (self.mean * (SAMPLES - 1) + pace.min(4 * self.mean.max(FAST))) / SAMPLES;
     }
 
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
@@ -125,18 +136,17 @@ impl Paces {
     }
 
     fn learn(&mut self, now: Time, key: PublicKey, sample: Duration) -> &mut Node {
-        let pace = (self.pace(now, &key) * 7 + sample) / 8;
         let node = self.nodes.entry(key).or_default();
-        node.pace = Some((pace, now));
+        let old = (f64::from(node.samples) * node.freshness(now)).round() as u32;
+        node.pace = (node.pace * old + sample) / (old + 1);
+        (node.measured, node.samples) = (now, SAMPLES.min(old + 1));
         node
     }
 
     fn pace(&self, now: Time, key: &PublicKey) -> Duration {
-        let Some((pace, at)) = self.nodes.get(key).and_then(|node| node.pace) else {
-            return self.mean;
-        };
-        let faded = (now - at).div_duration_f64(FADE).min(1.0);
-        pace.mul_f64(1.0 - faded) + self.mean.mul_f64(faded)
+        let Some(node) = self.nodes.get(key) else { return self.mean };
+        let freshness = node.freshness(now);
+        node.pace.mul_f64(freshness) + self.mean.mul_f64(1.0 - freshness)
     }
 
     fn load(&self, key: &PublicKey, bytes: u32) -> Load {
