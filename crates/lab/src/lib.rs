@@ -9,6 +9,8 @@ pub mod content;
 pub mod faults;
 pub mod figures;
 pub mod gateway;
+#[cfg(target_os = "linux")]
+pub mod homes;
 mod lease;
 pub mod load;
 pub mod map;

@@ -23,6 +23,9 @@ struct Cli {
 enum Command {
     /// Loads a gateway through a timeline of faults, checks every byte, and prints percentiles
     Load(Box<LoadArgs>),
+    /// Runs a command while the nodes of a local network are behind home links
+    #[cfg(target_os = "linux")]
+    Homes(sectionstore_lab::homes::Homes),
     #[command(flatten)]
     Figure(Figure),
 }
@@ -71,6 +74,10 @@ fn main() -> Result<()> {
     };
     match cli.command {
         Command::Load(args) => load(binary, *args),
+        #[cfg(target_os = "linux")]
+        Command::Homes(homes) => {
+            homes.run(&binary).map(|carried| println!("{}", serde_json::json!(carried)))
+        }
         Command::Figure(figure) => figure.measure(&binary).map(|json| println!("{json:#}")),
     }
 }

@@ -1,0 +1,74 @@
+#!/bin/bash
+# Measures reads from a network of real processes behind home links: see docs/performance.md.
+#
+#     crates/lab/home-links.sh calm ranges slow crowd faults storm
+#
+# Needs Linux with /dev/net/tun, iproute2, curl and jq, and 15 GB in $TMPDIR for the storm.
+set -eu
+: "${BIN:=$PWD/target/release}" "${READER:=$BIN/sectionstore}" "${NODES:=60}" "${DEV:=}"
+: "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=310}" "${GATEWAYS:=1}" "${STORM_MB:=1500}"
+PATH=$BIN:$PATH
+
+# Options: which gateways, then those of `lab load`.
+load() {
+    lab load --gateway "$1" --keep "$DIR/records" --records "$RECORDS" --same-size --skew 0 \
+        --writes 0 --first-reads 0 "${@:2}" | grep -v '^[a-z]* *\(popular\|range\) '
+}
+
+# Options: a round of faults that takes a minute.
+disturb() {
+    local rounds=$1
+    for _ in $(seq 2 $((LENGTH / 60))); do rounds+=,$1; done
+    lab load --dir "$DIR/net" --records 1 --kib 1 --rate 1 --first-reads 0 --phases "$rounds" >/dev/null
+}
+
+# Runs one figure behind the links, through gateways that have never seen loopback's speed.
+measure() {
+    local ports cache=0 urls='' pids=() ranges=0 faults=
+    ports=$(seq 9001 $((9000 + GATEWAYS)))
+    [ "$1" = crowd ] && cache=512
+    for port in $ports; do
+        "$READER" gateway --ticket "$DIR/net/dev.json" --map-dir "$DIR/map" --cache-mib $cache \
+            --listen "127.0.0.1:$port" 2>>"$DIR/gateways.log" >/dev/null &
+        pids+=($!) urls+=${urls:+,}http://127.0.0.1:$port
+    done
+    sleep 3
+    if [ "$1" = crowd ]; then
+        RECORDS=1 load "$urls" --ranges 0 --clients 1000 --phases calm:0.2
+    else
+        [ "$1" = ranges ] && ranges=1
+        load "$urls" --ranges $ranges --rate "$RATE" --seed 2 --phases calm:10 | sed -n 's/^calm  /warmup/p'
+        [ "$1" = faults ] && { disturb kill=2:20,freeze=2:20,add=2:20 & faults=$!; }
+        [ "$1" = storm ] && { disturb kill=3:10,add=3:20,kill=3:10,add=3:20 & faults=$!; }
+        load "$urls" --ranges $ranges --rate "$RATE" --phases "calm:$LENGTH"
+    fi
+    for port in $ports; do curl -s "127.0.0.1:$port/metrics"; done |
+        awk '/^sectionstore_(served|fetched|hedges|cache_m)/ { sum[$1] += $2 } END { for (m in sum) printf "%s %.0f\n", m, sum[m] }'
+    kill "${pids[@]}"
+    [ -z "$faults" ] || wait "$faults"
+}
+
+case $1 in
+--measure) measure "$2" ;;
+--inside)
+    DIR=$(mktemp -d) && export DIR
+    trap 'sectionstore dev down --dir "$DIR/net" 2>/dev/null; rm -rf "$DIR"' EXIT
+    ip link set lo up
+    # shellcheck disable=SC2086
+    sectionstore dev --detach --dir "$DIR/net" --nodes "$NODES" --cache-mib 0 $DEV >/dev/null 2>&1
+    SECTIONSTORE_TOKEN=$(jq -r .token "$DIR/net/dev.json") \
+        load "$(jq -r '.gateways[0].url' "$DIR/net/dev.json")" --phases calm:0 >/dev/null
+    for figure in "${@:2}"; do
+        if [ "$figure" = storm ]; then
+            head -c "${STORM_MB}M" /dev/urandom >"$DIR/ballast"
+            sectionstore put "$DIR/ballast" --ticket "$DIR/net/dev.json" --grant "$DIR/net/dev.json" \
+                --map-dir "$DIR/map" >/dev/null 2>&1
+        fi
+        sleep 15 # for the spares to get their copies
+        echo "== $figure"
+        fifth=20 && [ "$figure" = slow ] && fifth=5
+        lab homes --dir "$DIR/net" --fifth-up $fifth -- "$0" --measure "$figure"
+    done
+    ;;
+*) exec unshare --net --map-root-user "$0" --inside "$@" ;;
+esac

@@ -1,0 +1,221 @@
+//! Puts each node of a local network behind a home link, on a kernel that has no `netem`.
+//!
+//! While a command runs, all UDP on loopback takes a detour through this process. A node's packets
+//! queue for its uplink and for its downlink, and are dropped if a queue is full. Every packet is
+//! delayed, and some are lost. Gateways and other clients have no limit, and HTTP is not touched.
+//!
+//! It changes the routes, so it runs only in a network namespace that has nothing but loopback.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tun_rs::{DeviceBuilder, SyncDevice};
+
+use crate::Network;
+
+/// What a home router buffers.
+const QUEUE: Duration = Duration::from_millis(100);
+/// How often to look for new nodes, and for the end of the command.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A packet that we deliver later than this spoils a measurement.
+const LATE: Duration = Duration::from_millis(10);
+/// Packets that wait for this process. Beyond them the kernel holds some, and then drops.
+const BACKLOG: usize = 65_536;
+const MTU: u16 = 1500;
+/// Sends local UDP to the device, for as long as that exists.
+const DETOUR: &str = "set -e
+    ip link set homes txqueuelen 10000 up
+    ip address add 127.0.0.2/32 dev homes
+    for s in route_localnet accept_local; do echo 1 > /proc/sys/net/ipv4/conf/homes/$s; done
+    ip route add 127.0.0.1 dev homes table 9
+    if ! ip rule | grep -q 'lookup 9'; then
+        ip rule add pref 1 iif lo ipproto udp lookup 9
+        ip rule add pref 2 lookup local
+        ip rule del pref 0
+    fi";
+
+/// The links, and the command to run behind them.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Homes {
+    /// The folder in which `sectionstore dev` runs
+    #[arg(long)]
+    dir: PathBuf,
+    /// A node's uplink, in Mbit/s
+    #[arg(long, default_value_t = 20.0)]
+    up: f64,
+    /// The uplink of every fifth node [default: the same]
+    #[arg(long)]
+    fifth_up: Option<f64>,
+    /// A node's downlink, in Mbit/s
+    #[arg(long, default_value_t = 100.0)]
+    down: f64,
+    /// Between any two parties, in ms
+    #[arg(long, default_value_t = 60)]
+    round_trip: u64,
+    /// The share of packets that are lost, each way
+    #[arg(long, default_value_t = 0.005)]
+    loss: f64,
+    /// What to run meanwhile
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
+}
+
+/// What the links have carried. Bytes are whole IP packets, and include those that were then lost.
+#[derive(Debug, Default, Serialize)]
+pub struct Carried {
+    bytes_to_clients: u64,
+    bytes_between_nodes: u64,
+    packets: u64,
+    packets_dropped_by_full_queues: u64,
+    /// Unless these are few, the machine was too busy.
+    packets_delivered_late: u64,
+}
+
+/// One direction of one node's link.
+struct Lane {
+    mbit: f64,
+    free: Instant,
+}
+
+impl Lane {
+    /// When a packet that comes at `now` is through, unless the queue is full.
+    fn carry(&mut self, now: Instant, bytes: usize) -> Option<Instant> {
+        (self.free <= now + QUEUE).then(|| {
+            self.free =
+                self.free.max(now) + Duration::from_secs_f64(bytes as f64 * 8e-6 / self.mbit);
+            self.free
+        })
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Next {
+    Downlink,
+    Delivery,
+}
+
+struct Wires<'a> {
+    homes: &'a Homes,
+    /// Each node's uplink and downlink, by its port.
+    lanes: HashMap<u16, [Lane; 2]>,
+    /// Numbered, so that those due together stay in order.
+    under_way: BinaryHeap<Reverse<(Instant, u64, Next, Vec<u8>)>>,
+    carried: Carried,
+}
+
+impl Homes {
+    /// Runs the command to its end.
+    pub fn run(&self, binary: &Path) -> Result<Carried> {
+        let devices = fs::read_to_string("/proc/net/dev")?.matches(':').count();
+        ensure!(devices == 1, "run this under `unshare --net --map-root-user`, with the network");
+        let device = Arc::new(DeviceBuilder::new().name("homes").mtu(MTU).build_sync()?);
+        ensure!(Command::new("sh").args(["-c", DETOUR]).status()?.success(), "cannot set routes");
+        let (network, packets) =
+            (Network::attach(binary, self.dir.clone()), listen(device.clone()));
+        let (lanes, under_way, carried) = Default::default();
+        let mut wires = Wires { homes: self, lanes, under_way, carried };
+        let mut child = Command::new(&self.command[0]).args(&self.command[1..]).spawn()?;
+        loop {
+            if let Some(status) = child.try_wait()? {
+                ensure!(status.success(), "the command has failed");
+                return Ok(wires.carried);
+            }
+            wires.find_nodes(&network)?;
+            let end = Instant::now() + LOOK_EVERY;
+            while Instant::now() < end {
+                let next = wires.deliver(&device)?.map_or(end, |due| due.min(end));
+                match packets.recv_timeout(next.saturating_duration_since(Instant::now())) {
+                    Ok((at, packet)) => wires.send(at, packet),
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                    Err(error) => return Err(error).context("cannot read the device"),
+                }
+            }
+        }
+    }
+}
+
+impl Wires<'_> {
+    fn find_nodes(&mut self, network: &Network) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Status {
+            sockets: Vec<SocketAddr>,
+        }
+        let Homes { up, fifth_up, down, .. } = *self.homes;
+        for node in network.dev()?.nodes {
+            // A node that is only starting has no status yet.
+            let Ok(status) = fs::read(node.dir.join("status.json")) else { continue };
+            let up = fifth_up.filter(|_| node.index % 5 == 0).unwrap_or(up);
+            for socket in serde_json::from_slice::<Status>(&status)?.sockets {
+                let lanes = [up, down].map(|mbit| Lane { mbit, free: Instant::now() });
+                self.lanes.entry(socket.port()).or_insert(lanes);
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, mut at: Instant, packet: Vec<u8>) {
+        let Some([from, to]) = ports(&packet) else { return };
+        self.carried.packets += 1;
+        if let Some([up, _]) = self.lanes.get_mut(&from) {
+            let Some(through) = up.carry(at, packet.len()) else {
+                return self.carried.packets_dropped_by_full_queues += 1;
+            };
+            at = through;
+            *if self.lanes.contains_key(&to) {
+                &mut self.carried.bytes_between_nodes
+            } else {
+                &mut self.carried.bytes_to_clients
+            } += packet.len() as u64;
+        }
+        if fastrand::f64() >= self.homes.loss {
+            let at = at + Duration::from_millis(self.homes.round_trip) / 2;
+            self.under_way.push(Reverse((at, self.carried.packets, Next::Downlink, packet)));
+        }
+    }
+
+    /// Moves on the packets that are due, and says when the next one is.
+    fn deliver(&mut self, device: &SyncDevice) -> Result<Option<Instant>> {
+        let now = Instant::now();
+        while self.under_way.peek().is_some_and(|first| first.0.0 <= now)
+            && let Some(Reverse((at, number, next, packet))) = self.under_way.pop()
+        {
+            let lanes = ports(&packet).and_then(|[_, to]| self.lanes.get_mut(&to));
+            if let (Next::Downlink, Some([_, down])) = (next, lanes) {
+                match down.carry(at, packet.len()) {
+                    Some(at) => self.under_way.push(Reverse((at, number, Next::Delivery, packet))),
+                    None => self.carried.packets_dropped_by_full_queues += 1,
+                }
+            } else {
+                self.carried.packets_delivered_late += u64::from(now - at > LATE);
+                device.send(&packet)?;
+            }
+        }
+        Ok(self.under_way.peek().map(|first| first.0.0))
+    }
+}
+
+/// The packets that are routed to `device`, each with when it came.
+fn listen(device: Arc<SyncDevice>) -> mpsc::Receiver<(Instant, Vec<u8>)> {
+    let (sender, packets) = mpsc::sync_channel(BACKLOG);
+    thread::spawn(move || {
+        let mut buffer = [0; MTU as usize];
+        while let Ok(len) = device.recv(&mut buffer)
+            && sender.send((Instant::now(), buffer[..len].to_vec())).is_ok()
+        {}
+    });
+    packets
+}
+
+/// The source and destination of an IPv4 packet without options.
+fn ports(packet: &[u8]) -> Option<[u16; 2]> {
+    let &[a, b, c, d] = packet.get(20..24).filter(|_| packet[0] == 0x45)? else { return None };
+    Some([u16::from_be_bytes([a, b]), u16::from_be_bytes([c, d])])
+}
