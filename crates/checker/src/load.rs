@@ -206,8 +206,9 @@ impl Load {
         due: bool,
     ) -> bool {
         let (bytes, start) = (content::bytes(seed), now());
+        let len = range.as_ref().map_or(bytes.len(), Range::len) as u32;
         let answer = match client {
-            Some(client) => match client.read(content::hash(&bytes), range.clone()).await {
+            Some(client) => match client.read(content::hash(&bytes), range.clone(), len).await {
                 Ok(got) => {
                     Answer::Bytes { hash: content::hash(&got), length: got.len(), cut: false }
                 }

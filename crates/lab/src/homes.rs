@@ -102,12 +102,14 @@ enum Next {
     Delivery,
 }
 
+/// A packet, with when it is next due and a number that keeps those due together in order.
+type UnderWay = (Instant, u64, Next, Vec<u8>);
+
 struct Wires<'a> {
     homes: &'a Homes,
     /// Each node's uplink and downlink, by its port.
     lanes: HashMap<u16, [Lane; 2]>,
-    /// Numbered, so that those due together stay in order.
-    under_way: BinaryHeap<Reverse<(Instant, u64, Next, Vec<u8>)>>,
+    under_way: BinaryHeap<Reverse<UnderWay>>,
     carried: Carried,
 }
 
