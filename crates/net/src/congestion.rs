@@ -1,9 +1,13 @@
-//! BBR3, with one repair.
+//! BBR3, with two repairs.
 //!
 //! noq holds back even bare acknowledgments while its pacer is empty. A reader sends only small
 //! requests, so BBR takes its uplink to be tiny and paces it to match. Each request then delays
 //! the acknowledgments behind it, and the holder's BBR takes *that* for a slow link. So a side
-//! with hardly anything in flight is not paced, and all else is left to BBR.
+//! with hardly anything in flight is not paced.
+//!
+//! And noq's BBR3 does not pace at all until it has found the link's limit, which a holder that
+//! sends only stripes may never do. Its bursts then overflow a home router. So the pace is kept
+//! within reach of the bandwidth that has been measured.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -16,13 +20,20 @@ use noq_proto::congestion::Bbr3Config;
 const UNPACED_BYTES: u64 = 14_720;
 /// In bytes a second: fast enough for the pacer to be full again at once.
 const UNPACED_RATE: u64 = 100_000_000;
+/// Saves a new connection two of the four round trips that a holder's stripes would take. It is
+/// paced, and a third of what a home link holds in flight.
+const INITIAL_WINDOW: u64 = 48_000;
+/// In bytes a second, a home uplink: the pace that is allowed before anything is measured.
+const FIRST_RATE: u64 = 2_500_000;
 
 /// Makes a controller for each path.
 pub struct Factory;
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        Box::new(Bbr { inner: Arc::new(Bbr3Config::default()).build(now, mtu), in_flight: 0 })
+        let mut config = Bbr3Config::default();
+        config.initial_window(INITIAL_WINDOW);
+        Box::new(Bbr { inner: Arc::new(config).build(now, mtu), in_flight: 0 })
     }
 }
 
@@ -35,9 +46,12 @@ struct Bbr {
 impl Controller for Bbr {
     fn metrics(&self) -> ControllerMetrics {
         let mut metrics = self.inner.metrics();
-        if self.in_flight < UNPACED_BYTES {
-            metrics.pacing_rate = metrics.pacing_rate.max(Some(UNPACED_RATE));
-        }
+        let measured = metrics.bandwidth_estimate.unwrap_or(0) / 8;
+        metrics.pacing_rate = if self.in_flight < UNPACED_BYTES {
+            metrics.pacing_rate.max(Some(UNPACED_RATE))
+        } else {
+            metrics.pacing_rate.min(Some(FIRST_RATE.max(2 * measured)))
+        };
         metrics
     }
 
