@@ -16,7 +16,7 @@ const ROUND_TRIP_KIB: u32 = 150;
 const FIRST_GUESS: Duration = Duration::from_millis(1);
 /// 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
 const FAST: Duration = Duration::from_micros(80);
-/// A pace is the average of about this many samples: three reads, so one lost packet counts little.
+/// A pace is the average of about this many samples: two reads, so one lost packet counts little.
 const SAMPLES: u32 = 8;
 /// Longer than a section takes to remove a dead member.
 const FADE: Duration = Duration::from_secs(60);

@@ -25,12 +25,12 @@ use crate::io::{CallId, CallResult};
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
-/// Two or three for each copy. More would share the work more evenly, but each costs a call.
-const STRIPES: u32 = 16;
+/// Four or five for each copy. More would share the work more evenly, but each costs a call.
+const STRIPES: u32 = 32;
 /// A stripe is a multiple of this: two leaves of the stored tree, and 13 ms of a home link.
 const UNIT_BYTES: u32 = 32 * 1024;
-/// A stripe is late after this many times what it should take. That leaves time to resend a packet.
-const LATE: f64 = 1.75;
+/// A stripe is late after this many times what it should take. It costs 4% more bytes than 1.75.
+const LATE: f64 = 1.5;
 /// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
 const GIVE_UP: Duration = Duration::from_secs(4);
 
