@@ -37,3 +37,21 @@ of a test, a checker or a harness. Commits that only add cases or follow an inte
 
 d2315bc relaxed a count of round trips, from two for 16 MiB to three for 12 MiB, when transfers got a window that starts
 small. That is a real cost of the change.
+
+## The second review
+
+Another reviewer, who wrote no code, checked the five repairs at the top and every change after fba1d20. This was by reading.
+
+| commit | change | verdict |
+|---|---|---|
+| e2eab1e, f452d76, dfeecef, and scenario 4 | The five repairs. | Each restores or adds a demand, and removes none. |
+| 50ec037 | **Placement** counts a liar as a holder if its file is sound and its kind does not withhold chunks. | The old judge was wrong: no promise asks for a sixth copy beside an elder that lies only in its votes. A liar without the file still needs a stand-in. **Looser for two kinds:** `trickler` and `willing` now count too, though the simulator takes them for failed holders. The recorded runs of the final check use neither. |
+| 04096d5 | An entry's votes cannot be older than its join or leave. | Stricter: more entries fall wholly within a fault. It takes the earliest such cause, so it accuses nobody falsely. |
+| 1f33dfa, 39e365f | A stalled disk hits f+1 nodes, and a node then joins. | Stricter. It does change the faults that an old seed gives. |
+| eb0b595 | The record that is doctored for **Authority** gets the founder's seat in another way. | It demands the same violation. |
+| 45b2ce2 | A restored backup keeps the machine's present room. | The old plan brought back a fault after saying that all had stopped. A disk that is full now also stays full. |
+| b4ae4aa | The test of lost fetches also drops complaints. | Stricter: it closes a second way to the chunk. The limits and the seed are the same. |
+| 1c8c669 | The fresh ticket is also given after a late leaver (seed 25021). | The same rule as before, and the deadline does not move. The node knew nobody who ran. It is now a stated limit. |
+| f28322e | The transport's test of held room. | Agreed: the same workload, and one more demand. |
+| 7088046, a0adb40, 8be009e | Harsher seeds from a billion on, more counts, and tests of the checkers. | They only add. Lower seeds draw the same dice. |
+| df00dfc, 4acaddb | Reads in the simulator and the checker pass their length. | As the real reader does. Workload and checks are the same. |
