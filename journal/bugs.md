@@ -64,7 +64,46 @@ Test: `s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for`, which allo
 keepers had restarted or come since, so they asked nobody there. A split now waits until such chunks have crossed. See
 [not-found.md](not-found.md). Tests: `s25_keepers_that_restart_around_a_split_never_deny_a_saved_chunk` and those beside it.
 
+## In the deep sweep
+
+The seeds from a billion on were first run with the harsher mix as a local patch, which was committed afterwards.
+
+**Six lost fetches used up the 180 s** (sweep seed 11407, 5% loss). Each fetch of an 18 KB chunk had the 20 s that a whole
+chunk gets, and every loss made the next wait longer. The least timeout now falls with the length, to 5 s. Test:
+`a_run_of_lost_fetches_does_not_use_up_the_time_to_repair`.
+
+**A holder that had found its copy rotten took 89 s to replace it** (sweep seed 21202, a near miss). It knew of no other
+copy, and waited until a routine visit happened to reach a keeper. A round of visits can take longer than 180 s. It now
+asks all its neighbours at once. Test: `a_holder_that_finds_rot_asks_its_neighbours_at_once`. Reading that code showed the
+same wait for a holder that misses a write and its offers, so a lost offer is now repeated twice. Test:
+`a_holder_that_was_deaf_for_a_moment_is_offered_its_chunks_again`.
+
+**Two stale nodes hid their section for good** (sweep seed 1000003313). They came back after it had turned over, and were
+the only nodes there that other sections still knew. Since they answered, no route counted as lost, so nobody asked the
+real member the way. A node that has long heard nothing from half of those it watches now gives no leads. Test:
+`nodes_that_have_outlived_their_section_do_not_hide_it`.
+
+**...and two more hid a seal** (sweep seed 1000006965). Each watched the other and one dead node, which was not "most", so
+neither looked outside. Half is now enough. And the members of a sealed side now tell the absorber, which then looks the
+side up at the sender. Only the seed holds this one.
+
+**A split waited up to 170 s** (sweep seeds 24298 and 1000005578, near misses with 5% loss). By our reading, each round of
+waiting for repair doubled the timeout of the search for strays, so that one lost message cost 90 s. Now only a list that
+does not come doubles it. No test holds this. Calm took over 110 s in seven of under 2,000 seeds before the change.
+
+Sweep seeds 23123 and 1000005509 gave "not found" after a chunk's holders had been removed together, as real processes did.
+
 ## Open
+
+**A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
+is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 94 s. Three of
+the four that we traced were of this kind. Nothing bounds it by 180 s. Also challenging the next member on the ring would
+nearly do so. That was not tried, as it doubles the chances of a false doubt on a starved machine.
+
+**Three or more stale nodes that were most of their old section** do not notice that they are stale, until somebody calls
+them with a later mark (by reading, not reproduced).
+
+**A newcomer whose disk stays full behind its back is never promoted**, and fetches in vain every 30 s.
 
 **A split waits only eight minutes for chunks to cross** (by reading, not reproduced). If no copy of one has by then, and
 all of its keepers restart or are new, they deny it until one has.
@@ -126,6 +165,12 @@ lied, as it must. A former liar now goes on counting.
 **A removal was judged too late** (sweep seed 22, on a later commit). A node was down, its removal was proposed and
 precommitted, and then the section was without a quorum for 50 s, in which the node came back. Locked elders must finish
 their entry. Health is now judged when an entry is first proposed, so later trouble is no excuse any more either.
+
+**A full disk came back for good** (sweep seeds 1000000843, 1000001104). A backup that was taken while the disk was full
+restored the shortage too, after the fault had been undone. Test: `a_backup_of_a_full_disk_does_not_fill_it_again`.
+
+**A joiner's last contact left after the faults had stopped** (sweep seed 25021). Its section was down until then. The
+fresh ticket of seed 968 is now also given after each such leave.
 
 **A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker
 demanded repair from a copy that only a banned node had. A node that is out now counts as failed.

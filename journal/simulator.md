@@ -8,6 +8,7 @@ driver for it: one thread, one queue of events, one seed. What it has found is i
 
     cargo run --profile sim --bin sim -- sweep --seeds 1000      # small networks, random faults
     cargo run --profile sim --bin sim -- sweep --seed 22 --trace  # one of them, as a story
+    cat run1 run2 | cargo run --profile sim --bin sim -- sum     # several runs' output, added up
     cargo run --profile sim --bin sim -- churn --help             # large networks
     SIM_SEED=5 SIM_TRACE=messages cargo test -p sectionstore-sim s09_ -- --nocapture
 
@@ -45,6 +46,11 @@ after the other faults stop. Without that rule most runs would end, rightly, in 
 **Calm is a demand of our own.** After the faults, the promise is repair within 180 s. The sweep also demands that within
 10 minutes every running node is an adult, nothing is due, and a new client can read everything and write. Every bug in
 the protocol so far was found by that, or by a scenario's own assertion; none by a safety checker.
+
+**Near misses are counted.** A seed that needs 90 s of its 180 is commoner than one that fails, and can have the same
+cause. The sweep counts the waits by the minute, and two weaknesses were found by reading such traces. Seeds from a billion
+on use a harsher mix, with mostly four elders. One seed in four ends with a shirker in each section that can bear one,
+which took demotions from about 2 to 6 in 100 seeds, and ranking last from 2 to 5 (200 seeds).
 
 ## What it does not check
 
