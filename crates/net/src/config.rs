@@ -4,6 +4,9 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use sectionstore_protocol::{Network, Peer, SecretKey};
 
+/// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs hours to get here.
+const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
+
 /// What a party does on the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -28,12 +31,15 @@ pub struct Config {
     pub upload: Option<u64>,
     /// Bytes received each second, or no limit.
     pub download: Option<u64>,
+    /// After accepting this many, we pause for about a second to forget the keys that we have seen.
+    pub handshakes: usize,
 }
 
 impl Config {
     /// A node without limits.
     pub fn node(network: Network, key: SecretKey, listen: SocketAddr) -> Self {
-        Self { network, key, role: Role::Node, listen, upload: None, download: None }
+        let handshakes = HANDSHAKES_PER_ENDPOINT;
+        Self { network, key, role: Role::Node, listen, upload: None, download: None, handshakes }
     }
 
     /// A client without limits, which listens where it can reach `peers`.

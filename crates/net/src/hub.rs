@@ -13,7 +13,7 @@ use iroh::{Endpoint, EndpointAddr, EndpointId, TransportAddr};
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::{PublicKey, Reach, wire};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::debug;
@@ -25,10 +25,13 @@ use crate::inbound::{self, Delivery};
 use crate::link::{Line, Link};
 use crate::pacer::Pacer;
 use crate::room::Room;
+use crate::socket::{Bound, Socket};
 use crate::{Config, Role, Stats, endpoint};
 
 /// Handshakes that others may have under way. Beyond half, they must prove their address first.
 const MAX_HANDSHAKES: usize = 128;
+/// Those under way get this long to finish before the endpoint is replaced.
+const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
 /// Connections that strangers may have dialled. At 100 KiB each, this is 50 MiB.
 pub const MAX_STRANGERS: usize = 512;
 /// Those of them that may have a wide window, which only writers need. Full, these are 32 MiB.
@@ -70,7 +73,7 @@ pub struct Queues {
 }
 
 pub struct Hub {
-    pub endpoint: Endpoint,
+    pub socket: Socket,
     pub key: PublicKey,
     pub max_message_bytes: usize,
     pub dialler: Dialler,
@@ -98,7 +101,7 @@ impl Hub {
         };
         let (members, strangers) = (crowd(MEMBERS_ROOM), crowd(STRANGERS_ROOM));
         let hub = Arc::new(Self {
-            endpoint,
+            socket: Socket::new(endpoint),
             key: config.key.public(),
             max_message_bytes,
             dialler: Dialler::new(config.role),
@@ -113,12 +116,12 @@ impl Hub {
             strangers: strangers.0,
             links: Mutex::default(),
         });
-        hub.spawn(hub.clone().accept());
+        hub.spawn(hub.clone().listen());
         (hub, Queues { members: members.1, strangers: strangers.1 })
     }
 
     /// Runs `task` until it or the transport ends.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
     }
 
@@ -184,17 +187,32 @@ impl Hub {
         let address = EndpointAddr::from_parts(id, sockets.copied().map(TransportAddr::Ip));
         lock(&self.counted).dials += 1;
         let alpn = endpoint::alpn(&self.config.network);
-        match self.dialler.run(self.endpoint.connect(address, &alpn)).await {
-            Some(Ok(connection)) => self.adopt(connection),
-            Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
-            None => debug!(peer = ?key, "a dial got no answer"),
+        loop {
+            let Bound { endpoint, retired } = self.socket.bound().await;
+            let handshake = self.dialler.run(endpoint.connect(address.clone(), &alpn));
+            let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
+            return match outcome {
+                Some(Ok(connection)) => self.adopt(connection, retired),
+                Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
+                None => debug!(peer = ?key, "a dial got no answer"),
+            };
         }
     }
 
-    async fn accept(self: Arc<Self>) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    async fn listen(self: Arc<Self>) {
         let mut door = Door::new();
-        while let Some(incoming) = self.endpoint.accept().await {
+        while self.accept(self.socket.bound().await, &mut door).await.is_some() {
+            sleep(LAST_HANDSHAKES).await;
+            self.socket.replace(&self.config).await;
+        }
+    }
+
+    /// Begins as many handshakes as one endpoint may. None if it is closed first.
+    async fn accept(self: &Arc<Self>, bound: Bound, door: &mut Door) -> Option<()> {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let mut begun = 0;
+        while begun < self.config.handshakes {
+            let incoming = bound.endpoint.accept().await?;
             let ip = match incoming.remote_addr() {
                 IncomingAddr::Ip(socket) => Some(socket.ip()),
                 _ => None,
@@ -213,23 +231,25 @@ impl Hub {
             } else if verdict == Verdict::Admit
                 && let Ok(permit) = handshakes.clone().try_acquire_owned()
             {
-                let hub = self.clone();
-                self.spawn(async move {
+                begun += 1;
+                let (hub, retired) = (self.clone(), bound.retired.clone());
+                self.spawn(retired.clone().run_until_cancelled_owned(async move {
                     match timeout(hub.dialler.patience(), incoming).await {
-                        Ok(Ok(connection)) => hub.adopt(connection),
+                        Ok(Ok(connection)) => hub.adopt(connection, retired),
                         Ok(Err(error)) => debug!("a peer's handshake failed: {error:#}"),
                         Err(_) => debug!("a peer's handshake stalled"),
                     }
                     drop(permit);
-                });
+                }));
             } else {
                 incoming.ignore();
             }
         }
+        Some(())
     }
 
     /// Serves a new connection until it closes, and closes it once it is unused.
-    fn adopt(self: &Arc<Self>, connection: Connection) {
+    fn adopt(self: &Arc<Self>, connection: Connection, retired: CancellationToken) {
         let link = self.link(PublicKey(*connection.remote_id().as_bytes()));
         let dialled = connection.side().is_client();
         let linger = match (dialled, self.config.role) {
@@ -237,7 +257,8 @@ impl Hub {
             (true, Role::Client) => CLIENT_LINGER,
             (false, _) => ACCEPTED_LINGER,
         };
-        let line = Arc::new(Line::new(connection, dialled == (self.key < link.key), &self.lines()));
+        let preferred = dialled == (self.key < link.key);
+        let line = Arc::new(Line::new(connection, retired, preferred, &self.lines()));
         if self.config.role == Role::Node && (dialled || self.is_member(&link.key)) {
             line.widen();
         }
@@ -255,6 +276,7 @@ impl Hub {
             tokio::select! {
                 () = inbound::serve(&hub, &link, &line) => {}
                 () = unused => line.close("unused"),
+                () = line.retire() => {}
             }
             link.remove(&line);
             lock(&hub.counted).add_traffic(&line.connection);

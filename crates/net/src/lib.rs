@@ -29,6 +29,7 @@ mod link;
 mod outbound;
 mod pacer;
 mod room;
+mod socket;
 mod stats;
 mod stream;
 mod transport;

@@ -18,6 +18,7 @@ use sectionstore_protocol::io::Origin;
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
 use crate::fault::Fault;
@@ -48,6 +49,8 @@ pub struct Line {
     pub origin: Origin,
     /// Shared by all lines of its source.
     pub turn: Arc<Turn>,
+    /// Its endpoint's.
+    retired: CancellationToken,
     wide: AtomicBool,
     failed_calls: AtomicUsize,
     /// Of a peer's lines, the one with the latest rank is used.
@@ -61,7 +64,12 @@ pub struct InUse(pub Arc<Line>);
 
 impl Line {
     /// `preferred` must be the same at both ends, and differ between crossed connections.
-    pub fn new(connection: Connection, preferred: bool, others: &[Arc<Self>]) -> Self {
+    pub fn new(
+        connection: Connection,
+        retired: CancellationToken,
+        preferred: bool,
+        others: &[Arc<Self>],
+    ) -> Self {
         let remote = connection.paths().iter().find_map(|path| match path.remote_addr() {
             TransportAddr::Ip(socket) => Some(*socket),
             _ => None,
@@ -73,7 +81,17 @@ impl Line {
         let fellow = others.iter().find(|other| other.origin.source() == origin.source());
         let turn = fellow.map_or_else(Arc::default, |fellow| fellow.turn.clone());
         let (wide, usage) = (AtomicBool::new(false), Mutex::new((0, now)));
-        Self { connection, remote, origin, turn, wide, failed_calls: 0.into(), rank, usage }
+        Self {
+            connection,
+            remote,
+            origin,
+            turn,
+            retired,
+            wide,
+            failed_calls: 0.into(),
+            rank,
+            usage,
+        }
     }
 
     /// Gives it a node's full window, for good: QUIC cannot take back what it has offered.
@@ -110,6 +128,12 @@ impl Line {
 
     pub fn close(&self, reason: &str) {
         self.connection.close(0u32.into(), reason.as_bytes());
+    }
+
+    /// Closes it when its endpoint is replaced. The caller must then let go of it.
+    pub async fn retire(&self) {
+        self.retired.cancelled().await;
+        self.close("retired");
     }
 
     pub fn is_open(&self) -> bool {

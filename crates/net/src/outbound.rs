@@ -117,6 +117,7 @@ async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
         let outcome = tokio::select! {
             outcome = attempt(line.0.connection.clone()) => outcome,
             never = watched => never,
+            () = line.0.retire() => Err(Fault::Lost),
         };
         if !matches!(outcome, Err(Fault::Lost)) {
             return outcome;

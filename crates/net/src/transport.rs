@@ -56,14 +56,15 @@ impl Transport {
 
     /// The port that was bound.
     pub fn port(&self) -> u16 {
-        self.hub.endpoint.bound_sockets().first().map_or(0, SocketAddr::port)
+        self.hub.socket.port
     }
 
-    /// Where this machine's interfaces can be dialled at the moment.
+    /// Where this machine's interfaces can be dialled at the moment, if anywhere.
     pub fn sockets(&self) -> Vec<SocketAddr> {
-        let bound = self.hub.endpoint.bound_sockets();
+        let Some(endpoint) = self.hub.socket.endpoint() else { return Vec::new() };
+        let bound = endpoint.bound_sockets();
         if bound.iter().any(|socket| socket.ip().is_unspecified()) {
-            self.hub.endpoint.addr().ip_addrs().copied().collect()
+            endpoint.addr().ip_addrs().copied().collect()
         } else {
             bound
         }
@@ -123,7 +124,9 @@ impl Transport {
         if timeout(CLOSE_TIMEOUT, self.hub.notes.wait()).await.is_err() {
             debug!("not every last note has arrived");
         }
-        if timeout(CLOSE_TIMEOUT, self.hub.endpoint.close()).await.is_err() {
+        if let Some(endpoint) = self.hub.socket.endpoint()
+            && timeout(CLOSE_TIMEOUT, endpoint.close()).await.is_err()
+        {
             debug!("not every peer has answered our goodbye");
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sectionstore_net::{Config, Incoming};
-use sectionstore_protocol::wire::{self, Request};
+use sectionstore_protocol::wire::{self, Request, Response};
 use tokio::time::timeout;
 
 use crate::hostile::{dial, frame, rogue_with};
@@ -81,4 +81,48 @@ async fn a_connection_on_which_call_after_call_fails_is_closed() {
         assert!(from.read_to_end(100).await.is_err());
     }
     panic!("each failed call leaves a little memory behind, and there is no end to them");
+}
+
+#[tokio::test]
+async fn endless_new_keys_replace_the_endpoint_and_no_call_fails() {
+    let mut node = Party::new(Config { handshakes: 4, ..config(0) }).await;
+    let (peer, mut member) = (node.peer.clone(), Party::node(1).await);
+    node.transport.set_members([member.peer.key].into());
+    let flood = async {
+        for number in 0..12 {
+            Party::new(flooder(number)).await.ping(&peer).await;
+        }
+    };
+    let busy = async {
+        loop {
+            let reply = member.call(&peer, read(MIB)).await.unwrap();
+            assert_eq!(reply.response, Response::Whole(bytes(MIB)));
+        }
+    };
+    node.serve_during(async {
+        tokio::select! {
+            () = flood => {}
+            () = busy => {}
+        }
+    })
+    .await;
+    // Only a dropped endpoint frees the port for the next, so its tables have gone too.
+    assert!(member.transport.stats().dials >= 3, "the endpoint was not replaced twice");
+}
+
+#[tokio::test]
+async fn calls_that_wait_for_the_upload_limit_do_not_keep_the_port_taken() {
+    let mut node = Party::new(Config { handshakes: 2, upload: Some(5000), ..config(0) }).await;
+    let (peer, member) = (node.peer.clone(), Party::node(1).await.serve());
+    node.ping(&member).await;
+    for _ in 0..90 {
+        node.begin_within(&member, write(2000), 100 * PATIENCE);
+    }
+    node.serve_during(async {
+        for number in 0..3 {
+            Party::new(flooder(number)).await.ping(&peer).await;
+        }
+    })
+    .await;
+    until(|| node.transport.stats().dials >= 2).await;
 }

@@ -1,0 +1,86 @@
+//! The endpoint in use, and its replacement by a new one on the same port.
+//!
+//! iroh keeps about 100 bytes for each key that has finished a handshake, until the endpoint is
+//! dropped. It does so before we learn the key, and keys are free. So an endpoint serves a limited
+//! number of handshakes, and is then replaced. Its connections are closed, and what was under way
+//! on them is sent again, as after a restart.
+//!
+//! The port is free only once nothing holds the old endpoint or one of its connections. So whoever
+//! holds one must let go when it is [`Bound::retired`].
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use iroh::Endpoint;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tracing::warn;
+
+use crate::{Config, endpoint};
+
+/// Time for goodbyes to leave, and between tries to bind. Nothing waits for a peer's answer.
+const PAUSE: Duration = Duration::from_millis(100);
+/// IPv6 is optional, so its port being still taken is no error. It is waited for this many times.
+const PATIENT_TRIES: u32 = 4;
+
+/// One endpoint.
+#[derive(Clone)]
+pub struct Bound {
+    pub endpoint: Endpoint,
+    pub retired: CancellationToken,
+}
+
+impl From<Endpoint> for Bound {
+    fn from(endpoint: Endpoint) -> Self {
+        Self { endpoint, retired: CancellationToken::new() }
+    }
+}
+
+/// The endpoints, one after the other.
+pub struct Socket {
+    pub port: u16,
+    bound: watch::Sender<Option<Bound>>,
+}
+
+impl Socket {
+    pub fn new(endpoint: Endpoint) -> Self {
+        let port = endpoint.bound_sockets().first().map_or(0, SocketAddr::port);
+        Self { port, bound: watch::Sender::new(Some(endpoint.into())) }
+    }
+
+    /// None during a replacement.
+    pub fn endpoint(&self) -> Option<Endpoint> {
+        self.bound.borrow().as_ref().map(|bound| bound.endpoint.clone())
+    }
+
+    /// Waits out a replacement.
+    pub async fn bound(&self) -> Bound {
+        let mut changes = self.bound.subscribe();
+        let bound = changes.wait_for(Option::is_some).await.ok().and_then(|bound| bound.clone());
+        bound.expect("we hold the sender")
+    }
+
+    /// Ends only when there is a new endpoint: a node without one is of no use.
+    pub async fn replace(&self, config: &Config) {
+        let Some(old) = self.bound.send_replace(None) else { return };
+        let sockets = old.endpoint.bound_sockets().len();
+        warn!("starting the QUIC endpoint afresh; it will complain that it was not closed");
+        old.retired.cancel();
+        sleep(PAUSE).await;
+        // Closing it would wait for its peers, and a stranger could draw that out.
+        drop(old);
+        let listen = SocketAddr::new(config.listen.ip(), self.port);
+        let config = Config { listen, ..config.clone() };
+        for tries in 0.. {
+            sleep(PAUSE * PATIENT_TRIES.min(tries + 1)).await;
+            match endpoint::bind(&config).await {
+                Ok(new) if new.bound_sockets().len() < sockets && tries < PATIENT_TRIES => {
+                    new.close().await;
+                }
+                Ok(new) => return drop(self.bound.send_replace(Some(new.into()))),
+                Err(error) => warn!("{error}"),
+            }
+        }
+    }
+}
