@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -13,6 +14,8 @@ use crate::console::{Console, note};
 use crate::words::{self, Access};
 
 pub const USUAL_PORT: u16 = 8080;
+/// Well within the minute after which a crowd of silent connections is replaced by the next.
+const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +46,7 @@ impl Args {
         let Self { cache_mib, buffer_mib, .. } = self;
         let config = Config { cache_mib, buffer_mib, uploads: self.uploads()? };
         allow_many_connections();
+        std::thread::spawn(keep_giving_back);
         let listener = self.bind()?;
         let url = format!("http://{}", listener.local_addr()?);
         let serve = async |client: &Client| {
@@ -77,6 +81,15 @@ impl Args {
         };
         listener.set_nonblocking(true)?;
         Ok(listener.try_into()?)
+    }
+}
+
+/// glibc keeps what a closed connection held in its thread's arena, while the next connection is
+/// served from another. Left alone, each arena would grow to hold a whole flood.
+fn keep_giving_back() {
+    loop {
+        std::thread::sleep(GIVE_BACK_EVERY);
+        sectionstore_node::give_back();
     }
 }
 

@@ -13,6 +13,7 @@ mod tap;
 
 pub use config::Config;
 pub use driver::{Error, run, run_tapped};
+pub use memory::give_back;
 pub use sectionstore_store::{Store, StoreError};
 pub use status::Status;
 pub use tap::Tap;

@@ -14,7 +14,7 @@ pub fn use_one_arena() {
     }
 }
 
-/// Returns free pages to the system.
+/// Returns the free pages of the whole process to the system.
 pub fn give_back() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: it takes no pointer, and touches only free memory, under the allocator's lock.
