@@ -73,13 +73,45 @@ removed. A read from the elder took 0.41 s in the median and 2.6 s at worst; thr
 every stream whose end we have waited for, and drops it only if the stream finishes or the peer stops it afterwards, not
 if we reset it. A peer can always bring that about, so a connection is now closed after 2,048 failed calls.
 
+## The gateway's memory
+
+It rose each time that the 8,192 silent connections timed out and came back. It was no leak: glibc kept the freed memory in
+one thread's arena while the next connections filled another's. The `gateway` command now calls `malloc_trim` every 10 s.
+These are release builds under `lab flood --strangers 4`, in MiB:
+
+| | 10 s | 120 s | 240 s | 390 s | peak | a read, median and worst |
+|---|---|---|---|---|---|---|
+| before, 480 s | 168 | 280 | 393 | 495 | 521, and rising | 4 and 91 ms |
+| trimming, 400 s | 179 | 196 | 197 | 182 | 197 | 2 and 46 ms |
+
+No honest read failed in these. A third run, of the old build with `MALLOC_ARENA_MAX=4`, gave no figures: 1 of its 1,648
+reads could not reach the *node*. The machine's load passed 1,000 during it, but we did not find the cause.
+One arena had crept to 228 MiB, and might slow a busy gateway. We measured the throughput of neither that nor trimming.
+
+## Keys that iroh never forgets
+
+iroh 1.4 enters each key in two tables (`AddrMap`, about 100 bytes) as its handshake ends, before any hook of ours runs, and
+never removes it. So we cannot refuse in time, and to stop admitting new keys would shut out readers, whose keys are new too.
+Instead an endpoint is replaced after 100,000 handshakes, which is 12 MiB of tables (computed). We count handshakes and not
+keys, as one can make its entry and still fail. At the door's ration, one source needs two or three hours for that.
+
+The old endpoint is dropped and not closed: closing waits on peers, and cannot be aborted once begun. Any holder of a
+connection keeps the port taken. Calls that waited for the upload limit would do so for longer than a dial waits, so they
+too let go at once. Our first test of that, with one call, passed without the fix; with 90 it does not.
+
+A bare transport got 16 strangers with ever new keys, exempt from the ration, for 90 s, while a member kept calling:
+
+| limit | keys | replacements | failed calls, strangers' and the member's | the member's slowest | memory |
+|---|---|---|---|---|---|
+| not reached | 8,255 | 0 | 0; 0 of 1,513 | 0.24 s | 108 MiB, level from 80 s |
+| 500 | 7,002 | 13 | 0; 0 of 1,731 | 0.34 s | 30 MiB, level from 40 s |
+
+The tables are too small to see here. The 108 MiB are what iroh keeps for one minute after a key has gone, about 15 KiB each.
+
 ## Still weak
 
-- **The gateway's memory did not level off.** It rose by about 55 MiB each time that the 8,192 silent connections timed out
-  and came back, to 408 MiB after 240 s. With `MALLOC_ARENA_MAX=1` (and 4 strangers of each kind) it crept to 228 MiB, so
-  this looks like glibc's arenas and not a leak. One arena may slow a busy gateway; we did not measure that.
-- iroh never forgets a key that it has seen: two small table entries each (from its source; too little to see here).
-  Handshakes are rationed, but a flood of weeks would add up.
+- Only the ration of handshakes, and the 100,000, bound those 15 KiB a key. The ration grows with the number of sources.
+- No whole node has been run to a replacement, only its transport. A dial that straddles one may fail.
 - The node's own IP address is exempt from the ration of handshakes, as local networks need.
 - A dozen or more sources, each holding two chunks, can still get a reader of whole chunks refused.
 - Strangers can fill an elder's 1,024 places for confirmations during a height, and make a node scan its whole catalogue
