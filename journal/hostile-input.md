@@ -93,7 +93,7 @@ One arena had crept to 228 MiB, and might slow a busy gateway. We measured the t
 iroh 1.4 enters each key in two tables (`AddrMap`, about 100 bytes) as its handshake ends, before any hook of ours runs, and
 never removes it. So we cannot refuse in time, and to stop admitting new keys would shut out readers, whose keys are new too.
 Instead an endpoint is replaced after 100,000 handshakes, which is 12 MiB of tables (computed). We count handshakes and not
-keys, as one can make its entry and still fail. At the door's ration, one source needs two or three hours for that.
+keys, as one can make its entry and still fail. At the door's ration, one source needs about 95 minutes for that.
 
 The old endpoint is dropped and not closed: closing waits on peers, and cannot be aborted once begun. Any holder of a
 connection keeps the port taken. Calls that waited for the upload limit would do so for longer than a dial waits, so they

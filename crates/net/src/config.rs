@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use sectionstore_protocol::{Network, Peer, SecretKey};
 
-/// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs hours to get here.
+/// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
 const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
 
 /// What a party does on the network.
