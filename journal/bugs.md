@@ -96,8 +96,8 @@ Sweep seeds 23123 and 1000005509 gave "not found" after a chunk's holders had be
 ## Open
 
 **A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
-is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 94 s. Three of
-the four that we traced were of this kind. Nothing bounds it by 180 s. Also challenging the next member on the ring would
+is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 107 s. Four of
+the five that we traced were of this kind. Nothing bounds it by 180 s. Also challenging the next member on the ring would
 nearly do so. That was not tried, as it doubles the chances of a false doubt on a starved machine.
 
 **Three or more stale nodes that were most of their old section** do not notice that they are stale, until somebody calls

@@ -50,7 +50,7 @@ the protocol so far was found by that, or by a scenario's own assertion; none by
 **Near misses are counted.** A seed that needs 90 s of its 180 is commoner than one that fails, and can have the same
 cause. The sweep counts the waits by the minute, and two weaknesses were found by reading such traces. Seeds from a billion
 on use a harsher mix, with mostly four elders. One seed in four ends with a shirker in each section that can bear one,
-which took demotions from about 2 to 6 in 100 seeds, and ranking last from 2 to 5 (200 seeds).
+which took demotions from 1.7 to 5.7 in 100 seeds, and ranking last from 3.1 to 5.8 (1,000 seeds before, 8,300 after).
 
 ## What it does not check
 
