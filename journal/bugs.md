@@ -172,6 +172,10 @@ restored the shortage too, after the fault had been undone. Test: `a_backup_of_a
 **A joiner's last contact left after the faults had stopped** (sweep seed 25021). Its section was down until then. The
 fresh ticket of seed 968 is now also given after each such leave.
 
+**Calm was declared in the middle of an entry** (sweep seed 1000011138). A section of five got its quorum back and looked
+calm, but then finished a removal that it had begun before, and rightly refused writes until it had five adults again. The
+sweep's calm now also demands that no honest elder is voting.
+
 **A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker
 demanded repair from a copy that only a banned node had. A node that is out now counts as failed.
 

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
+use sectionstore_protocol::elder::Logged;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::node::Standing;
@@ -369,7 +370,7 @@ impl Chaos {
         self.world.tell(format_args!("the faults have stopped"));
         let start = self.world.now();
         let mut repaired = None;
-        while let Some(unrest) = self.world.unrest() {
+        while let Some(unrest) = self.world.unrest().or_else(|| self.open_height()) {
             let waited = self.world.now() - start;
             assert!(waited < World::CALM_TIME, "the network does not calm down: {unrest}");
             repaired = repaired.or_else(|| self.world.is_repaired_since(start).then_some(waited));
@@ -388,6 +389,17 @@ impl Chaos {
         self.load.demand_service(&mut self.world);
         self.tally.add_world(&self.world);
         self.tally
+    }
+
+    /// An entry that was begun before a section lost its quorum may yet remove a member that is back.
+    fn open_height(&self) -> Option<String> {
+        let world = &self.world;
+        let is_voting = |node: &HostId| {
+            let mut log = world.disk(*node).journal.votes.iter();
+            let has_voted = log.any(|logged| matches!(logged, Logged::Cast(_)));
+            has_voted && world.is_elder(*node) && !world.is_faulty(*node)
+        };
+        world.nodes().into_iter().find(is_voting).map(|node| format!("{node:?} is still voting"))
     }
 
     /// Those who asked to leave during the faults may go after them, and be somebody's last contact.
