@@ -45,7 +45,7 @@ Another reviewer, who wrote no code, checked the five repairs at the top and eve
 | commit | change | verdict |
 |---|---|---|
 | e2eab1e, 797d8cd, f452d76, dfeecef | The five repairs. | Each restores or adds a demand, and removes none. |
-| 50ec037 | **Placement** counts a liar as a holder if its file is sound and its kind does not withhold chunks. | The old judge was wrong: no promise asks for a sixth copy beside an elder that lies only in its votes. A liar without the file still needs a stand-in. **Looser for two kinds:** `trickler` and `willing` now count too, though the simulator takes them for failed holders. The recorded runs of the final check use neither. |
+| 50ec037 | **Placement** counts a liar as a holder if its file is sound and its kind does not withhold chunks. | The old judge was wrong: no promise asks for a sixth copy beside an elder that lies only in its votes. A liar without the file still needs a stand-in. **Looser for two kinds:** `trickler` and `willing` now count too, though the simulator takes them for failed holders. The recorded runs of the final check use neither. A later commit makes both failed holders again (`Event::Unreliable`). |
 | 04096d5 | An entry's votes cannot be older than its join or leave. | Stricter: more entries fall wholly within a fault. It takes the earliest such cause, so it accuses nobody falsely. |
 | 1f33dfa, 39e365f | A stalled disk hits f+1 nodes, and a node then joins. | Stricter. It does change the faults that an old seed gives. |
 | eb0b595 | The record that is doctored for **Authority** gets the founder's seat in another way. | It demands the same violation. |

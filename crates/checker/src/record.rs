@@ -69,6 +69,8 @@ pub enum Event {
     End(Millis),
     /// From before the first write, this liar proves no chunk.
     Withholds(Address),
+    /// This liar may prove chunks, but is no holder that a reader can rely on.
+    Unreliable(Address),
 }
 
 /// A write of the chunk that `seed` makes.

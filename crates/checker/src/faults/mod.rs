@@ -26,6 +26,8 @@ use crate::shell::Process;
 const ROLLED_BACK_MS: Millis = 60_000;
 /// The kinds of liar that never send a chunk's true bytes.
 const WITHHOLDERS: [&str; 3] = ["corrupter", "pretender", "refuser"];
+/// The other kinds that count as failed holders.
+const UNRELIABLE: [&str; 2] = ["trickler", "willing"];
 const SYNCS: &str = "fsync,fdatasync";
 
 impl Kind {
@@ -90,6 +92,8 @@ impl Faults {
             self.fleet.start(*index)?;
             if WITHHOLDERS.contains(&kind.as_str()) {
                 self.recorder.add(Event::Withholds(self.fleet.address(*index)));
+            } else if UNRELIABLE.contains(&kind.as_str()) {
+                self.recorder.add(Event::Unreliable(self.fleet.address(*index)));
             }
         }
         self.record(fastrand::u64(..), Kind::Liar, &nodes, BTreeSet::new(), start);

@@ -90,7 +90,9 @@ impl Scene<'_> {
             let key = section.members[node].key;
             let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
             let may_lack = self.facts.liars.contains(node) || self.is_full(node);
-            let cannot = self.facts.withholders.contains(node) || may_lack && !has(node);
+            let fails =
+                self.facts.withholders.contains(node) || self.facts.unreliable.contains(node);
+            let cannot = fails || may_lack && !has(node);
             !(cannot || is_gone && is_excused)
         });
         usable.take(HOLDERS).filter(move |node| !has(node))

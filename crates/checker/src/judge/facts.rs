@@ -24,6 +24,8 @@ pub struct Facts<'a> {
     pub liars: BTreeSet<Address>,
     /// Those of them that prove no chunk.
     pub withholders: BTreeSet<Address>,
+    /// Those of them that may prove chunks, and are failed holders all the same.
+    pub unreliable: BTreeSet<Address>,
     /// By round, with all machines together.
     pub censuses: BTreeMap<u32, Census>,
     /// None if the run broke off.
@@ -37,13 +39,14 @@ impl<'a> Facts<'a> {
         let (mut accepted, mut faults) = (Vec::new(), Vec::new());
         let (mut entries, mut undone) = (BTreeMap::new(), BTreeMap::new());
         let (mut saved, mut censuses) = (BTreeMap::new(), BTreeMap::new());
-        let mut withholders = BTreeSet::new();
+        let (mut withholders, mut unreliable) = (BTreeSet::new(), BTreeSet::new());
         for event in events {
             match event {
                 Event::Network { genesis: this, .. } => genesis = Some(this.clone()),
                 Event::End(time) => end = Some(*time),
                 Event::Accepted(this) => accepted.push(this),
                 Event::Withholds(node) => withholders.extend([*node]),
+                Event::Unreliable(node) => unreliable.extend([*node]),
                 Event::Fault(fault) => faults.push(fault),
                 Event::Entry(entry) => drop(entries.insert(entry.header().hash(), entry)),
                 Event::Undone(id, span) => drop(undone.insert(id, *span)),
@@ -77,6 +80,7 @@ impl<'a> Facts<'a> {
             saved,
             liars,
             withholders,
+            unreliable,
             censuses,
             end,
         })
