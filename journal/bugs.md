@@ -96,7 +96,7 @@ Sweep seeds 23123 and 1000005509 gave "not found" after a chunk's holders had be
 ## Open
 
 **A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
-is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 107 s. Four of
+is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 148 s. Four of
 the five that we traced were of this kind. Nothing bounds it by 180 s. Also challenging the next member on the ring would
 nearly do so. That was not tried, as it doubles the chances of a false doubt on a starved machine.
 
@@ -174,7 +174,8 @@ fresh ticket of seed 968 is now also given after each such leave.
 
 **Calm was declared in the middle of an entry** (sweep seed 1000011138). A section of five got its quorum back and looked
 calm, but then finished a removal that it had begun before, and rightly refused writes until it had five adults again. The
-sweep's calm now also demands that no honest elder is voting.
+sweep's calm now also demands that no honest elder has voted for an undecided entry. At first any vote counted, which was
+wrong (sweep seed 1000013063): an elder may repeat a lone vote for nothing every 5 s until the section has work.
 
 **A banned node's copy counted** (sweep seed 119). Every holder and spare of a chunk left in one entry, and the checker
 demanded repair from a copy that only a banned node had. A node that is out now counts as failed.

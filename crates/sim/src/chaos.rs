@@ -392,11 +392,13 @@ impl Chaos {
     }
 
     /// An entry that was begun before a section lost its quorum may yet remove a member that is back.
+    /// A lone vote for nothing begins none: the others rightly ignore it.
     fn open_height(&self) -> Option<String> {
         let world = &self.world;
         let is_voting = |node: &HostId| {
             let mut log = world.disk(*node).journal.votes.iter();
-            let has_voted = log.any(|logged| matches!(logged, Logged::Cast(_)));
+            let has_voted =
+                log.any(|logged| matches!(logged, Logged::Cast(v) if v.vote.value.is_some()));
             has_voted && world.is_elder(*node) && !world.is_faulty(*node)
         };
         world.nodes().into_iter().find(is_voting).map(|node| format!("{node:?} is still voting"))
