@@ -93,6 +93,12 @@ does not come doubles it. No test holds this. Calm took over 110 s in seven of u
 
 Sweep seeds 23123 and 1000005509 gave "not found" after a chunk's holders had been removed together, as real processes did.
 
+**A departed elder kept its seat for good** (sweep seeds 1000143 and 2002561). The section had exactly seven adults for
+seven seats, and one of them never said "ready". Ranking it last changed nothing, as nobody else was there. A handover
+now does without the word of up to f successors who have been found unfit in the present term. Dropping to four elders was
+rejected without a trial: it lowers f while the liars stay. Test:
+`s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the_seat`.
+
 ## Open
 
 **A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it

@@ -109,9 +109,9 @@ impl Cast {
     }
 
     /// The "ready" statements of `seats`.
-    pub fn ready(&self, section: &Section, seats: &[Seat]) -> BTreeMap<Address, Signature> {
+    pub fn ready(&self, section: &Section, seats: &[Seat]) -> BTreeMap<Address, Option<Signature>> {
         let sign = |seat: &Seat| self.network.sign(self.secret(&seat.key), &Ready(section.slot()));
-        seats.iter().map(|seat| (seat.address, sign(seat))).collect()
+        seats.iter().map(|seat| (seat.address, Some(sign(seat)))).collect()
     }
 
     /// The split that is due, or else the handover that is.

@@ -99,7 +99,7 @@ impl Section {
         vec![next]
     }
 
-    fn seat(&mut self, ready: &BTreeMap<Address, Signature>) {
+    fn seat(&mut self, ready: &BTreeMap<Address, Option<Signature>>) {
         let adults = self
             .members
             .iter()

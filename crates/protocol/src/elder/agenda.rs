@@ -48,8 +48,16 @@ impl Evidence {
         self.split.iter().chain(&self.handover).flatten()
     }
 
-    fn all_ready(&self, seats: &Option<Vec<Seat>>) -> Option<BTreeMap<Address, Signature>> {
-        seats.as_ref()?.iter().map(|s| Some((s.address, *self.ready.get(&s.address)?))).collect()
+    fn all_ready(
+        &self,
+        seats: &[Seat],
+        excused: &BTreeSet<Address>,
+    ) -> Option<BTreeMap<Address, Option<Signature>>> {
+        let said = |seat: &Seat| {
+            let ready = self.ready.get(&seat.address).copied();
+            (ready.is_some() || excused.contains(&seat.address)).then_some((seat.address, ready))
+        };
+        seats.iter().map(said).collect()
     }
 
     /// The findings that a quorum reports.
@@ -200,12 +208,16 @@ impl Agenda {
     /// The split or handover, if all of its evidence is in.
     pub fn succession(&self, section: &Section) -> Option<Change> {
         let evidence = &self.evidence;
-        let split = evidence.all_ready(&evidence.split).and_then(|ready| {
+        let split = evidence.split.as_ref().and_then(|seats| {
+            let ready = evidence.all_ready(seats, &BTreeSet::new())?;
             let reports = evidence.backing(&[Finding::Gathered].into());
             (reports.len() >= section.authority.quorum())
                 .then_some(Change::Split { ready, reports })
         });
-        split.or_else(|| Some(Change::Handover { ready: evidence.all_ready(&evidence.handover)? }))
+        split.or_else(|| {
+            let seats = evidence.handover.as_ref()?;
+            Some(Change::Handover { ready: evidence.all_ready(seats, &section.excused(seats))? })
+        })
     }
 
     /// The next step of a merge, if there is one. `sibling` is the sibling as last verified.

@@ -359,8 +359,9 @@ impl Elder {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
-        // Ranking last changes nothing for the one who already does.
-        let last = section.unfit.iter().max_by_key(|(address, at)| (*at, *address)).map(|(a, _)| a);
+        // Nothing changes for the one who has been ranked last in this term already.
+        let marked = section.unfit.iter().filter(|(_, at)| **at > section.authority.since);
+        let last = marked.max_by_key(|(address, at)| (*at, *address)).map(|(address, _)| address);
         let unfit =
             self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
         (self.envoy.findings(section, senses.map))

@@ -15,11 +15,12 @@ use crate::{Address, Hash, Invite, Network, PublicKey, SecretKey, Signature, Zon
 pub enum Change {
     /// Members come, go and change role.
     Batch(Batch),
-    /// Installs the preferred elders, each of whom is [`Ready`].
-    Handover { ready: BTreeMap<Address, Signature> },
+    /// Installs the preferred elders, each of whom is [`Ready`] or
+    /// [excused](super::State::excused).
+    Handover { ready: BTreeMap<Address, Option<Signature>> },
     /// Creates both children, whose preferred elders are all [`Ready`]. The reports find the
     /// chunks [gathered](Finding::Gathered).
-    Split { ready: BTreeMap<Address, Signature>, reports: BTreeMap<SeatIndex, Report> },
+    Split { ready: BTreeMap<Address, Option<Signature>>, reports: BTreeMap<SeatIndex, Report> },
     /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
     /// if the section is too small itself and `depth` is its parent's.
     Pledge { depth: u8, reports: BTreeMap<SeatIndex, Report> },

@@ -112,11 +112,11 @@ impl Section {
             }
             Change::Handover { ready } => {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
-                self.check_ready(network, ready, &seats)
+                self.check_ready(network, ready, &seats, &self.excused(&seats))
             }
             Change::Split { ready, reports } => {
                 let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
-                self.check_ready(network, ready, &[zero, one].concat())?;
+                self.check_ready(network, ready, &[zero, one].concat(), &BTreeSet::new())?;
                 self.check_reports(network, reports, &[Finding::Gathered])
             }
             Change::Pledge { depth, reports } => {
@@ -154,12 +154,15 @@ impl Section {
     fn check_ready(
         &self,
         network: &Network,
-        ready: &BTreeMap<Address, Signature>,
+        ready: &BTreeMap<Address, Option<Signature>>,
         seats: &[Seat],
+        excused: &BTreeSet<Address>,
     ) -> Result<(), Invalid> {
         let statement = Ready(self.slot());
-        let said = |seat: &Seat| {
-            ready.get(&seat.address).is_some_and(|s| network.verify(&seat.key, &statement, s))
+        let said = |seat: &Seat| match ready.get(&seat.address) {
+            Some(Some(signature)) => network.verify(&seat.key, &statement, signature),
+            Some(None) => excused.contains(&seat.address),
+            None => false,
         };
         ensure(ready.len() == seats.len() && seats.iter().all(said), Invalid::NotReady)
     }

@@ -214,6 +214,15 @@ impl State {
         (!self.sealed && preferred != self.authority.seats).then_some(preferred)
     }
 
+    /// Those of the successors `seats` whom a handover need not wait for: up to f who have been
+    /// found unfit in this very term. They rank last, so they are there only because nobody else
+    /// is, and would otherwise keep departed elders in their seats for good.
+    pub fn excused(&self, seats: &[Seat]) -> BTreeSet<Address> {
+        let is_unfit = |a: &Address| self.unfit.get(a).is_some_and(|at| *at > self.authority.since);
+        let tolerated = seats.len().saturating_sub(1) / 3;
+        seats.iter().map(|seat| seat.address).filter(is_unfit).take(tolerated).collect()
+    }
+
     /// The children and their elders, if a split is due.
     pub fn due_split(&self, params: &Params) -> Option<[(Prefix, Vec<Seat>); 2]> {
         let children = self.prefix().children()?;

@@ -130,6 +130,25 @@ fn a_seat_outlasts_its_member_until_all_successors_are_ready() {
 }
 
 #[test]
+fn a_handover_does_not_wait_for_an_unfit_adult_who_alone_can_fill_a_seat() {
+    let (cast, section) = grown(SMALL, 5);
+    let gone = Finding::Unreachable(section.authority.seats[0].address);
+    let section = next(&cast, &section, cast.find(&section, &[gone]));
+    let seats = section.due_handover(&SMALL).unwrap();
+    let without = |section: &Section, silent: &[Seat]| {
+        let mut ready = cast.ready(section, &seats);
+        ready.extend(silent.iter().map(|seat| (seat.address, None)));
+        judge(&cast, section, Change::Handover { ready })
+    };
+    assert_eq!(without(&section, &seats[..1]), Err(Invalid::NotReady));
+    let unfit: Vec<_> = seats[..2].iter().map(|seat| Finding::Unfit(seat.address)).collect();
+    let section = next(&cast, &section, cast.find(&section, &unfit));
+    assert_eq!(without(&section, &seats[..1]), Ok(()));
+    assert_eq!(without(&section, &seats[..2]), Err(Invalid::NotReady), "more than f");
+    assert_eq!(without(&section, &seats[2..3]), Err(Invalid::NotReady));
+}
+
+#[test]
 fn a_ban_follows_the_key_out_of_the_section_and_is_for_good() {
     let (mut cast, section) = grown(SMALL, 8);
     let (liar, slot) = (cast.address(3), section.slot());

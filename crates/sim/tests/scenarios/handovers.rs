@@ -267,3 +267,14 @@ fn s16_elders_that_leave_stay_until_their_successors_know() {
     assert!(unheard.count() > 0);
     assert_sound_elders(&mut world);
 }
+
+#[test]
+fn s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the_seat() {
+    let mut world = one_section(5, 7, 8);
+    let (shirker, dead) = (adults(&world)[0], elders(&world)[0]);
+    world.corrupt(shirker, NeverReady);
+    world.kill(dead);
+    await_removal(&mut world, &[dead]);
+    assert_eq!(elders(&world).len(), 7);
+    assert_works(&mut world);
+}

@@ -99,7 +99,7 @@ fn a_split_that_waits_for_chunks_holds_nothing_else_up_and_blames_nobody() {
         let key = world.secret_key(world.node_at(&seat.address));
         (seat.address, world.network().sign(key, &Ready(section.slot())))
     };
-    let ready = zero.iter().chain(&one).map(sign).collect();
+    let ready = zero.iter().chain(&one).map(sign).map(|(at, said)| (at, Some(said))).collect();
     let split = Change::Split { ready, reports: Default::default() };
     assert_eq!(section.draft(world.network(), split.into()).err(), Some(Invalid::NoEvidence));
 }
