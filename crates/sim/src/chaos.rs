@@ -5,7 +5,7 @@
 //! Faults that pass may take any number of elders at once. Those that last (lies, lost keys,
 //! old disks) never burden a section with more than f members.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -53,7 +53,7 @@ pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) ->
         undo: Vec::new(),
         backups: Vec::new(),
         spent: BTreeSet::new(),
-        leaving: BTreeSet::new(),
+        leaving: BTreeMap::new(),
         tally: Tally::default(),
         world,
     };
@@ -153,7 +153,8 @@ struct Chaos {
     backups: Vec<(HostId, Disk)>,
     /// Keys that are lost or have had an old disk, or have lied, or are gone for good.
     spent: BTreeSet<PublicKey>,
-    leaving: BTreeSet<HostId>,
+    /// Each with the life in which it was asked to leave, as a restart forgets that.
+    leaving: BTreeMap<HostId, u32>,
     tally: Tally,
 }
 
@@ -204,8 +205,9 @@ impl Chaos {
         for (_, undo) in self.undo.extract_if(.., |(at, _)| *at <= now) {
             undo(&mut self.world);
         }
-        let has_left = |node: &HostId| self.world.standing(*node) == Some(Standing::Left);
-        for node in self.leaving.extract_if(.., has_left).collect::<Vec<_>>() {
+        let has_left =
+            |node: &HostId, _: &mut u32| self.world.standing(*node) == Some(Standing::Left);
+        for (node, _) in self.leaving.extract_if(.., has_left).collect::<Vec<_>>() {
             self.world.kill(node);
         }
         self.reform_excess_liars();
@@ -218,7 +220,7 @@ impl Chaos {
             let mut nodes = self.world.nodes();
             nodes.retain(|node| part.covers(&self.world.address(*node)));
             if let Some(node) = self.world.dice.choice(nodes) {
-                self.leaving.insert(node);
+                self.leaving.insert(node, self.world.host(node).life);
                 self.world.leave(node);
             }
         }
@@ -226,7 +228,8 @@ impl Chaos {
 
     /// Whether the network can lose a node, and still fill its seats after every liar is banned.
     fn has_nodes_to_spare(&self) -> bool {
-        let stays = |node: &&HostId| !self.leaving.contains(node) && !self.world.is_faulty(**node);
+        let stays =
+            |node: &&HostId| !self.leaving.contains_key(node) && !self.world.is_faulty(**node);
         self.world.nodes().iter().filter(stays).count() > self.world.setup.params.merge_at.into()
     }
 
@@ -370,7 +373,7 @@ impl Chaos {
         self.world.tell(format_args!("the faults have stopped"));
         let start = self.world.now();
         let mut repaired = None;
-        while let Some(unrest) = self.world.unrest().or_else(|| self.open_height()) {
+        while let Some(unrest) = self.unrest() {
             let waited = self.world.now() - start;
             assert!(waited < World::CALM_TIME, "the network does not calm down: {unrest}");
             repaired = repaired.or_else(|| self.world.is_repaired_since(start).then_some(waited));
@@ -389,6 +392,19 @@ impl Chaos {
         self.load.demand_service(&mut self.world);
         self.tally.add_world(&self.world);
         self.tally
+    }
+
+    fn unrest(&self) -> Option<String> {
+        self.world.unrest().or_else(|| self.open_height()).or_else(|| self.open_leave())
+    }
+
+    /// Those who have yet to go may leave a section too small to take writes until it has merged.
+    fn open_leave(&self) -> Option<String> {
+        self.leaving.iter().find_map(|(node, life)| {
+            let host = self.world.host(*node);
+            let stays = host.node()?.standing() == Standing::Banned || host.life != *life;
+            (!stays && host.liar.is_none()).then(|| format!("{node:?} is still leaving"))
+        })
     }
 
     /// An entry that was begun before a section lost its quorum may yet remove a member that is back.

@@ -233,7 +233,7 @@ impl World {
         host.life == life && host.process.is_some()
     }
 
-    fn host(&self, id: HostId) -> &Host {
+    pub(crate) fn host(&self, id: HostId) -> &Host {
         &self.hosts[id.index()]
     }
 
