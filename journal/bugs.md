@@ -93,13 +93,25 @@ does not come doubles it. No test holds this. Calm took over 110 s in seven of u
 
 Sweep seeds 23123 and 1000005509 gave "not found" after a chunk's holders had been removed together, as real processes did.
 
-**A departed elder kept its seat for good** (sweep seeds 1000143 and 2002561). The section had exactly seven adults for
+**A departed elder kept its seat for good** (sweep seeds 1000143, 2002561 and 3006345). The section had exactly seven adults for
 seven seats, and one of them never said "ready". Ranking it last changed nothing, as nobody else was there. A handover
 now does without the word of up to f successors who have been found unfit in the present term. Dropping to four elders was
 rejected without a trial: it lowers f while the liars stay. Test:
-`s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the_seat`.
+`s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the_seat`. In seed 3003301 two such adults, with one seat between them, were ranked last in
+turn for ever. The same change ends that. Test: `s16_two_who_are_never_ready_cannot_take_turns_to_keep_a_seat_empty`.
+
+**In the sweep itself: calm was declared while nodes were still leaving** (seed 1500087). Their side then dwindled, and
+rightly refused a write until it had merged. Calm now also needs every honest node that was asked to leave to have gone.
+
+**In the sweep itself: a lone vote counted as an entry under way** (seeds 1200833 and 2007505). In the second, a roll call
+had made one elder propose the empty entry, and a power cut made the rest forget the call. They ignore such a proposal on
+purpose (`one_liar_starts_no_height_and_fills_no_memory`). Calm now overlooks a vote for nothing and a prevote for the empty
+entry. Any other vote still counts.
 
 ## Open
+
+**An elder that is alone in a height repeats itself** every 5 s (sweep seed 2007505). By our reading that ends with the next
+entry or roll call, after about ten minutes at most, and holds nothing up.
 
 **A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
 is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 148 s. Four of

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sectionstore_protocol::elder::Logged;
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Change, Section, Vote, VoteKind};
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Call, Request};
@@ -408,16 +408,23 @@ impl Chaos {
     }
 
     /// An entry that was begun before a section lost its quorum may yet remove a member that is back.
-    /// A lone vote for nothing begins none: the others rightly ignore it.
     fn open_height(&self) -> Option<String> {
         let world = &self.world;
         let is_voting = |node: &HostId| {
             let mut log = world.disk(*node).journal.votes.iter();
-            let has_voted =
-                log.any(|logged| matches!(logged, Logged::Cast(v) if v.vote.value.is_some()));
+            let has_voted = log.any(
+                |logged| matches!(logged, Logged::Cast(v) if self.is_for_work(*node, &v.vote)),
+            );
             has_voted && world.is_elder(*node) && !world.is_faulty(*node)
         };
         world.nodes().into_iter().find(is_voting).map(|node| format!("{node:?} is still voting"))
+    }
+
+    /// The others rightly ignore a lone vote for nothing, and a lone prevote for the empty entry.
+    fn is_for_work(&self, node: HostId, vote: &Vote) -> bool {
+        let empty = self.world.section_of(node).draft(self.world.network(), Change::empty().into());
+        let is_empty = |value| empty.is_ok_and(|draft| draft.header.hash() == value);
+        vote.value.is_some_and(|value| vote.kind == VoteKind::Precommit || !is_empty(value))
     }
 
     /// Those who asked to leave during the faults may go after them, and be somebody's last contact.

@@ -278,3 +278,14 @@ fn s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the
     assert_eq!(elders(&world).len(), 7);
     assert_works(&mut world);
 }
+
+#[test]
+fn s16_two_who_are_never_ready_cannot_take_turns_to_keep_a_seat_empty() {
+    let mut world = one_section(5, 7, 9);
+    let dead = elders(&world)[0];
+    adults(&world).into_iter().for_each(|shirker| world.corrupt(shirker, NeverReady));
+    world.kill(dead);
+    await_removal(&mut world, &[dead]);
+    assert_eq!(elders(&world).len(), 7);
+    assert_works(&mut world);
+}
