@@ -115,7 +115,8 @@ fn checkpoint(input: &[u8]) -> Option<()> {
 fn saved_map(input: &[u8]) -> Option<()> {
     let (saved, now): (Saved, _) = (codec::decode(input).ok()?, Time::default());
     let ticket = &STAGE.clients[0].ticket;
-    Client::new(now, STAGE.captured.clone(), ticket, Some(saved), [0; 32]).read(now, DATA.0, None, 0);
+    Client::new(now, STAGE.captured.clone(), ticket, Some(saved), [0; 32])
+        .read(now, DATA.0, None, 0);
     Some(())
 }
 
