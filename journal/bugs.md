@@ -100,7 +100,7 @@ rejected without a trial: it lowers f while the liars stay. Test:
 `s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the_seat`. In seed 3003301 two such adults, with one seat between them, were ranked last in
 turn for ever. The same change ends that. Test: `s16_two_who_are_never_ready_cannot_take_turns_to_keep_a_seat_empty`.
 
-**In the sweep itself: calm was declared while nodes were still leaving** (seed 1500087). Their side then dwindled, and
+**In the sweep itself: calm was declared while nodes were still leaving** (seeds 1500087, 2012574). Their side then dwindled, and
 rightly refused a write until it had merged. Calm now also needs every honest node that was asked to leave to have gone.
 
 **In the sweep itself: a lone vote counted as an entry under way** (seeds 1200833 and 2007505). In the second, a roll call
