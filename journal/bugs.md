@@ -115,7 +115,8 @@ entry or roll call, after about ten minutes at most, and holds nothing up.
 
 **A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
 is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 148 s. Four of
-the five that we traced were of this kind. Nothing bounds it by 180 s. Also challenging the next member on the ring would
+the five that we traced were of this kind. Nothing bounds it by 180 s, and **sweep seed 1001111439 at 675d213 broke promise 5**,
+seemingly so: with no spares and a pretender among the holders, there were still only four true copies after 180 s. Also challenging the next member on the ring would
 nearly do so. That was not tried, as it doubles the chances of a false doubt on a starved machine.
 
 **Three or more stale nodes that were most of their old section** do not notice that they are stale, until somebody calls
@@ -130,8 +131,15 @@ all of its keepers restart or are new, they deny it until one has.
 In seed 5021 a side had dwindled to one member before its merge; the others were not traced. No promise depends on those
 entries, but an audit will find the hole.
 
-**If nearly a whole section asks to leave at the same moment, chunks can be lost** (by reading, not reproduced). A leaver
-waits only for neighbours that stay, and the section merges only once they have gone.
+**If nearly a whole section asks to leave at the same moment, chunks can be lost.** A leaver waits only for neighbours that
+stay, and the section merges only once they have gone. **Sweep seed 1310232 at 675d213 broke promise 5** in such a case. All
+of /10 asked to leave. One of its last two lost power, and the other left after the merge without having handed a chunk over.
+The first restarted with the only running copy, but stayed at its old generation, and 180 s after the faults no holder had
+the chunk. This seed and 1001111439 pass at 3c7861d, but repair has not changed in between, so we take neither as fixed.
+**Seed 1472609 does the same at 3c7861d:** four leavers go within 3 s of the merge, and the one other keeper stays stale.
+
+**A merge can stall** (sweep seed 1001373830 at 3c7861d). After many leaves, /0 has one elder and has pledged. Its sibling has
+not pledged ten minutes after the faults. The cause was not traced.
 
 **A node keeps every step that it has verified**, in memory and on disk, at about 2 KB each (by reading, not measured).
 

@@ -58,3 +58,61 @@ them once more, with partitions, 300 ms of delay and 2% loss between. It was don
 Neither run of the shipped binary counts as a pass. In the first, the founder would not start again, because the checker
 had copied its folder without a sync, and the census was late. In the second no entry was decided, as losing either host
 cost every section its quorum, and the judge refused it as vacuous. So start more nodes after each cut.
+
+## The final check
+
+It was done by someone who wrote none of the code, at df1a6c3, and again more briefly at 59df2a4, after one more fix. Every run
+that was started is here, and none was repeated on one commit. Two runs shared each machine of 8 cores.
+
+`checker run --isolate --seed S --rounds R`, on 210 to 286 nodes. *Liars* is
+`--liars equivocator,silent,replayer,corrupter,pretender,refuser`. *No spares* is
+`--parameters '--elders 7 --split-at 12 --merge-at 10 --spares 0'`, and *13 elders* is
+`--parameters '--elders 13 --split-at 22 --merge-at 18'`.
+
+| seed | rounds, and other flags | seconds | faults | writes | reads | splits | merges | handovers | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 | 2 | 387 | 119 | 7,560 | 27,473 | 17 | 14 | 174 | 0 |
+| 8 | 2, no spares, `--liars corrupter,pretender,refuser,equivocator` | 360 | 127 | 7,646 | 28,392 | 12 | 10 | 145 | 0 |
+| 100 | 4, liars | 813 | 234 | 15,205 | 57,254 | 29 | 23 | 238 | 0 |
+| 101 | 4 | 720 | 244 | 15,392 | 61,227 | 35 | 29 | 451 | 0 |
+| 102 | 4, liars, 13 elders | 742 | 247 | 15,158 | 59,698 | 20 | 15 | 210 | 0 |
+| 103 | 4, no spares | 773 | 243 | 15,058 | 60,335 | 25 | 18 | 367 | 0 |
+| 104 | 4, liars, no spares | 751 | 240 | 15,190 | 60,921 | 27 | 22 | 274 | 0 |
+| 105 | 4, `--gap 1.5` | 767 | 396 | 15,429 | 59,608 | 34 | 29 | 420 | 0 |
+| 106 | 4, liars, `--gap 1.5` | 870 | 365 | 14,277 | 46,634 | 20 | 14 | 266 | 0 |
+| 107 | 4, 13 elders | 890 | 239 | 14,269 | 48,370 | 13 | 9 | 185 | 0 |
+| 108 | 4, liars | 764 | 236 | 15,411 | 60,082 | 42 | 36 | 313 | 0 |
+| 109 | 4 | 689 | 247 | 15,196 | 59,957 | 35 | 29 | 322 | 0 |
+| **all** | **at df1a6c3** | 8,526 | 2,937 | 165,791 | 629,951 | 309 | 248 | 3,365 | 0 |
+| 110 | 2, liars | 358 | 120 | 7,687 | 28,872 | 10 | 7 | 134 | 0 |
+| 111 | 1 | 181 | 58 | 3,797 | 12,340 | 7 | 5 | 51 | 0 |
+| 112 | 2, no spares | 354 | 124 | 7,637 | 28,600 | 10 | 8 | 147 | 0 |
+| 113 | 1, `--liars never-ready,silent,equivocator,refuser` | 180 | 55 | 3,819 | 12,547 | 6 | 4 | 42 | 0 |
+| 114 | 2, liars, 13 elders | 347 | 113 | 7,740 | 28,706 | 6 | 3 | 97 | 0 |
+| 115 | 1, liars, no spares | 175 | 53 | 3,966 | 12,531 | 7 | 6 | 57 | 0 |
+| **all** | **at 59df2a4** | 1,595 | 523 | 34,646 | 123,596 | 46 | 33 | 528 | 0 |
+
+The copies were in place 9 to 50 s after the last fault, and no loss was excused. Seeds 5 and 8 once gave **Denial**, but the
+keys are new in each run and the plan has changed since, so they need not have met that case again. The simulator's
+`a_chunk_whose_keepers_are_all_removed` builds it. Writes and reads count errors too: 87% of the writes at df1a6c3 were
+saved, but only 52% with seed 106 and 62% with seed 107, which shared the most overloaded machine.
+
+**Power cuts** were done as above, with `clients --nodes 60 --seconds 110 --calm 120 --rate 100`. Each start of a host added
+three nodes, up to 87 in all. Both hosts lost power four times and one of them once more. Between the cuts came a partition of
+18 s, and 32 s of 300 ms delay and 2% loss.
+
+| commit | saved writes | reads | entries under faults | lost chunks | violations |
+|---|---|---|---|---|---|
+| df1a6c3 | 3,557 | 11,313 | 82 | 0 | 0 |
+| 59df2a4 | 3,492 | 11,374 | 71 | 0 | 0 |
+
+**The simulator did not pass.** `sim sweep --seed S` replays a seed on its commit. The open ones are in [bugs](bugs.md).
+
+| commit | seeds in finished batches | failed |
+|---|---|---|
+| df1a6c3 | 5,500 | 1000143: a stuck handover, since fixed. 1200833 and 1500087: the sweep called the wrong state calm or restless. |
+| 675d213 | 15,000 | **1310232 and 1001111439: promise 5, open.** 1001215531: a calm network took no write, not traced. |
+| 3c7861d | 12,000 | **1472609: promise 5, open.** 1001373830: a stalled merge, open. |
+
+Seeds 1001111439 and 1472609 were in batches that were cut short, and are not among those counted. No seed gave a wrong byte
+or a fork.
