@@ -11,7 +11,7 @@ use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::{Params, Time};
 
 use crate::load::Load;
-use crate::{Detail, HostId, Setup, Tally, World, secs};
+use crate::{Decision, Detail, HostId, Setup, Tally, World, secs};
 
 /// The size and pace of a run.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -125,6 +125,13 @@ pub(crate) fn stop_leavers(world: &mut World, leaving: &mut Vec<HostId>) {
 
 fn count_overlaps(world: &World, start: Time, departures: &[(Time, HostId)], tally: &mut Tally) {
     let decisions = world.history().since(start).iter();
+    // When both are due, either may win. These are the races that the handover won.
+    let overtakes = |decision: &&Decision| {
+        matches!(decision.change(), Change::Handover { .. })
+            && decision.before.due_split(world.network().params()).is_some()
+    };
+    tally
+        .add("handover: while a split was due", decisions.clone().filter(overtakes).count() as u64);
     for split in decisions.filter(|decision| matches!(decision.change(), Change::Split { .. })) {
         let overlaps = split.before.due_handover(world.network().params()).is_some();
         let after_departure = departures.iter().any(|(at, node)| {
