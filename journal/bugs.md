@@ -141,6 +141,12 @@ the chunk. This seed and 1001111439 pass at 3c7861d, but repair has not changed 
 **A merge can stall** (sweep seed 1001373830 at 3c7861d). After many leaves, /0 has one elder and has pledged. Its sibling has
 not pledged ten minutes after the faults. The cause was not traced.
 
+**A calm network refused a write** (sweep seeds 1001215531 at 675d213, and 5000383 at 3c7861d). Not traced.
+
+**A thousand nodes that restart at once on too little processor time do not calm down.** See "On real processes" below.
+
+**Reads fail in a long repair storm when nodes have upload limits.** See [performance.md](../docs/performance.md).
+
 **A node keeps every step that it has verified**, in memory and on disk, at about 2 KB each (by reading, not measured).
 
 ## Found in review

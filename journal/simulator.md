@@ -100,7 +100,28 @@ A split *overlaps* a handover if both were due in the very generation that the s
 newly promoted adult who both fills a half and outranks an elder, and not from a leave: one leave a second is only one in
 400 s for each section. Scenario 3 and the sweep are the dense tests of that.
 
-**The sweep**, at about 07e264e: `sim sweep --seeds 400` broke no promise in 13 simulated hours, with 809 splits, 231
+The same command at 661ccad, again with no fork or other broken promise: 1,476 splits and 18,467 handovers, and no failed
+write or unavailable read. **The overlaps now end the other way.** Since a split waits for the elders' reports that chunks have
+crossed ([not-found.md](not-found.md)), the handover nearly always wins: 383 handovers were decided while a split was due, and
+only 3 splits while a handover was. We added the first of these counts on seeing the second fall.
+
+**100,500 seeds of the sweep**, on df1a6c3, 675d213, 524835f and 3c7861d; the last two have the same protocol. That is 143
+simulated days, with 210,990 splits, 61,688 merges, 2.0 million handovers, 357,916 entries that needed a second round, 493,972
+removals, 16,165 bans, 5,079 demotions and 5,467 members ranked last. 2,752 entries ended up on no running node. Twelve seeds
+failed, and two more in batches that were cut short. None forked or gave a wrong byte.
+
+| cause | seeds | |
+|---|---|---|
+| a handover waited for one who is never ready | 1000143, 2002561, 3003301, 3006345 | fixed |
+| the sweep's test for calm | 1200833, 1500087, 2007505, 2012574 | fixed |
+| promise 5: a side left without handing a chunk over | 1310232, 1472609 | **open** |
+| promise 5: a lying holder was found too late | 1001111439 | **open** |
+| a stalled merge | 1001373830 | **open** |
+| a calm network took no write; not traced | 1001215531, 5000383 | **open** |
+
+The open seeds are not yet in `seeds_that_once_failed`; each belongs there with its fix.
+
+**An earlier sweep**, at about 07e264e: `sim sweep --seeds 400` broke no promise in 13 simulated hours, with 809 splits, 231
 merges, 7,780 handovers, 62 bans and 1,145 entries that needed a second round. Only 7 demotions and 9 members ranked last
 were reached, so those paths rest on their scenarios. (`fault: OldDisk` also counts the times when it only took backups.)
 On earlier commits about 2,000 different seeds were run, and the last of those runs still failed three times in roughly
