@@ -46,17 +46,36 @@ impl Shell {
 
     /// The binary with the arguments in `line`.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(BINARY);
-        command.args(line.split_whitespace()).current_dir(&self.home).stdin(Stdio::null());
+        let mut command = self.program(BINARY);
+        command.args(line.split_whitespace());
+        command
+    }
+
+    /// Any line of bash, with the binary on the `PATH`. A simple command takes over the process.
+    pub fn bash(&self, line: &str) -> Command {
+        let folder = Path::new(BINARY).parent().unwrap().display();
+        let mut command = self.program("bash");
+        command.env("PATH", format!("{folder}:{}", std::env::var("PATH").unwrap()));
+        command.args(["-euo", "pipefail", "-c", line]);
+        command
+    }
+
+    fn program(&self, name: &str) -> Command {
+        let mut command = Command::new(name);
+        command.current_dir(&self.home).stdin(Stdio::null());
         command.env_clear().env("HOME", self.home.path()).envs(self.exported.clone());
         command
     }
 
     /// What the command prints, if it succeeds.
     pub fn run(&self, line: &str) -> Result<String> {
-        let output = self.command(line).output()?;
-        ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
+        printed(self.command(line))
+    }
+
+    /// The same for a line of [`Self::bash`].
+    #[allow(dead_code, reason = "only the system suite uses it")]
+    pub fn script(&self, line: &str) -> Result<String> {
+        printed(self.bash(line))
     }
 
     pub fn json(&self, line: &str) -> Result<Value> {
@@ -76,10 +95,22 @@ impl Shell {
 
     /// Runs the command in the background, with all its output in the file `log`.
     pub fn spawn(&self, line: &str, log: &str) -> Job {
+        self.start(self.command(line), log)
+    }
+
+    /// The same for any command.
+    pub fn start(&self, mut command: Command, log: &str) -> Job {
         let file = fs::File::create(self.path(log)).unwrap();
-        let child = self.command(line).stdout(file.try_clone().unwrap()).stderr(file).spawn();
+        let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn();
         Job { child: child.unwrap(), log: self.path(log) }
     }
+}
+
+/// What `command` prints, if it succeeds.
+pub fn printed(mut command: Command) -> Result<String> {
+    let (output, words) = (command.output()?, command.get_args().collect::<Vec<_>>());
+    ensure!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
 }
 
 /// A process that is killed when this is dropped.

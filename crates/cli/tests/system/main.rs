@@ -1,0 +1,12 @@
+//! The tests that need root, a browser or other programs. `.ci/run` installs those, and then runs
+//!
+//!     cargo test -p sectionstore --features system-tests --test system
+
+#![allow(clippy::unwrap_used)]
+
+mod guide;
+#[allow(dead_code, reason = "each suite uses a part of it")]
+#[path = "../network/shell.rs"]
+mod shell;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_sectionstore");
