@@ -1,6 +1,7 @@
 //! The `lab` command: load for any gateway, and the project's figures from real processes.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -43,6 +44,9 @@ struct LoadArgs {
     /// List the records in this file; if it exists, read those again instead of saving new ones
     #[arg(long)]
     keep: Option<PathBuf>,
+    /// Append a line for each request to this file: when it was due, and how many ms it took
+    #[arg(long)]
+    samples: Option<PathBuf>,
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -83,7 +87,7 @@ fn main() -> Result<()> {
 }
 
 fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
-    let LoadArgs { target, token, phases, keep, json, workload, routes } = args;
+    let LoadArgs { target, token, phases, keep, samples, json, workload, routes } = args;
     let network = match target.dev {
         Some(options) => Some(Network::start(binary, &options)?),
         None => target.dir.map(|dir| Network::attach(binary, dir)),
@@ -117,6 +121,10 @@ fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
     let (report, records) = load.finish()?;
     if let Some(file) = keep.filter(|file| !file.exists()) {
         fs::write(file, serde_json::to_vec(&records)?)?;
+    }
+    if let Some(file) = samples {
+        let mut file = fs::File::options().create(true).append(true).open(file)?;
+        file.write_all(report.samples.as_bytes())?;
     }
     if let Some(skipped) = victims.map(|victims| victims.skipped).filter(|skipped| *skipped > 0) {
         eprintln!("{skipped} faults were skipped, as they would have broken a quorum");

@@ -52,6 +52,9 @@ pub struct Report {
     pub violations: BTreeMap<String, usize>,
     /// How late the generator itself sent requests, at the 99th percentile. It is part of the times.
     pub lag_p99_ms: Option<f64>,
+    /// A line for each request: when it was due in seconds, a comma, and its time in ms or `miss`.
+    #[serde(skip)]
+    pub samples: String,
 }
 
 impl Report {
@@ -76,6 +79,12 @@ impl Report {
                 Failure::Violation(why) => *report.violations.entry(why.clone()).or_default() += 1,
             }
         }
+        let line = |sample: &Sample| {
+            let due = phases.first().map_or(Duration::ZERO, |(_, start)| sample.due - *start);
+            let took = time(sample.result.is_ok().then(|| millis(sample.took)));
+            format!("{:.1},{took}\n", due.as_secs_f64())
+        };
+        report.samples = samples.iter().map(line).collect();
         let mut lags = Vec::from_iter(samples.iter().map(|sample| sample.lag));
         lags.sort_unstable();
         report.lag_p99_ms = percentile(&lags, lags.len(), 990).map(millis);
@@ -109,9 +118,12 @@ fn millis(time: Duration) -> f64 {
     time.as_secs_f64() * 1e3
 }
 
+fn time(ms: Option<f64>) -> String {
+    ms.map_or("miss".into(), |ms| format!("{ms:.1}"))
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let time = |ms: Option<f64>| ms.map_or("miss".into(), |ms| format!("{ms:.1}"));
         writeln!(f, "phase        kind     requests failed     MB/s   p50 ms   p99 ms p99.9 ms")?;
         for row in &self.rows {
             let Row { phase, kind, requests, failures, megabytes_per_second: speed, .. } = row;
