@@ -38,13 +38,27 @@ impl Content {
 
     /// The bytes of `range`.
     pub fn slice(&self, range: Range<u64>) -> Bytes {
-        let first = range.start / BLOCK_BYTES;
-        let skipped = (range.start - first * BLOCK_BYTES) as usize;
-        let mut bytes = vec![0; ((range.end.div_ceil(BLOCK_BYTES) - first) * BLOCK_BYTES) as usize];
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        self.each_block(range, |part| bytes.extend_from_slice(part));
+        bytes.into()
+    }
+
+    /// Whether `piece` is what it has at `offset`.
+    pub fn has(&self, offset: u64, mut piece: &[u8]) -> bool {
+        self.each_block(offset..offset + piece.len() as u64, |part| {
+            piece = piece.strip_prefix(part).unwrap_or(piece);
+        });
+        piece.is_empty()
+    }
+
+    /// Makes `range` a block at a time, in a buffer that stays in the processor's cache.
+    fn each_block(&self, range: Range<u64>, mut take: impl FnMut(&[u8])) {
         let mixed = fastrand::Rng::with_seed(self.seed).u64(..);
-        for (block, index) in bytes.chunks_mut(BLOCK_BYTES as usize).zip(first..) {
-            fastrand::Rng::with_seed(mixed.wrapping_add(index)).fill(block);
+        let mut block = [0; BLOCK_BYTES as usize];
+        for index in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
+            fastrand::Rng::with_seed(mixed.wrapping_add(index)).fill(&mut block);
+            let within = |at: u64| at.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES) as usize;
+            take(&block[within(range.start)..within(range.end)]);
         }
-        Bytes::from(bytes).slice(skipped..skipped + (range.end - range.start) as usize)
     }
 }

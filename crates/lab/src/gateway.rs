@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use crate::Content;
+use crate::s3::S3;
 
 /// Carries all HTTP traffic, so that tests and experiments can be plain blocking code.
 pub(crate) static RUNTIME: LazyLock<Runtime> =
@@ -52,6 +53,9 @@ pub struct Routes {
     /// The path of a read, or its whole URL, with {link} in it
     #[arg(long, default_value_t = Self::default().read_route)]
     pub read_route: String,
+    /// Instead of all that, use an S3 bucket with signed URLs: REGION:BUCKET:KEY:SECRET
+    #[arg(long)]
+    pub s3: Option<S3>,
     /// Seconds after which a request is a miss
     #[arg(long, default_value_t = Self::default().timeout)]
     pub timeout: f64,
@@ -65,6 +69,7 @@ impl Default for Routes {
             multipart: false,
             link_pointer: "/address".into(),
             read_route: "/a/{link}".into(),
+            s3: None,
             timeout: 120.0,
         }
     }
@@ -144,9 +149,14 @@ impl Gateway {
 
     pub(crate) async fn write(&self, content: Content) -> Result<Record, Failure> {
         let name = format!("{:016x}", content.seed);
+        let mut body = content.bytes();
+        if let Some(s3) = &self.routes.s3 {
+            let request = Request::put(s3.put_url(&self.url, &name).map_err(miss)?);
+            self.in_time(async { text(self.send(request, body).await?).await }).await?;
+            return Ok(Record { link: name, content });
+        }
         let route = self.routes.upload_route.replace("{name}", &name);
         let mut request = self.request(&route).method(&self.routes.upload_method);
-        let mut body = content.bytes();
         if let Some(token) = &self.token {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
@@ -176,7 +186,10 @@ impl Gateway {
         record: &Record,
         range: Option<Range<u64>>,
     ) -> Result<(), Failure> {
-        let mut request = self.request(&self.routes.read_route.replace("{link}", &record.link));
+        let mut request = self.request(&match &self.routes.s3 {
+            Some(s3) => s3.get_url(&self.url, &record.link).map_err(miss)?,
+            None => self.routes.read_route.replace("{link}", &record.link),
+        });
         if let Some(range) = &range {
             request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         }
@@ -238,7 +251,7 @@ async fn verify(
     while let Some(frame) = response.frame().await {
         let Ok(piece) = frame.map_err(miss)?.into_data() else { continue };
         let end = rest.start + piece.len() as u64;
-        if end > rest.end || piece != record.content.slice(rest.start..end) {
+        if end > rest.end || !record.content.has(rest.start, &piece) {
             return Err(violation(record, &format!("wrong bytes within {}..{end}", rest.start)));
         }
         rest.start = end;

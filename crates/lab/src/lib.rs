@@ -15,6 +15,7 @@ mod lease;
 pub mod load;
 pub mod map;
 pub mod network;
+pub mod s3;
 mod usage;
 pub mod wait;
 

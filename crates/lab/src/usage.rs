@@ -26,15 +26,20 @@ impl Node {
 
     /// The CPU time of all its threads so far.
     pub fn cpu(&self) -> Result<Duration> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid))?;
-        // After the name, the 12th and 13th fields are the user and system time, in hundredths.
-        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let ticks: Result<u64, _> = fields.skip(11).take(2).map(str::parse::<u64>).sum();
-        Ok(Duration::from_millis(ticks? * 10))
+        cpu(self.pid)
     }
 
     /// What it says of itself in its `status.json`.
     pub fn status(&self) -> Result<serde_json::Value> {
         Ok(serde_json::from_slice(&fs::read(self.dir.join("status.json"))?)?)
     }
+}
+
+/// The CPU time of all threads of a process so far.
+pub fn cpu(pid: i32) -> Result<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    // After the name, the 12th and 13th fields are the user and system time, in hundredths.
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let ticks: Result<u64, _> = fields.skip(11).take(2).map(str::parse::<u64>).sum();
+    Ok(Duration::from_millis(ticks? * 10))
 }

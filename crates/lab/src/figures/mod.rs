@@ -4,6 +4,7 @@
 
 mod churn;
 mod flood;
+mod loopback;
 mod membership;
 mod repair;
 mod storm;
@@ -39,6 +40,8 @@ pub enum Figure {
     Crowded(repair::Crowded),
     /// Floods one elder and the gateway from strangers, and times honest reads meanwhile
     Flood(Flood),
+    /// Measures reads and writes on 16 nodes, calm and with frozen ones, or those of another store
+    Loopback(Box<loopback::Loopback>),
 }
 
 impl Figure {
@@ -53,6 +56,7 @@ impl Figure {
             Self::Moves(moves) => on(binary, &moves.dev(), |n| moves.measure(n)),
             Self::Crowded(crowded) => on(binary, repair::Crowded::DEV, |n| crowded.measure(n)),
             Self::Flood(flood) => on(binary, &flood.dev, |n| flood.measure(n)),
+            Self::Loopback(loopback) => loopback.measure(binary),
         }
     }
 }

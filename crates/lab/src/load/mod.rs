@@ -87,6 +87,11 @@ impl Load {
         self.phases.push((name.into(), start));
     }
 
+    /// How many records are left for first reads.
+    pub fn unread(&self) -> usize {
+        lock(&self.shared.mix).unread.len()
+    }
+
     /// Stops, and waits for the requests under way. Also gives every record that was saved.
     pub fn finish(self) -> Result<(Report, Vec<Record>)> {
         self.shared.stopped.store(true, Relaxed);
