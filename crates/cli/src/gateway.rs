@@ -2,12 +2,13 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sectionstore_client::Client;
-use sectionstore_gateway::{Config, Uploads};
+use sectionstore_client::{Client, Link};
+use sectionstore_gateway::{Config, DenyList, Uploads};
 use serde_json::json;
 
 use crate::console::{Console, note};
@@ -39,12 +40,20 @@ pub struct Args {
     /// The grant to save uploads with, or a file that holds it
     #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true)]
     grant: Option<String>,
+    /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
+    #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
+    deny_list: Option<PathBuf>,
+    /// The folder that the gateway's page invites readers to open
+    #[arg(long, value_name = "LINK", env = "SECTIONSTORE_COLLECTION")]
+    collection: Option<Link>,
 }
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { cache_mib, buffer_mib, .. } = self;
-        let config = Config { cache_mib, buffer_mib, uploads: self.uploads()? };
+        let deny = self.deny_list.clone().map(DenyList::open).transpose()?.unwrap_or_default();
+        let (uploads, collection) = (self.uploads()?, self.collection.clone());
+        let config = Config { cache_mib, buffer_mib, uploads, deny: deny.into(), collection };
         allow_many_connections();
         std::thread::spawn(keep_giving_back);
         let listener = self.bind()?;

@@ -60,6 +60,14 @@ impl Link {
         self.size().bytes
     }
 
+    /// The chunks that the link itself names. All others hang from these.
+    pub fn top(&self) -> &[Address] {
+        match self {
+            Self::File(file) => &file.top,
+            Self::Folder(folder) => std::slice::from_ref(&folder.page),
+        }
+    }
+
     pub(crate) fn size(&self) -> Size {
         match self {
             Self::File(file) => Size { bytes: file.bytes, entries: 0 },

@@ -123,10 +123,15 @@ impl Reader {
 
     /// The address of every chunk under `link`, manifests too. Only the manifests are fetched.
     pub async fn chunks(&self, link: &Link) -> Result<BTreeSet<Address>, Error> {
+        self.some_chunks(link, usize::MAX).await
+    }
+
+    /// The same, but stops at `most`.
+    pub async fn some_chunks(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
         // A file's bytes may equal a manifest, so having seen one says nothing of the other.
         let mut seen = BTreeSet::new();
         walk(self.roots(link)?, |node| {
-            let visit = seen.insert(node.identity()).then_some(node);
+            let visit = (seen.len() < most && seen.insert(node.identity())).then_some(node);
             async move {
                 match visit {
                     Some(node) => self.below(node).await,

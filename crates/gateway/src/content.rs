@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -21,11 +21,13 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::budget::{Budget, Lease};
+use crate::deny::DenyList;
 use crate::listing::{self, Format};
 use crate::media::{self, SNIFF_BYTES};
 use crate::metrics::Metrics;
+use crate::place::Place;
 use crate::problem::Problem;
-use crate::range;
+use crate::{pages, range};
 
 /// What one response fetches ahead: all of a typical record, and what a slow reader can tie up.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -41,6 +43,7 @@ pub(crate) struct Content {
     reader: Reader,
     /// The window, and the chunk that is being sent.
     most_held_bytes: u64,
+    deny: Arc<DenyList>,
     budget: Arc<Budget>,
     metrics: Arc<Metrics>,
 }
@@ -50,30 +53,36 @@ pub(crate) async fn get(
     Path(path): Path<String>,
     request: Parts,
 ) -> Result<Response, Problem> {
-    timeout(HEADERS_WITHIN, content.answer(&path, &request)).await.map_err(|_| Problem::Late)?
+    let answer = timeout(HEADERS_WITHIN, content.answer(&path, &request)).await;
+    answer.unwrap_or(Err(Problem::Late)).inspect_err(|problem| {
+        if problem.status().is_server_error() {
+            content.metrics.observe_read(None);
+        }
+    })
 }
 
 impl Content {
-    pub fn new(source: Arc<dyn Source>, budget: Arc<Budget>, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        source: Arc<dyn Source>,
+        deny: Arc<DenyList>,
+        budget: Arc<Budget>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         let most_held_bytes = (WINDOW_BYTES + source.chunk_bytes()) as u64;
         let reader = Reader::new(source).with_window(WINDOW_BYTES);
-        Self { reader, most_held_bytes, budget, metrics }
+        Self { reader, most_held_bytes, deny, budget, metrics }
     }
 
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
-        let (word, path) = whole_path.split_once('/').unwrap_or((whole_path, ""));
-        let link = match word.parse()? {
-            root if path.is_empty() => root,
-            root => {
-                let _lease = self.budget.lease(0).await?;
-                self.reader.resolve(&root, path).await?
-            }
-        };
+        let (began, place) = (Instant::now(), Place::parse(whole_path)?);
+        let lease = if place.path.is_empty() { None } else { Some(self.budget.lease(0).await?) };
+        let link = self.deny.resolve(&place, &self.reader).await?;
+        drop(lease);
         let format = matches!(link, Link::Folder(_)).then(|| Format::accepted(&request.headers));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
         let response = match &link {
             _ if is_cached(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
-            Link::File(file) => self.file(file, path, &etag, request).await?,
+            Link::File(file) => self.file(file, &place.path, &etag, request, began).await?,
             Link::Folder(folder) => self.folder(folder, whole_path, request).await?,
         };
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, IMMUTABLE)];
@@ -86,6 +95,7 @@ impl Content {
         path: &str,
         etag: &str,
         request: &Parts,
+        began: Instant,
     ) -> Result<Response, Problem> {
         let asked = text(&request.headers, header::RANGE)
             .filter(|_| text(&request.headers, header::IF_RANGE).is_none_or(|tag| tag == etag));
@@ -96,6 +106,7 @@ impl Content {
         let fetched = start..if head { end.min(start.saturating_add(SNIFF_BYTES)) } else { end };
         let lease = self.budget.lease(self.most_held_bytes.min(fetched.end - start)).await?;
         let (mime, pieces) = self.open(file, path, fetched).await?;
+        let pieces = self.timed(pieces, end - start, began);
 
         let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
         let content_range = |_| format!("bytes {start}-{}/{}", end - 1, file.bytes());
@@ -139,7 +150,25 @@ impl Content {
         let format = Format::accepted(&request.headers);
         let lease = self.budget.lease(listing::HELD_BYTES).await?;
         let pieces = listing::render(self.reader.list(folder), format, path).await?;
-        Ok(([(header::CONTENT_TYPE, format.mime())], self.body(pieces, lease)).into_response())
+        let headers = [
+            (header::CONTENT_TYPE, format.mime()),
+            (header::CONTENT_SECURITY_POLICY, &pages::POLICY),
+        ];
+        Ok((headers, self.body(pieces, lease)).into_response())
+    }
+
+    /// Counts the wait for the last of `bytes`. Beyond the window, the reader's own link sets the pace.
+    fn timed(&self, pieces: Pieces, bytes: u64, began: Instant) -> Pieces {
+        let (metrics, mut left) = (self.metrics.clone(), bytes.min(WINDOW_BYTES as u64));
+        let count = move |piece: &Result<Bytes, Error>| {
+            if left > 0 {
+                left = piece.as_ref().map_or(0, |bytes| left.saturating_sub(bytes.len() as u64));
+                if left == 0 {
+                    metrics.observe_read(piece.is_ok().then(|| began.elapsed()));
+                }
+            }
+        };
+        pieces.inspect(count).boxed()
     }
 
     fn body(&self, pieces: Pieces, lease: Lease) -> Body {

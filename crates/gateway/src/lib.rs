@@ -11,10 +11,14 @@ mod budget;
 mod cache;
 mod connections;
 mod content;
+mod deny;
+mod health;
 mod listing;
 mod media;
 mod metrics;
-mod page;
+mod monitor;
+mod pages;
+mod place;
 mod problem;
 mod range;
 mod routes;
@@ -22,19 +26,21 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod waits;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sectionstore_client::{Client, Error, Grant};
-use sectionstore_protocol::map::Map;
+use sectionstore_client::{Client, Error, Grant, Link};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
-use tracing::{error, warn};
+use tracing::warn;
 
 use crate::budget::Budget;
+pub use crate::deny::DenyList;
 use crate::metrics::Metrics;
+use crate::monitor::Monitor;
+use crate::routes::Shared;
 use crate::upload::Uploader;
 
 /// Keeps the page current, and spares readers most corrections. At 400 sections it costs about
@@ -50,11 +56,21 @@ pub struct Config {
     pub buffer_mib: usize,
     /// Without this, the gateway only reads.
     pub uploads: Option<Uploads>,
+    /// What it must not serve.
+    pub deny: Arc<DenyList>,
+    /// The folder that its page invites readers to open.
+    pub collection: Option<Link>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { cache_mib: 512, buffer_mib: 1024, uploads: None }
+        Self {
+            cache_mib: 512,
+            buffer_mib: 1024,
+            uploads: None,
+            deny: Arc::default(),
+            collection: None,
+        }
     }
 }
 
@@ -79,15 +95,17 @@ pub async fn serve(
         }
         None => None,
     };
-    let metrics = Arc::new(Metrics::new());
-    let (publish, map) = watch::channel(client.map().await?);
-    let (source, budget) = (Arc::new(client.clone()), Arc::new(Budget::new(config.buffer_mib)));
-    let router =
-        routes::router(source, uploader, config.cache_mib, budget.clone(), map, metrics.clone());
+    let shared = Shared {
+        monitor: Arc::new(Monitor::new(client.clone())),
+        budget: Arc::new(Budget::new(config.buffer_mib)),
+        metrics: Arc::new(Metrics::new()),
+    };
+    let router = routes::router(Arc::new(client.clone()), uploader, &config, shared.clone());
     tokio::select! {
-        never = connections::accept(listener, router, budget) => Ok(never),
+        never = connections::accept(listener, router, shared.budget) => Ok(never),
+        never = config.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
         closed = keep_map_warm(&client) => closed,
-        closed = watch_client(&client, &publish, &metrics) => closed,
+        closed = shared.monitor.run(&shared.metrics) => closed,
     }
 }
 
@@ -100,22 +118,5 @@ async fn keep_map_warm(client: &Client) -> Result<Infallible, Error> {
             Err(problem) => warn!("cannot refresh the whole map: {problem}"),
         }
         tokio::time::sleep(REFRESH_EVERY).await;
-    }
-}
-
-/// Shows what the client knows on the page and in the metrics, and logs each new fork.
-async fn watch_client(
-    client: &Client,
-    publish: &watch::Sender<Map>,
-    metrics: &Metrics,
-) -> Result<Infallible, Error> {
-    loop {
-        let map = client.map().await?;
-        for rivals in map.rivals().filter(|r| publish.borrow().rivals().all(|known| known != *r)) {
-            error!("section {:?} has two certified histories: tell the steward", rivals.prefix());
-        }
-        metrics.observe_client(&map, client.stats().await?);
-        publish.send_replace(map);
-        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

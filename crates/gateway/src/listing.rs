@@ -5,19 +5,17 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use maud::html;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sectionstore_client::{Entry, Error, Link};
 use serde_json::json;
 
 use crate::content::text;
-use crate::page;
+use crate::pages::{self, size};
+use crate::place::escape;
 
 /// What a listing holds at once: a page of entries, the index above it and some rendered rows.
 pub(crate) const HELD_BYTES: u64 = 1 << 20;
 /// Rows are sent together, up to this many.
 const ROWS_AT_ONCE: usize = 128;
-/// All but the unreserved characters of RFC 3986.
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 #[derive(Clone, Copy)]
 pub(crate) enum Format {
@@ -49,7 +47,7 @@ pub(crate) async fn render(
     // Without a final slash, a browser resolves links against the folder's parent.
     let base = match path.rsplit('/').next().unwrap_or_default() {
         "" => String::new(),
-        name => format!("{}/", utf8_percent_encode(name, ESCAPED)),
+        name => format!("{}/", escape(name)),
     };
     let (top, bottom) = match format {
         Format::Html => (html_top(path, &base), "</table>\n"),
@@ -69,17 +67,23 @@ pub(crate) async fn render(
 fn html_top(path: &str, base: &str) -> String {
     let inner = path.split_once('/').map_or("", |(_, inner)| inner);
     let top = html! {
-        (page::top(&format!("/{inner}")))
-        @if !inner.is_empty() { p { a href={ (base) "../" } { "Up one folder" } } }
+        (pages::top(&format!("/{inner}")))
+        @if !inner.is_empty() { nav { a href={ (base) "../" } { "← Up one folder" } } }
+        h1 { "/" (inner) }
     };
-    top.into_string() + "<table><tr><th>Name</th><th>Bytes</th></tr>\n"
+    top.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }
 
 fn html_row(Entry { name, link }: &Entry, base: &str) -> String {
     let slash = if matches!(link, Link::Folder(_)) { "/" } else { "" };
-    let href = format!("{base}{}{slash}", utf8_percent_encode(name, ESCAPED));
-    html! { tr { td { a href=(href) { (name) (slash) } } td { (link.bytes()) } } "\n" }
-        .into_string()
+    let href = format!("{base}{}{slash}", escape(name));
+    let row = html! {
+        tr {
+            td .name { a href=(href) { (name) (slash) } } td .n { (size(link.bytes())) }
+            td .n { small { a href={ "/copies?link=" (link) } rel="nofollow" { "copies" } } }
+        }
+    };
+    row.into_string() + "\n"
 }
 
 fn json_row(Entry { name, link }: &Entry) -> serde_json::Value {

@@ -10,7 +10,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use sectionstore_client::Stats;
-use sectionstore_protocol::map::Map;
+
+use crate::health::{Condition, Health};
+use crate::waits::Waits;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -32,7 +34,14 @@ pub(crate) struct Metrics {
     pub merges: Counter,
     pub cache_bytes: Gauge,
     pub buffer_bytes: Gauge,
-    sections: Gauge,
+    pub deny_mistakes: Gauge,
+    pub recent_reads: Waits,
+    reads: Histogram,
+    sections: Family<[(&'static str, &'static str); 1], Gauge>,
+    members: Gauge,
+    silent: Gauge,
+    wanted: Gauge,
+    short: Gauge,
     forks: Gauge,
     messages: Counter,
     corrections: Counter,
@@ -45,11 +54,18 @@ impl Metrics {
         let mut registry = Registry::with_prefix("sectionstore");
         let r = &mut registry;
         // From 1 ms to 33 s.
-        let waits: Family<_, _> =
-            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16)));
+        let seconds = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
+        let (waits, reads) = (Family::<_, _>::new_with_constructor(seconds), seconds());
+        r.register(
+            "read_seconds",
+            "Time until a file's last byte, or its first 4 MiB",
+            reads.clone(),
+        );
         r.register("headers_seconds", "Time until a response's headers", waits.clone());
         Self {
             waits,
+            reads,
+            recent_reads: Waits::default(),
             requests: add(r, "requests", "Requests answered"),
             served_bytes: add(r, "served_bytes", "Bytes of files and listings sent"),
             fetched_bytes: add(r, "fetched_bytes", "Verified bytes read from the network"),
@@ -60,7 +76,12 @@ impl Metrics {
             merges: add(r, "cache_merges", "Chunk reads that joined another reader's"),
             cache_bytes: add(r, "cache_bytes", "Bytes in the cache"),
             buffer_bytes: add(r, "buffer_bytes", "Bytes reserved for responses under way"),
-            sections: add(r, "sections", "Sections in the verified map"),
+            deny_mistakes: add(r, "deny_list_mistakes", "Faults of the deny list as last read"),
+            sections: add(r, "sections", "Sections in the verified map, by their condition"),
+            members: add(r, "members", "Nodes in the verified map"),
+            silent: add(r, "silent_members", "Members that did not answer when last asked"),
+            wanted: add(r, "wanted_copies", "Copies that members say they have yet to fetch"),
+            short: add(r, "short_copies", "Those of them whose chunks have fewer than five"),
             forks: add(r, "forks", "Pairs of certified rival entries seen: alert above zero"),
             messages: add(r, "messages", "Requests sent to nodes"),
             corrections: add(r, "corrections", "Proofs received from nodes"),
@@ -75,9 +96,26 @@ impl Metrics {
         self.waits.get_or_create(&answer).observe(wait.as_secs_f64());
     }
 
-    pub fn observe_client(&self, map: &Map, stats: Stats) {
-        self.sections.set(map.anchors().len() as i64);
-        self.forks.set(map.rivals().count() as i64);
+    /// None is a read that has failed.
+    pub fn observe_read(&self, wait: Option<Duration>) {
+        wait.inspect(|wait| self.reads.observe(wait.as_secs_f64()));
+        self.recent_reads.push(wait);
+    }
+
+    pub fn observe_health(&self, health: &Health) {
+        let set = |gauge: &Gauge, to: u64| gauge.set(to.try_into().unwrap_or(i64::MAX));
+        for condition in Condition::ALL {
+            let gauge = self.sections.get_or_create(&[("condition", condition.name())]);
+            set(&gauge, health.count(condition) as u64);
+        }
+        set(&self.members, health.total.members as u64);
+        set(&self.silent, health.total.silent as u64);
+        set(&self.wanted, health.total.wanted);
+        set(&self.short, health.total.short);
+        set(&self.forks, health.map.rivals().count() as u64);
+    }
+
+    pub fn observe_client(&self, stats: Stats) {
         let raise = |counter: &Counter, to: u64| counter.inc_by(to - counter.get());
         raise(&self.messages, stats.messages);
         raise(&self.corrections, stats.corrections);

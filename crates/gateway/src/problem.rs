@@ -18,6 +18,10 @@ pub(crate) enum Problem {
     Range(u64),
     #[error("uploads need this gateway's token, in the header \"Authorization: Bearer TOKEN\"")]
     Token,
+    #[error("a section's prefix is made of 0 and 1")]
+    Prefix,
+    #[error("this gateway's operator has taken this record down")]
+    Denied,
     #[error("this gateway takes no uploads")]
     ReadOnly,
     #[error("the gateway is at its capacity: try again shortly")]
@@ -27,15 +31,16 @@ pub(crate) enum Problem {
 }
 
 impl Problem {
-    fn status(&self) -> StatusCode {
+    pub fn status(&self) -> StatusCode {
         match self {
-            Self::Link(_) | Self::Client(Error::Flawed(..) | Error::Input(_)) => {
+            Self::Link(_) | Self::Prefix | Self::Client(Error::Flawed(..) | Error::Input(_)) => {
                 StatusCode::BAD_REQUEST
             }
             Self::Client(Error::NotFound(_) | Error::NoSuchPath(_) | Error::Foreign) => {
                 StatusCode::NOT_FOUND
             }
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,
+            Self::Denied => StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS,
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
             Self::Client(_) | Self::Busy | Self::Late => StatusCode::SERVICE_UNAVAILABLE,

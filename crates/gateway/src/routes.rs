@@ -10,33 +10,41 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use sectionstore_client::Source;
-use sectionstore_protocol::map::Map;
-use tokio::sync::watch;
+use sectionstore_client::{Reader, Source};
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
+use crate::Config;
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::content::{self, Content};
 use crate::metrics::{self, Metrics};
-use crate::page;
+use crate::monitor::Monitor;
+use crate::pages::Pages;
 use crate::problem::Problem;
 use crate::upload::Uploader;
 
 const NO_ROUTE: (StatusCode, &str) = (StatusCode::NOT_FOUND, "not found: records are at /a/LINK\n");
 
+/// The parts of a gateway that its routes share.
+#[derive(Clone)]
+pub(crate) struct Shared {
+    pub monitor: Arc<Monitor>,
+    pub budget: Arc<Budget>,
+    pub metrics: Arc<Metrics>,
+}
+
 pub(crate) fn router(
     source: Arc<dyn Source>,
     uploader: Option<Uploader>,
-    cache_mib: usize,
-    budget: Arc<Budget>,
-    map: watch::Receiver<Map>,
-    metrics: Arc<Metrics>,
+    config: &Config,
+    Shared { monitor, budget, metrics }: Shared,
 ) -> Router {
-    let cache = Arc::new(Cache::new(source, cache_mib, metrics.clone()));
-    let content = Arc::new(Content::new(cache, budget.clone(), metrics.clone()));
-    Router::new()
-        .route("/", get(page::get).with_state(map))
+    let cache = Arc::new(Cache::new(source, config.cache_mib, metrics.clone()));
+    let (deny, collection) = (config.deny.clone(), config.collection.clone());
+    let content =
+        Arc::new(Content::new(cache.clone(), deny.clone(), budget.clone(), metrics.clone()));
+    Pages { monitor, metrics: metrics.clone(), reader: Reader::new(cache), deny, collection }
+        .router()
         .route("/a/{*path}", get(content::get).with_state(content))
         .route("/upload", post(upload).with_state((uploader.map(Arc::new), metrics.clone())))
         .route("/metrics", get(report).with_state((budget, metrics.clone())))

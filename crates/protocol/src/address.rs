@@ -167,6 +167,17 @@ impl fmt::Display for Prefix {
     }
 }
 
+impl std::str::FromStr for Prefix {
+    type Err = &'static str;
+
+    fn from_str(bits: &str) -> Result<Self, Self::Err> {
+        bits.chars().try_fold(Self::ROOT, |prefix, bit| {
+            let bit = bit.to_digit(2).ok_or("a prefix is made of 0 and 1")?;
+            Ok(prefix.children().ok_or("prefix too long")?[bit as usize])
+        })
+    }
+}
+
 impl fmt::Debug for Prefix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "/{self}")

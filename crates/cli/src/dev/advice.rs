@@ -5,7 +5,7 @@ use sectionstore_protocol::network::HOLDERS;
 use super::roster::{Home, Roster};
 use crate::console::{program, quoted};
 
-/// `saved` is the link of the file that the gateways have saved.
+/// `saved` is the link of the sample collection.
 pub fn what_next(home: &Home, roster: &Roster, saved: Option<String>, detached: bool) -> String {
     let (program, file) = (program(), quoted(&home.roster()));
     let mut lines = Vec::new();
@@ -15,7 +15,9 @@ pub fn what_next(home: &Home, roster: &Roster, saved: Option<String>, detached: 
     }
     let url = roster.gateways.first().map(|gateway| &gateway.url);
     if let Some((url, link)) = url.zip(saved) {
-        lines.push(format!("\nIn a browser:\n  {url}/\n  {url}/a/{link}"));
+        lines.push(format!(
+            "\nThe network, live:\n  {url}/\nA sample collection:\n  {url}/a/{link}/"
+        ));
     }
     lines.extend([
         format!("\nIn {} terminal:", if detached { "this" } else { "another" }),

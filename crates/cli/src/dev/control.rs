@@ -21,8 +21,8 @@ const SOCKET: &str = "dev.sock";
 pub enum Request {
     /// Gives all nodes.
     List,
-    /// Starts the gateways.
-    Open,
+    /// Starts the gateways, whose pages show this link.
+    Open { collection: Option<String> },
     /// Starts new nodes, and gives them.
     Add { count: usize, zone: Option<Zone> },
     /// Starts these nodes again, and gives them.

@@ -106,7 +106,9 @@ impl Keeper {
         let known = self.roster.nodes.len();
         match request {
             Request::List | Request::Down => Ok(self.roster.nodes.clone()),
-            Request::Open => self.start_gateways().map(|()| Vec::new()),
+            Request::Open { collection } => {
+                self.start_gateways(collection.as_deref()).map(|()| Vec::new())
+            }
             Request::Add { count, zone } => {
                 self.start_nodes(&Vec::from_iter(known..known + count), zone)
             }
@@ -157,7 +159,7 @@ impl Keeper {
     }
 
     /// The keeper binds each port and hands the socket over, so no other network can take it.
-    fn start_gateways(&mut self) -> Result<()> {
+    fn start_gateways(&mut self, collection: Option<&str>) -> Result<()> {
         ensure!(self.roster.gateways.is_empty(), "the gateways have been started already");
         self.save()?;
         for index in 0..self.roster.settings.gateways {
@@ -170,6 +172,7 @@ impl Keeper {
             let mut command = process::command(&self.program, &log)?;
             command.args(["gateway", "--listen-on-stdin"]).stdin(OwnedFd::from(listener));
             command.args(self.roster.settings.cache_mib.map(|mib| format!("--cache-mib={mib}")));
+            command.args(collection.map(|link| format!("--collection={link}")));
             command.arg("--map-dir").arg(&dir);
             for word in ["--ticket", "--grant", "--token"] {
                 command.arg(word).arg(self.home.roster());

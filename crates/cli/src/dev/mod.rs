@@ -9,6 +9,7 @@ mod keeper;
 mod process;
 mod ready;
 mod roster;
+mod sample;
 mod up;
 
 use std::path::PathBuf;

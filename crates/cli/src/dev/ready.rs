@@ -104,26 +104,26 @@ fn check(process: &Process) -> Result<()> {
     Ok(())
 }
 
-/// Waits until every gateway has saved a small file. Gives its link, if there is a gateway.
-pub async fn gateways(home: &Home) -> Result<Option<String>> {
-    let (mut link, deadline) = (None, Instant::now() + STALL);
+/// Waits until every gateway has saved a small file.
+pub async fn gateways(home: &Home) -> Result<()> {
+    let deadline = Instant::now() + STALL;
     for index in 0..Roster::load(home)?.gateways.len() {
-        link = loop {
+        loop {
             let roster = Roster::load(home)?;
             let gateway = &roster.gateways[index];
             check(&gateway.process).context("a gateway has failed")?;
             match timeout(STALL, upload(&gateway.url, &roster.token)).await {
-                Ok(Ok(link)) => break Some(link),
+                Ok(Ok(())) => break,
                 _ if Instant::now() < deadline => sleep(INTERVAL).await,
                 _ => bail!("a gateway takes no writes: see {}", gateway.process.log.display()),
             }
-        };
+        }
     }
-    Ok(link)
+    Ok(())
 }
 
 /// One fixed request to our own gateway is not worth an HTTP client in the binary.
-async fn upload(url: &str, token: &str) -> Result<String> {
+async fn upload(url: &str, token: &str) -> Result<()> {
     let host = url.trim_start_matches("http://");
     let request = format!(
         "POST /upload HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n\
@@ -133,7 +133,6 @@ async fn upload(url: &str, token: &str) -> Result<String> {
     let (mut stream, mut response) = (TcpStream::connect(host).await?, String::new());
     stream.write_all(request.as_bytes()).await?;
     stream.read_to_string(&mut response).await?;
-    let (_, body) = response.split_once("\r\n\r\n").context("no body")?;
-    let body: serde_json::Value = serde_json::from_str(body)?;
-    body["address"].as_str().map(str::to_owned).context("not saved")
+    ensure!(response.starts_with("HTTP/1.1 201"), "not saved");
+    Ok(())
 }

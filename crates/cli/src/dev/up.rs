@@ -13,7 +13,7 @@ use tokio::time::{Duration, sleep, timeout};
 
 use super::control::{self, Request};
 use super::roster::{Home, Roster, Settings, last_words, typed};
-use super::{POLL, Place, advice, process, ready};
+use super::{POLL, Place, advice, process, ready, sample};
 use crate::console::{Console, count, note};
 use crate::node::Limits;
 use crate::signals::{self, Interrupts};
@@ -153,10 +153,13 @@ impl Up {
         let mut nodes = control::ask(home, &Request::List).await?;
         ready::grow(home, &mut nodes, Roster::load(home)?.settings.nodes).await?;
         let sections = ready::settle(home, &nodes).await?;
-        // Only now, so that they start with a ticket that names many peers.
-        control::ask(home, &Request::Open).await?;
         let writable = sections.iter().all(|section| section.takes_writes());
-        let link = if writable { ready::gateways(home).await? } else { None };
+        let link = if writable { Some(sample::save(home).await?.to_string()) } else { None };
+        // Only now, so that they start with a ticket that names many peers.
+        control::ask(home, &Request::Open { collection: link.clone() }).await?;
+        if writable {
+            ready::gateways(home).await?;
+        }
 
         let roster = Roster::load(home)?;
         let urls: Vec<_> = roster.gateways.iter().map(|gateway| gateway.url.as_str()).collect();

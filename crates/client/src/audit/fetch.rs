@@ -59,6 +59,15 @@ pub(super) async fn entries(
     }
 }
 
+/// The last entry of `section` and some before it, newest first.
+pub(super) async fn latest(
+    nodes: &impl Nodes,
+    network: &Network,
+    section: &Section,
+) -> Result<Vec<Entry>, Fault> {
+    Ok(page(nodes, network, std::slice::from_ref(section), last_of(section, None)).await?.1)
+}
+
 fn last_of(section: &Section, ask_first: Option<PublicKey>) -> Wanted {
     Wanted { hash: section.head(), prefix: section.prefix(), ask_first }
 }

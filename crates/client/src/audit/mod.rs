@@ -5,6 +5,7 @@
 
 mod copies;
 mod fetch;
+pub mod glance;
 mod replay;
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Share;
+use super::{Share, Stats};
 use crate::chunk::{Chunk, Slice};
 use crate::io::{CallError, CallResult};
 use crate::wire::{self, Priority, Reply};
@@ -40,6 +40,8 @@ pub enum Request {
     Room,
     /// Which of these chunks, up to [`PAGE`], does the node have? Gives [`Response::Held`].
     Has { chunks: Vec<Address> },
+    /// What does the node have, and lack? Gives [`Response::Stock`].
+    Stock,
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -60,6 +62,8 @@ impl Request {
         match self {
             // These are tiny, and "not found" waits for them.
             Self::Compare { .. } | Self::Complain { .. } | Self::Room => Priority::Reader,
+            // A node that is slow to answer this is shown as silent.
+            Self::Stock => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } => Priority::Urgent,
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } => Priority::Spare,
@@ -100,6 +104,8 @@ pub enum Response {
     },
     /// One answer for each chunk, in the order of the question.
     Held(Vec<bool>),
+    /// The node's own word, which is only for people to look at.
+    Stock(Stats),
 }
 
 impl From<Response> for wire::Response {

@@ -236,6 +236,7 @@ impl Custody {
             }
             Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
             Request::Complain { holder, chunk } => self.hear(cx, from, holder, chunk)?,
+            Request::Stock => return Ok(Response::Stock(self.stats())),
             Request::Room => {}
             _ => return Err(Refusal::Nonsense),
         }

@@ -1,5 +1,8 @@
 //! The routes, over chunks in memory.
 
+mod deny;
+mod pages;
+
 use std::fs;
 
 use axum::Router;
@@ -9,7 +12,6 @@ use axum::response::Response;
 use futures_util::future::join_all;
 use sectionstore_client::Link;
 use sectionstore_client::testing::Memory;
-use sectionstore_protocol::history::{Change, Section};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,25 +28,23 @@ struct Site {
     memory: Arc<Memory>,
     router: Router,
     budget: Arc<Budget>,
-    map: watch::Sender<Map>,
+    monitor: Arc<Monitor>,
 }
 
 impl Site {
-    fn new(cache_mib: usize, buffer_mib: usize) -> Self {
-        let memory = Memory::new(CHUNK);
-        let uploader = Uploader::new(memory.publisher(), "secret", buffer_mib);
-        let (map, seen) = watch::channel(Map::new(&Cast::new(Params::default()).network));
-        let budget = Arc::new(Budget::new(buffer_mib));
-        let metrics = Arc::new(Metrics::new());
-        let router = routes::router(
-            memory.clone(),
-            Some(uploader),
-            cache_mib,
-            budget.clone(),
-            seen,
-            metrics,
-        );
-        Self { memory, router, budget, map }
+    async fn new(cache_mib: usize, buffer_mib: usize) -> Self {
+        Self::with(Config { cache_mib, buffer_mib, ..Config::default() }, Memory::new(CHUNK)).await
+    }
+
+    async fn with(config: Config, memory: Arc<Memory>) -> Self {
+        let uploader = Uploader::new(memory.publisher(), "secret", config.buffer_mib);
+        // It knows no node, and so reaches none.
+        let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
+        let (monitor, metrics) = (Arc::new(Monitor::new(client)), Arc::new(Metrics::new()));
+        let budget = Arc::new(Budget::new(config.buffer_mib));
+        let shared = Shared { monitor: monitor.clone(), budget: budget.clone(), metrics };
+        let router = routes::router(memory.clone(), Some(uploader), &config, shared);
+        Self { memory, router, budget, monitor }
     }
 
     /// Saves a file, and gives its path on the site.
@@ -100,7 +100,7 @@ async fn text(response: Response) -> String {
 
 #[tokio::test]
 async fn an_upload_needs_the_token_and_every_chunk_saved() {
-    let (site, bytes) = (Site::new(0, 64), random(5 * CHUNK + 1));
+    let (site, bytes) = (Site::new(0, 64).await, random(5 * CHUNK + 1));
     assert_eq!(site.ask("POST /upload", &[], &bytes).await.status(), 401);
     for wrong in ["Bearer secre", "Bearer ", "Basic secret", "secret"] {
         let refused = site.ask("POST /upload", &[("authorization", wrong)], &bytes).await;
@@ -123,7 +123,7 @@ async fn an_upload_needs_the_token_and_every_chunk_saved() {
 
 #[tokio::test]
 async fn ranges_and_validators() {
-    let (site, bytes) = (Site::new(0, 64), [PNG, &random(3 * CHUNK)].concat());
+    let (site, bytes) = (Site::new(0, 64).await, [PNG, &random(3 * CHUNK)].concat());
     let (path, len) = (site.save(&bytes).await, bytes.len());
     let head = site.ask(&format!("HEAD {path}"), &[], b"").await;
     assert_eq!(header(&head, "content-length"), len.to_string());
@@ -153,11 +153,11 @@ async fn ranges_and_validators() {
 
 #[tokio::test(start_paused = true)]
 async fn malformed_missing_and_unavailable_are_told_apart() {
-    let site = Site::new(8, 64);
+    let site = Site::new(8, 64).await;
     let path = site.save(b"record").await;
     assert_eq!(site.get(&path[..path.len() - 1], &[]).await.status(), 400);
     assert_eq!(site.get(&format!("{path}/inner"), &[]).await.status(), 404);
-    let missing = site.get(&Site::new(0, 1).save(b"elsewhere").await, &[]).await;
+    let missing = site.get(&Site::new(0, 1).await.save(b"elsewhere").await, &[]).await;
     assert!(missing.status() == 404 && header(&missing, "cache-control") == "no-store");
 
     site.memory.state().unavailable.insert(Address::of_chunk(b"record"));
@@ -174,7 +174,7 @@ async fn malformed_missing_and_unavailable_are_told_apart() {
 
 #[tokio::test]
 async fn a_failure_after_the_headers_cuts_the_connection_short() {
-    let (site, bytes) = (Site::new(0, 64), random(3 * CHUNK));
+    let (site, bytes) = (Site::new(0, 64).await, random(3 * CHUNK));
     let path = site.save(&bytes).await;
     site.memory.state().unavailable.insert(Address::of_chunk(&bytes[CHUNK..2 * CHUNK]));
     let answer =
@@ -189,13 +189,14 @@ async fn a_failure_after_the_headers_cuts_the_connection_short() {
 async fn an_uploader_that_does_not_wait_still_hears_the_refusal() {
     let head = format!("POST /upload HTTP/1.1\r\nHost: x\r\nContent-Length: {}\r\n\r\n", 16 * MIB);
     let answer =
-        rest(Site::new(0, 64).send(&[head.as_bytes(), &vec![0; 16 * MIB]].concat()).await).await;
+        rest(Site::new(0, 64).await.send(&[head.as_bytes(), &vec![0; 16 * MIB]].concat()).await)
+            .await;
     assert!(answer.starts_with(b"HTTP/1.1 401"));
 }
 
 #[tokio::test]
 async fn folders_are_listed_and_their_files_typed_by_name() {
-    let (site, dir) = (Site::new(0, 64), tempfile::tempdir().unwrap());
+    let (site, dir) = (Site::new(0, 64).await, tempfile::tempdir().unwrap());
     fs::create_dir(dir.path().join("sub folder")).unwrap();
     fs::write(dir.path().join("sub folder/<b>:?#.svg"), "<svg/>").unwrap();
     fs::write(dir.path().join("notes"), "plain words").unwrap();
@@ -226,7 +227,7 @@ async fn folders_are_listed_and_their_files_typed_by_name() {
 #[tokio::test(start_paused = true)]
 async fn readers_share_a_fetch_and_without_a_cache_nothing_is_kept() {
     for (cache_mib, reads) in [(0, 4), (1, 2)] {
-        let (site, bytes) = (Site::new(cache_mib, 1024), random(2 * CHUNK));
+        let (site, bytes) = (Site::new(cache_mib, 1024).await, random(2 * CHUNK));
         let path = site.save(&bytes).await;
         site.memory.state().delay = Duration::from_millis(100);
         let read = async || assert!(body(site.get(&path, &[]).await).await == bytes);
@@ -242,7 +243,7 @@ async fn readers_share_a_fetch_and_without_a_cache_nothing_is_kept() {
 
 #[tokio::test]
 async fn a_crawler_does_not_flush_the_cache() {
-    let site = Site::new(2, 64);
+    let site = Site::new(2, 64).await;
     let read = async |len| body(site.get(&site.save(&random(len)).await, &[]).await).await;
     let popular = || (0..10).map(|number| read(CHUNK - number));
     for reading in popular().chain(popular()).chain((10..500).map(|number| read(CHUNK - number))) {
@@ -255,7 +256,7 @@ async fn a_crawler_does_not_flush_the_cache() {
 
 #[tokio::test(start_paused = true)]
 async fn stalled_readers_hold_a_bounded_share_and_then_others_are_refused() {
-    let site = Site::new(0, 9);
+    let site = Site::new(0, 9).await;
     let path = site.save(&random(12 * MIB)).await;
     let stalled = [site.get(&path, &[]).await, site.get(&path, &[]).await];
     assert!(stalled.iter().all(|response| response.status() == 200));
@@ -274,7 +275,7 @@ async fn stalled_readers_hold_a_bounded_share_and_then_others_are_refused() {
 
 #[tokio::test]
 async fn a_stalled_reader_is_cut_off_when_another_needs_its_room() {
-    let (site, len) = (Site::new(0, 4), 64 * MIB);
+    let (site, len) = (Site::new(0, 4).await, 64 * MIB);
     let path = site.save(&vec![7; len]).await;
     let mut stalled = site.send(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await;
     stalled.read_u8().await.unwrap();
@@ -288,25 +289,8 @@ async fn a_stalled_reader_is_cut_off_when_another_needs_its_room() {
 }
 
 #[tokio::test]
-async fn the_page_shows_sections_and_a_fork() {
-    let (site, mut cast) = (Site::new(0, 1), Cast::new(Params::default()));
-    let genesis = Section::genesis(&cast.network);
-    let (_, grown) = cast.grow(&genesis, 1..3);
-    site.map.send_modify(|map| map.adopt(&grown).unwrap());
-    let page = text(site.get("/", &[]).await).await;
-    assert!(page.contains("Nodes: 3.") && !page.contains("Fork alarm"), "{page}");
-
-    let (_, rival) = cast.decide(&cast.decide(&genesis, Change::empty()).1[0], Change::empty());
-    site.map.send_modify(|map| assert!(map.adopt(&rival[0]).is_err()));
-    assert!(text(site.get("/", &[]).await).await.contains("Fork alarm"));
-    assert_eq!(site.get("/healthz", &[]).await.status(), 200);
-}
-
-/// Only Linux gives loopback more than one address.
-#[cfg(target_os = "linux")]
-#[tokio::test]
 async fn one_source_that_holds_every_connection_shuts_nobody_out() {
-    let site = Site::new(1, 1);
+    let site = Site::new(1, 1).await;
     let gateway = site.send(b"").await.peer_addr().unwrap();
     let mut silent = Vec::new();
     for _ in 0..100 {

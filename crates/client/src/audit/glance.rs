@@ -1,0 +1,54 @@
+//! Quick looks for someone who is waiting. Unlike an audit, they take a node's word for its copies,
+//! and give None for one that does not answer in a few seconds.
+
+use std::time::Duration;
+
+use sectionstore_protocol::custody::{Request, Response, Stats};
+use sectionstore_protocol::history::{Entry, Section};
+use sectionstore_protocol::{Address, PublicKey, wire};
+use tokio::time::timeout;
+
+use super::{Nodes, fetch};
+use crate::Client;
+
+/// A handshake and a call on a home link, each with a lost packet or two.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// What a member has and lacks.
+pub async fn stock(client: &Client, section: &Section, member: PublicKey) -> Option<Stats> {
+    let Response::Stock(stats) = ask(client, section, member, Request::Stock).await? else {
+        return None;
+    };
+    Some(stats)
+}
+
+/// Whether a member has `chunk`.
+pub async fn has(
+    client: &Client,
+    section: &Section,
+    member: PublicKey,
+    chunk: Address,
+) -> Option<bool> {
+    let request = Request::Has { chunks: vec![chunk] };
+    let Response::Held(held) = ask(client, section, member, request).await? else { return None };
+    held.first().copied()
+}
+
+/// The latest entries of a section, newest first. They are verified.
+pub async fn history(client: &Client, section: &Section) -> Option<Vec<Entry>> {
+    if section.generation == 0 {
+        return Some(Vec::new());
+    }
+    timeout(PATIENCE, fetch::latest(client, client.network(), section)).await.ok()?.ok()
+}
+
+async fn ask(
+    client: &Client,
+    section: &Section,
+    member: PublicKey,
+    request: Request,
+) -> Option<Response> {
+    let answer = timeout(PATIENCE, client.ask(section, member, request.into())).await.ok()??;
+    let wire::Response::Custody(response) = answer else { return None };
+    Some(response)
+}

@@ -1,0 +1,153 @@
+//! What the operator has taken down. `docs/http.md` describes the list.
+//!
+//! The same bytes can be reached in many ways: by their own link, through any folder, or as a link
+//! to one of their chunks. So each line is followed down to all of its chunks, and whatever starts
+//! with one of those is refused. That needs the network, so until then a line holds as it is written.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{RwLock, RwLockReadGuard};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use sectionstore_client::{Error, Link, Reader};
+use sectionstore_protocol::Address;
+use tokio::time::sleep;
+use tracing::{error, info, warn};
+
+use crate::metrics::Metrics;
+use crate::place::Place;
+use crate::problem::Problem;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Before a line that could not be followed is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(30);
+const FOLLOWED_AT_ONCE: usize = 8;
+
+/// A deny list and its file. The default denies nothing.
+#[derive(Default)]
+pub struct DenyList {
+    file: Option<PathBuf>,
+    denied: RwLock<Denied>,
+}
+
+#[derive(Default)]
+struct Denied {
+    followed: HashMap<Place, BTreeSet<Address>>,
+    unfollowed: HashSet<Place>,
+    /// Those of the followed lines, and those that the others name outright.
+    chunks: HashSet<Address>,
+}
+
+impl DenyList {
+    /// Reads the list in `file`, all of which must make sense.
+    pub fn open(file: PathBuf) -> io::Result<Self> {
+        let (lines, mut mistakes) = read(&file);
+        let list = Self { file: Some(file), ..Self::default() };
+        list.change(|denied| denied.replace(lines, false));
+        mistakes.pop().map_or(Ok(list), |mistake| Err(io::Error::other(mistake)))
+    }
+
+    /// The link that `place` leads to, unless it is denied.
+    pub(crate) async fn resolve(&self, place: &Place, reader: &Reader) -> Result<Link, Problem> {
+        let link = reader.resolve(&place.root, &place.path).await;
+        let denied = self.denied();
+        let is_denied = |link: &Link| link.top().iter().any(|chunk| denied.chunks.contains(chunk));
+        if is_denied(&place.root)
+            || link.as_ref().is_ok_and(is_denied)
+            || denied.unfollowed.iter().any(|line| line.covers(place))
+        {
+            return Err(Problem::Denied);
+        }
+        Ok(link?)
+    }
+
+    /// Takes up every change of the file.
+    pub(crate) async fn keep_current(&self, reader: Reader, metrics: &Metrics) -> Infallible {
+        let Some(file) = &self.file else { return std::future::pending().await };
+        // It may have changed since it was opened.
+        let mut seen = None;
+        loop {
+            tokio::select! {
+                never = self.follow(&reader) => return never,
+                () = async { while stamp(file).await == seen { sleep(LOOK_EVERY).await } } => {}
+            }
+            seen = stamp(file).await;
+            let file = file.clone();
+            let (lines, mistakes) = (tokio::task::spawn_blocking(move || read(&file)).await)
+                .expect("reading does not panic");
+            mistakes.iter().for_each(|mistake| error!("{mistake}; nothing is allowed again"));
+            metrics.deny_mistakes.set(mistakes.len() as i64);
+            // A typing mistake, or a file that has gone, must not bring anything back.
+            self.change(|denied| denied.replace(lines, !mistakes.is_empty()));
+            info!("the deny list has been read");
+        }
+    }
+
+    /// Finds the chunks of the lines that have none yet.
+    async fn follow(&self, reader: &Reader) -> Infallible {
+        let follow = async |line: Place| match chunks_of(&line, reader).await {
+            Ok(chunks) => self.change(|denied| {
+                denied.chunks.extend(&chunks);
+                denied.unfollowed.remove(&line);
+                denied.followed.insert(line, chunks);
+            }),
+            Err(cause) => warn!("cannot yet follow the denied {}: {cause}", line.url()),
+        };
+        loop {
+            let lines = self.denied().unfollowed.clone();
+            stream::iter(lines).for_each_concurrent(FOLLOWED_AT_ONCE, follow).await;
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    fn denied(&self) -> RwLockReadGuard<'_, Denied> {
+        self.denied.read().expect("nothing panics under this lock")
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Denied)) {
+        change(&mut self.denied.write().expect("nothing panics under this lock"));
+    }
+}
+
+impl Denied {
+    fn replace(&mut self, lines: HashSet<Place>, keep_old: bool) {
+        self.followed.retain(|line, _| keep_old || lines.contains(line));
+        self.unfollowed.retain(|_| keep_old);
+        self.unfollowed.extend(lines.into_iter().filter(|line| !self.followed.contains_key(line)));
+        let whole = self.unfollowed.iter().filter(|line| line.path.is_empty());
+        let tops = whole.flat_map(|line| line.root.top());
+        self.chunks = self.followed.values().flatten().chain(tops).copied().collect();
+    }
+}
+
+async fn chunks_of(line: &Place, reader: &Reader) -> Result<BTreeSet<Address>, Error> {
+    reader.chunks(&reader.resolve(&line.root, &line.path).await?).await
+}
+
+/// What changes when the file does.
+async fn stamp(file: &Path) -> Option<(std::time::SystemTime, u64)> {
+    let metadata = tokio::fs::metadata(file).await.ok()?;
+    Some((metadata.modified().ok()?, metadata.len()))
+}
+
+/// The lines that make sense, and what is wrong with the others.
+fn read(file: &Path) -> (HashSet<Place>, Vec<String>) {
+    let (mut lines, mut mistakes, name) = (HashSet::new(), Vec::new(), file.display());
+    let text = std::fs::read_to_string(file).unwrap_or_else(|cause| {
+        mistakes.push(format!("cannot read the deny list {name}: {cause}"));
+        String::new()
+    });
+    for (text, number) in text.lines().map(str::trim).zip(1..) {
+        if text.is_empty() || text.starts_with('#') {
+            continue;
+        }
+        match Place::pasted(text) {
+            Ok(line) => drop(lines.insert(line)),
+            Err(cause) => mistakes.push(format!("line {number} of {name}: {cause}")),
+        }
+    }
+    (lines, mistakes)
+}

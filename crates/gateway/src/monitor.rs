@@ -1,0 +1,172 @@
+//! How the network is doing, for the pages and the metrics. No read depends on it.
+//!
+//! The map is verified. All else is each member's own word, or its silence, as of the last time that
+//! it was asked. Asking costs volunteers a handshake, so there are two frugal rounds:
+//!
+//! - One elder of each section in turn, and all of them if one is silent. That finds a lost quorum
+//!   within a minute or two at any size.
+//! - All members, a section at a time and at a fixed rate. Troubled sections come up more often.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use sectionstore_client::audit::glance;
+use sectionstore_client::{Client, Error};
+use sectionstore_protocol::custody::Stats;
+use sectionstore_protocol::history::{Generation, Section};
+use sectionstore_protocol::map::{Anchor, Map};
+use sectionstore_protocol::{Prefix, PublicKey};
+use tokio::time::{Instant, sleep};
+use tracing::error;
+
+use crate::health::{Answers, Condition, Health};
+use crate::metrics::Metrics;
+
+const TICK: Duration = Duration::from_secs(1);
+const ELDERS_EVERY: Duration = Duration::from_secs(15);
+/// This goes through 25,000 members in under ten minutes, for about a tenth of a core.
+const EACH_MEMBER_TAKES: Duration = Duration::from_millis(20);
+/// The least time between two counts of a section: while someone has a page open, and otherwise.
+const COUNT_EVERY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+/// An open page asks for itself again well within this.
+const WATCHED_FOR: Duration = Duration::from_secs(10);
+/// How much more often a section is counted if it has changed or is not sound.
+const TROUBLE_WEIGHS: u32 = 10;
+/// Nearly all of the time goes on waiting for members that are gone.
+const SECTIONS_AT_ONCE: usize = 32;
+
+pub(crate) struct Monitor {
+    pub client: Client,
+    known: Mutex<Known>,
+}
+
+struct Known {
+    health: Arc<Health>,
+    answers: Answers,
+    /// When each section was last counted, and at which generation.
+    counted: BTreeMap<Prefix, (Instant, Generation)>,
+    watched_until: Instant,
+}
+
+impl Monitor {
+    pub fn new(client: Client) -> Self {
+        let known = Known {
+            health: Arc::new(Health::new(Map::new(client.network()), HashMap::new(), 0)),
+            answers: HashMap::new(),
+            counted: BTreeMap::new(),
+            watched_until: Instant::now(),
+        };
+        Self { client, known: Mutex::new(known) }
+    }
+
+    /// The latest picture, for someone who will want it kept fresh.
+    pub fn watch(&self) -> Arc<Health> {
+        let mut known = self.known();
+        known.watched_until = Instant::now() + WATCHED_FOR;
+        known.health.clone()
+    }
+
+    /// Ends only when the client does.
+    pub async fn run(&self, metrics: &Metrics) -> Result<Infallible, Error> {
+        let drawing = async {
+            loop {
+                metrics.observe_client(self.client.stats().await?);
+                metrics.observe_health(&self.draw(self.client.map().await?));
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            closed = drawing => closed,
+            () = self.call_the_roll() => unreachable!("the rounds never end"),
+            () = self.count_members() => unreachable!("the rounds never end"),
+        }
+    }
+
+    /// Makes a new picture from `map` and the answers so far, and logs each new fork.
+    pub fn draw(&self, map: Map) -> Arc<Health> {
+        let (before, answers) = {
+            let known = self.known();
+            (known.health.clone(), known.answers.clone())
+        };
+        for rivals in map.rivals().filter(|rivals| before.map.rivals().all(|old| old != *rivals)) {
+            error!("section /{} has two certified histories: tell the steward", rivals.prefix());
+        }
+        let health = Arc::new(Health::new(map, answers, before.most_wanted));
+        let mut known = self.known();
+        known.answers.retain(|key, _| health.members.contains(key));
+        known.counted.retain(|prefix, _| health.sections.contains_key(prefix));
+        known.health = health.clone();
+        health
+    }
+
+    async fn call_the_roll(&self) {
+        for turn in 0.. {
+            sleep(ELDERS_EVERY).await;
+            let health = self.known().health.clone();
+            let sections = health.map.anchors().values().filter_map(Anchor::section);
+            let call = |section| self.call_elders(section, turn, &health);
+            stream::iter(sections).for_each_concurrent(SECTIONS_AT_ONCE, call).await;
+        }
+    }
+
+    async fn call_elders(&self, section: &Section, turn: usize, health: &Health) {
+        let seats = &section.authority.seats;
+        if seats.iter().any(|seat| health.is_silent(&seat.key))
+            || !self.ask(section, seats[turn % seats.len()].key).await
+        {
+            join_all(seats.iter().map(|seat| self.ask(section, seat.key))).await;
+        }
+    }
+
+    async fn count_members(&self) {
+        let due = stream::unfold(Duration::ZERO, async |pause| {
+            sleep(pause).await;
+            let next = self.known().most_overdue();
+            let pause = next.as_ref().map_or(TICK, |s| EACH_MEMBER_TAKES * s.members.len() as u32);
+            Some((next, pause))
+        });
+        let count = async |section: Option<Section>| {
+            let Some(section) = section else { return };
+            let members = join_all(section.keys().into_iter().map(|key| self.ask(&section, key)));
+            // A failed lookup leaves the section as it was, with silent members.
+            drop(tokio::join!(members, self.client.locate(section.prefix().first())));
+        };
+        due.for_each_concurrent(SECTIONS_AT_ONCE, count).await;
+    }
+
+    /// Notes what `member` says, and tells whether it has answered.
+    async fn ask(&self, section: &Section, member: PublicKey) -> bool {
+        let answer: Option<Stats> = glance::stock(&self.client, section, member).await;
+        self.known().answers.insert(member, answer);
+        answer.is_some()
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Known {
+    /// The section to count now, if any, which is taken to be counted.
+    fn most_overdue(&mut self) -> Option<Section> {
+        let now = Instant::now();
+        let every = if now < self.watched_until { COUNT_EVERY.0 } else { COUNT_EVERY.1 };
+        let urgency = |section: &Section| {
+            let Some((at, generation)) = self.counted.get(&section.prefix()) else {
+                return Some(Duration::MAX);
+            };
+            let sound = self.health.sections[&section.prefix()].condition == Condition::Sound;
+            let calm = sound && *generation == section.generation;
+            (now >= *at + every).then(|| (now - *at) * if calm { 1 } else { TROUBLE_WEIGHS })
+        };
+        let sections = self.health.map.anchors().values().filter_map(Anchor::section);
+        let due = sections.filter_map(|section| Some((urgency(section)?, section)));
+        let section = due.max_by_key(|(urgency, _)| *urgency)?.1.clone();
+        self.counted.insert(section.prefix(), (now, section.generation));
+        Some(section)
+    }
+}

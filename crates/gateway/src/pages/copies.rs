@@ -1,0 +1,91 @@
+//! `GET /copies?link=LINK`: which nodes should have a record's chunks, and whether they say they do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Query, State};
+use axum::response::Response;
+use futures_util::future::join_all;
+use maud::{Markup, html};
+use sectionstore_client::audit::glance;
+use sectionstore_protocol::Address;
+use sectionstore_protocol::network::HOLDERS;
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use super::{Site, home, page, section_link, short, sign, size};
+use crate::health::{Condition, Health};
+use crate::place::Place;
+use crate::problem::Problem;
+
+/// Each costs seven calls. `sectionstore audit` goes through all of them.
+const CHUNKS_SHOWN: usize = 16;
+const FOUND_WITHIN: Duration = Duration::from_secs(15);
+
+#[derive(Deserialize)]
+pub(super) struct Asked {
+    link: String,
+}
+
+pub(super) async fn get(
+    State(site): State<Arc<Site>>,
+    Query(asked): Query<Asked>,
+) -> Result<Response, Problem> {
+    let (place, pages) = (Place::pasted(&asked.link)?, &site.pages);
+    let _turn = site.asking.try_acquire().map_err(|_| Problem::Busy)?;
+    let find = async {
+        let link = pages.deny.resolve(&place, &pages.reader).await?;
+        Ok::<_, Problem>((link.bytes(), pages.reader.some_chunks(&link, CHUNKS_SHOWN + 1).await?))
+    };
+    let (bytes, chunks) = timeout(FOUND_WITHIN, find).await.map_err(|_| Problem::Late)??;
+    let health = pages.monitor.watch();
+    let rows = join_all(chunks.iter().take(CHUNKS_SHOWN).map(|chunk| row(&site, &health, *chunk)));
+    let rows = rows.await;
+    let body = html! {
+        (home())
+        h1 { "Where the copies are" }
+        p { a href=(place.url()) { "Open the record" } " (" (size(bytes)) ")" }
+        table {
+            thead { tr { th { "Chunk" } th { "Copies" } th { "Holders" } th { "Spares" } } }
+            tbody #copies data-live { @for row in rows { (row) } }
+        }
+        p .legend {
+            (mark(Some(true), "has a copy")) (mark(Some(false), "has none")) (mark(None, "silent"))
+        }
+        p { small {
+            @if chunks.len() > CHUNKS_SHOWN { "These are " (CHUNKS_SHOWN) " of its chunks. " }
+            "This is the nodes' own word. " code { "sectionstore audit LINK" } " has them prove every copy."
+        } }
+    };
+    Ok(page("Where the copies are", body))
+}
+
+async fn row(site: &Site, health: &Health, chunk: Address) -> Markup {
+    let client = &site.pages.monitor.client;
+    let Some(section) = health.map.section(&chunk) else {
+        return html! { tr { td { (short(&chunk)) } td colspan="3" { "Its section has not been reached." } } };
+    };
+    let keepers = section.closest(&chunk, client.network().params().copies());
+    let held = join_all(keepers.iter().map(|(_, key)| glance::has(client, section, *key, chunk)));
+    let held = held.await;
+    let marks = keepers.iter().zip(&held).map(|((address, _), held)| mark(*held, short(address)));
+    let marks = Vec::from_iter(marks);
+    html! {
+        tr {
+            td { (short(&chunk)) br; small { "in " (section_link(section.prefix())) } }
+            td { (held.iter().filter(|held| **held == Some(true)).count()) " of " (keepers.len()) }
+            @for group in marks.chunks(HOLDERS) {
+                td { div .copies { @for mark in group { (mark) } } }
+            }
+        }
+    }
+}
+
+fn mark(held: Option<bool>, label: impl maud::Render) -> Markup {
+    let (condition, sign) = match held {
+        Some(true) => (Condition::Sound, "✓"),
+        Some(false) => (Condition::Short, sign(Condition::Short)),
+        None => (Condition::NoQuorum, sign(Condition::NoQuorum)),
+    };
+    html! { span class={ "badge " (condition.name()) } { i { (sign) } (label) } }
+}

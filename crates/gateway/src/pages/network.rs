@@ -1,0 +1,146 @@
+//! `GET /`: the whole network at a glance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::Response;
+use maud::{Markup, html};
+use sectionstore_protocol::Prefix;
+
+use super::{Site, atlas, badge, figure, number, page, section_link, size};
+use crate::health::{Condition, Health, Verdict};
+use crate::waits::Waits;
+
+/// The sections that are listed: the worst, and so all in a small network. The picture has the rest.
+const ROWS: usize = 32;
+
+pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
+    let health = site.pages.monitor.watch();
+    let body = html! {
+        h1 { "Sectionstore" }
+        p {
+            @if let Some(link) = &site.pages.collection {
+                a #collection href={ "/a/" (link) "/" } { "Open the collection" } ". "
+            }
+            "Every byte that this gateway sends is verified against its link."
+        }
+        div #alarms data-live { (alarms(&health)) }
+        dl #figures data-live { (figures(&health)) (reads(&site.pages.metrics.recent_reads)) }
+        div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
+        h2 { label for="link" { "Find a record" } }
+        form action="/copies" {
+            input #link name="link" required placeholder="link1…" autocomplete="off";
+            button { "Show its copies" }
+        }
+        h2 { "Sections" }
+        div #sections data-live { (table(&health)) }
+        p { small {
+            "Sections and members are verified. The rest is each member's own word, up to some \
+             minutes old in a large network. When a holder goes, a spare has its chunks already. \
+             Spares are made up after two minutes, as many nodes come back. " a href="/metrics" { "Metrics" }
+        } }
+    };
+    page("Sectionstore", body)
+}
+
+fn alarms(health: &Health) -> Markup {
+    let stopped = health.count(Condition::NoQuorum);
+    html! {
+        @for rivals in health.map.rivals() {
+            p role="alert" {
+                strong { "Fork alarm. " }
+                "Section " (section_link(rivals.prefix())) " has two certified histories: entry "
+                code { (rivals.accepted) } " and entry " code { (rivals.rival.header.hash()) }
+                ". Too many of its elders have lied. Tell the network's steward."
+            }
+        }
+        @if stopped > 0 {
+            p role="alert" {
+                strong { "No quorum. " } "In " (stopped) " of " (health.sections.len()) " sections \
+                too many elders are silent. Reads go on there, but writes wait until they are back."
+            }
+        }
+    }
+}
+
+fn figures(Health { sections, total, most_wanted, .. }: &Health) -> Markup {
+    let repair = html! {
+        @if total.wanted == 0 { "nothing to fetch" } @else {
+            "of " (number(most_wanted)) " copies still to fetch"
+            progress value=(most_wanted - total.wanted) max=(most_wanted) {}
+        }
+    };
+    let plural = if sections.len() == 1 { "" } else { "s" };
+    let members = format!("in {} section{plural}; {} silent", sections.len(), number(total.silent));
+    html! {
+        (figure("Nodes", number(total.members), members))
+        (figure("Stored", size(total.bytes), format!("in {} copies", number(total.copies))))
+        (figure("Short of five", number(total.short), "copies urgently missing"))
+        (figure("Repair", number(total.wanted), repair))
+    }
+}
+
+fn reads(waits: &Waits) -> Markup {
+    let show = |wait: Option<Duration>| match wait {
+        Some(wait) if wait < Duration::from_millis(10) => {
+            format!("{:.1}\u{a0}ms", wait.as_secs_f32() * 1e3)
+        }
+        Some(wait) => format!("{}\u{a0}ms", number(wait.as_millis())),
+        None => "failed".to_owned(),
+    };
+    let sorted = waits.sorted();
+    if sorted.is_empty() {
+        return figure("Slowest 1% of reads", "–", "no reads yet");
+    }
+    let at = |percent: usize| show(sorted[(sorted.len() * percent).div_ceil(100) - 1]);
+    figure(
+        "Slowest 1% of reads",
+        at(99),
+        format!("of the last {}; median {}", number(sorted.len()), at(50)),
+    )
+}
+
+fn legend(health: &Health) -> Markup {
+    html! {
+        p .legend {
+            @for condition in Condition::ALL.into_iter().rev() {
+                @let count = health.count(condition);
+                @if count > 0 { span { (badge(condition)) ": " (count) } }
+            }
+            @if atlas::shows_members(health) {
+                span { "Each dot is a node: large an elder, hollow a newcomer, red silent." }
+            } @else {
+                span { "Each tile is a section. Open one for its members and history." }
+            }
+        }
+    }
+}
+
+fn table(health: &Health) -> Markup {
+    let mut worst = Vec::from_iter(&health.sections);
+    worst.sort_by_key(|(_, verdict)| verdict.condition);
+    html! {
+        table {
+            tr {
+                th { "Section" } th { "Condition" } th .n { "Members" } th .n.wide { "Elders" }
+                th .n.wide { "Generation" } th .n.wide { "To fetch" }
+            }
+            @for (prefix, verdict) in worst.iter().take(ROWS) { (row(health, **prefix, verdict)) }
+        }
+        @if worst.len() > ROWS {
+            p { small { "The other " (worst.len() - ROWS) " are doing no worse, and are in the picture." } }
+        }
+    }
+}
+
+fn row(health: &Health, prefix: Prefix, Verdict { condition, tally }: &Verdict) -> Markup {
+    let anchor = &health.map.anchors()[&prefix];
+    html! {
+        tr {
+            td { (section_link(prefix)) } td { (badge(*condition)) } td .n { (tally.members) }
+            td .n.wide { (anchor.section().map_or(0, |section| section.authority.seats.len())) }
+            td .n.wide { (number(anchor.generation)) } td .n.wide { (number(tally.wanted)) }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! `GET /section/PREFIX`: one section's elders, members and latest history.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::response::Response;
+use maud::{Markup, html};
+use sectionstore_client::audit::glance;
+use sectionstore_protocol::history::{Batch, Change, Entry, Finding, Role, Section, Wish};
+use sectionstore_protocol::{Address, Network, Prefix};
+
+use super::{Site, badge, figure, home, number, page, section_link, short, size};
+use crate::health::Health;
+use crate::problem::Problem;
+
+const ENTRIES_SHOWN: usize = 30;
+/// The members of one change that are named.
+const NAMED: usize = 4;
+
+pub(super) async fn root(site: State<Arc<Site>>) -> Result<Response, Problem> {
+    get(site, Path(String::new())).await
+}
+
+pub(super) async fn get(
+    State(site): State<Arc<Site>>,
+    Path(prefix): Path<String>,
+) -> Result<Response, Problem> {
+    let prefix: Prefix = prefix.parse().map_err(|_| Problem::Prefix)?;
+    let health = site.pages.monitor.watch();
+    let body = match health.map.anchors().get(&prefix).map(|anchor| anchor.section()) {
+        Some(Some(section)) => html! {
+            (summary(&health, section))
+            h2 { "History" } (history(&site, section).await)
+            h2 { "Members" } (members(&health, section))
+        },
+        Some(None) => html! { p { "This section has not been reached yet." } },
+        None => html! {
+            p { "It has split or merged. Its addresses now belong to:" }
+            p .copies {
+                @for heir in health.sections.keys().filter(|heir| heir.overlaps(prefix)) {
+                    (section_link(*heir))
+                }
+            }
+        },
+    };
+    let title = format!("Section /{prefix}");
+    Ok(page(&title, html! { (home()) h1 { (title) } div #section data-live { (body) } }))
+}
+
+fn summary(health: &Health, section: &Section) -> Markup {
+    let verdict = &health.sections[&section.prefix()];
+    let (tally, seats) = (verdict.tally, &section.authority.seats);
+    let answering = seats.iter().filter(|seat| !health.is_silent(&seat.key)).count();
+    html! {
+        p {
+            (badge(verdict.condition))
+            @if section.sealed { ". It is sealed for a merge, and takes no writes until that is done." }
+            @else if !section.takes_writes() { ". It takes no writes until it has five adults." }
+            @else if section.pledge.is_some() { ". It is about to merge." }
+        }
+        dl {
+            (figure("Elders answering", format!("{answering} of {}", seats.len()),
+                format!("a quorum is {}", section.authority.quorum())))
+            (figure("Members", tally.members, format!("{} silent", tally.silent)))
+            (figure("Generation", number(section.generation), format!("entry {:.8}", section.head())))
+            (figure("Copies to fetch", number(tally.wanted), format!("{} urgently", number(tally.short))))
+        }
+    }
+}
+
+fn members(health: &Health, section: &Section) -> Markup {
+    let seats = &section.authority.seats;
+    let is_elder = |key| section.authority.index_of(key).is_some();
+    let mut members = Vec::from_iter(&section.members);
+    members.sort_by_key(|(_, member)| (!is_elder(&member.key), member.role != Role::Adult));
+    html! {
+        table {
+            tr {
+                th { "Node" } th { "Role" } th .n.wide { "Since" } th .n { "Copies" }
+                th .n.wide { "Size" } th .n { "To fetch" }
+            }
+            @for seat in seats.iter().filter(|seat| !section.is_present(seat)) {
+                tr { td { (short(&seat.address)) } td colspan="5" { "an elder that has gone" } }
+            }
+            @for (address, member) in members {
+                tr {
+                    td { (short(address)) }
+                    td {
+                        @if is_elder(&member.key) { "elder" }
+                        @else if member.role == Role::Adult { "adult" } @else { "newcomer" }
+                    }
+                    td .n.wide { (number(member.since)) }
+                    @match health.answers.get(&member.key) {
+                        Some(Some(stats)) => {
+                            td .n { (number(stats.chunks)) } td .n.wide { (size(stats.bytes)) }
+                            td .n { (number(stats.wanted)) }
+                        }
+                        Some(None) => td .n colspan="3" { strong { "silent" } },
+                        None => td .n colspan="3" { small { "not yet asked" } },
+                    }
+                }
+            }
+        }
+    }
+}
+
+async fn history(site: &Site, section: &Section) -> Markup {
+    let client = &site.pages.monitor.client;
+    let fetch = async {
+        let _turn = site.asking.try_acquire().map_err(drop)?;
+        let mut entries = glance::history(client, section).await.ok_or(())?;
+        entries.truncate(ENTRIES_SHOWN);
+        Ok::<_, ()>(Arc::new(entries))
+    };
+    let Ok(entries) = site.histories.get_or_insert_async(&section.head(), fetch).await else {
+        return html! { p { "No member has given the history just now." } };
+    };
+    html! {
+        table {
+            tr { th .n { "Entry" } th { "What the elders decided, newest first" } }
+            @for entry in entries.iter() {
+                tr { td .n { (number(entry.header().generation)) } td { (tell(client.network(), entry)) } }
+            }
+        }
+    }
+}
+
+fn tell(network: &Network, entry: &Entry) -> Markup {
+    html! {
+        @match &*entry.change {
+            Change::Batch(batch) if batch.changes() == 0 => "A roll call of the elders.",
+            Change::Batch(batch) => (tell_batch(network, batch)),
+            Change::Handover { ready } => { "Handed over to new elders, " (ready.len()) " in all." }
+            Change::Split { .. } => { "Split /" (entry.header().authority.prefix) " in two." }
+            Change::Pledge { .. } => "Pledged to merge.",
+            Change::Seal { .. } => "Sealed, to be absorbed.",
+            Change::Absorb { sealed, .. } => { "Absorbed /" (sealed.prefix()) "." }
+        }
+    }
+}
+
+fn tell_batch(network: &Network, batch: &Batch) -> Markup {
+    let joins = batch.joins.iter().map(|join| ("Admitted", join.invitation.address(network)));
+    let wishes = batch.petitions.iter().map(|petition| match petition.wish {
+        Wish::Promote => ("Promoted", petition.address),
+        Wish::Leave => ("Let go", petition.address),
+    });
+    let findings = batch.findings.iter().filter_map(|finding| match *finding {
+        Finding::Unreachable(address) => Some(("Removed the silent", address)),
+        Finding::Refuses(address) => Some(("Demoted", address)),
+        Finding::Unfit(address) => Some(("Passed over for a seat", address)),
+        _ => None,
+    });
+    let mut deeds: Vec<(&str, Address)> = joins.chain(wishes).chain(findings).collect();
+    deeds.sort_by_key(|(deed, _)| *deed);
+    html! {
+        @for same in deeds.chunk_by(|a, b| a.0 == b.0) {
+            (same[0].0)
+            @for (_, address) in same.iter().take(NAMED) { " " (short(address)) }
+            @if same.len() > NAMED { " and " (same.len() - NAMED) " more" }
+            ". "
+        }
+        @if !batch.bans.is_empty() { "Banned " (batch.bans.len()) " for voting twice." }
+    }
+}
