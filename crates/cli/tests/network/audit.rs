@@ -12,6 +12,7 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
     let network = start("--nodes 32 --elders 4 --split-at 7 --chunk-kib 4");
     let shell = Shell::of(&network);
     shell.write("scan", Vec::from_iter((0..30_000u32).flat_map(u32::to_le_bytes)));
+    let sample = network.census()?.chunks().len();
     let link = shell.run("put scan")?;
     let chunks = network.census()?.chunks();
     network.await_copies(&chunks, 7)?;
@@ -21,8 +22,7 @@ fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Resul
     assert_eq!(all["histories"]["splits"], sections - 1);
     assert_eq!((&all["sound"], &all["copies"]["chunks"]), (&json!(true), &json!(chunks.len())));
     assert_eq!(all["copies"]["missing_spares"], 0);
-    // The other chunk is the file that `dev` saved.
-    assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], chunks.len() - 1);
+    assert_eq!(shell.json(&format!("audit {link}"))?["copies"]["chunks"], chunks.len() - sample);
     Ok(())
 }
 
