@@ -207,6 +207,8 @@ pub enum Notice {
     Decided { entry: Entry, contacts: Vec<Contact> },
     /// To members: the sender has moved.
     Moved(Contact),
+    /// To elders: the sender will ask to leave once others have its chunks.
+    Leaving,
 }
 
 /// A holder's statement that it has a chunk on disk.

@@ -125,7 +125,7 @@ impl From<&Notice> for Kind {
             Notice::Consensus(_) => Self::Consensus,
             Notice::Report(_) => Self::Report,
             Notice::Ready(_) => Self::Ready,
-            Notice::Petition(_) => Self::Petition,
+            Notice::Petition(_) | Notice::Leaving => Self::Petition,
             Notice::Suspect(_) => Self::Suspect,
             Notice::Equivocation(_) => Self::Equivocation,
             Notice::Merge => Self::Merge,

@@ -84,6 +84,7 @@ impl Tally {
         let found = batch.findings.iter().map(|finding| match finding {
             Finding::Refuses(_) => "member: demoted",
             Finding::Unfit(_) => "member: ranked last",
+            Finding::Mended(_) => "vacancy: mended",
             _ => "member: removed",
         });
         granted.chain(found).for_each(|name| self.add(name, 1));

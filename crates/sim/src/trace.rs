@@ -68,7 +68,7 @@ pub fn describe(network: &Network, change: &Change, name: impl Fn(&Address) -> S
 }
 
 fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> Vec<String> {
-    use sectionstore_protocol::history::Finding::{Refuses, Unfit, Unreachable};
+    use sectionstore_protocol::history::Finding::{Mended, Refuses, Unfit, Unreachable};
 
     let joins =
         batch.joins.iter().map(|j| format!("admit {}", name(&j.invitation.address(network))));
@@ -81,6 +81,7 @@ fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> 
         Unreachable(address) => format!("remove {}", name(address)),
         Refuses(address) => format!("demote {}", name(address)),
         Unfit(address) => format!("rank last {}", name(address)),
+        Mended(address) => format!("mended after {}", name(address)),
         other => format!("{other:?}"),
     });
     joins.chain(petitions).chain(bans).chain(findings).collect()

@@ -1,57 +1,200 @@
-//! A node that is asked to leave first makes sure that its chunks are with nodes that stay.
+//! **The rule for leaving:** a node asks to be let go only once four adults that stay have each
+//! proved every chunk that it holds. There is no time limit: its owner can always just stop it.
 //!
-//! It says that it is leaving, so that its neighbours stand in for it, and only then asks them what
-//! they have. Of several that leave together, the later therefore know about the earlier. With
-//! spares, a node that leaves alone is done after one round of surveys. After a merge it starts
-//! again, as a side that has emptied had nobody to wait for.
+//! It says that it is leaving, so that its neighbours stand in for it, and from then on gives no
+//! member a proof. So of two that leave, the later cannot count on the earlier, and nobody deletes
+//! a copy on a leaver's word. If too few stay, the elders merge the section. Only the root cannot
+//! merge, and there it is enough that all who stay have the chunk.
+//!
+//! It takes writes until the chunks that it began with are safe. Then it *closes*: it takes no
+//! more, and sees to those that have come since.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use super::catalog::Catalog;
-use super::neighbours::Neighbours;
-use crate::Time;
-use crate::network::RECEIPTS;
+use super::catalog::{Catalog, Known};
+use super::messages::{Request, Response, said};
+use super::neighbours::{Neighbour, Neighbours};
+use super::shelf::{Shelf, Work};
+use super::sweep::Sweeper;
+use super::watch::sample;
+use crate::crypto::Nonces;
+use crate::io::{CallId, CallResult, Context};
+use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire;
+use crate::{Address, Peer, Prefix, Time};
 
-/// Its owner wants to go. If the others cannot take its chunks in this time, it goes all the same.
-const LONGEST: Duration = Duration::from_secs(600);
 /// How often it asks its neighbours how far they have got.
 const ASK_EVERY: Duration = Duration::from_secs(5);
+/// Chunks that are looked into at once. On home links that is 17 GB in about two minutes.
+const AT_ONCE: usize = 16;
+/// The most adults that are asked about one chunk in one attempt.
+const MOST_ASKED: usize = 3 * HOLDERS;
+/// A proof is a kilobyte. One that does not come is asked for again in a later attempt.
+const TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug)]
-pub enum Bequest {
-    Waiting { until: Time, ask_at: Time },
+/// One attempt to find enough copies of one chunk.
+#[derive(Debug)]
+struct Case {
+    len: u32,
+    /// Those who have not been asked yet, the closest last.
+    heirs: Vec<Peer>,
+    /// Proofs that are still needed, and how many of those have been asked for.
+    lacking: usize,
+    asked: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Open,
+    Closed,
     Done,
 }
 
+#[derive(Debug)]
+pub struct Bequest {
+    stage: Stage,
+    /// The chunks that must be safe before the next stage.
+    owed: BTreeSet<Address>,
+    safe: BTreeSet<Address>,
+    /// Those that are owed and worth an attempt now.
+    todo: Vec<Address>,
+    cases: BTreeMap<Address, Case>,
+    calls: BTreeMap<CallId, (Address, Range<u32>)>,
+    ask_at: Time,
+}
+
 impl Bequest {
-    pub fn new(now: Time) -> Self {
-        Self::Waiting { until: now + LONGEST, ask_at: now }
+    pub fn new(now: Time, catalog: &Catalog) -> Self {
+        let (safe, todo, cases, calls) = Default::default();
+        let owed = catalog.held().collect();
+        Self { stage: Stage::Open, owed, safe, todo, cases, calls, ask_at: now }
+    }
+
+    /// Whether the node must take no more chunks.
+    pub fn is_closed(&self) -> bool {
+        self.stage != Stage::Open
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.stage == Stage::Done
+    }
+
+    /// How many chunks it is waiting for.
+    pub fn owed(&self) -> u64 {
+        self.owed.len() as u64
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        if let Self::Waiting { ask_at, .. } = self { Some(*ask_at) } else { None }
+        (!self.is_done()).then_some(self.ask_at)
     }
 
     /// Whether it is time for another round of surveys.
     pub fn take_due(&mut self, now: Time) -> bool {
         let due = now.reached(self.poll_timeout());
-        if let (Self::Waiting { ask_at, .. }, true) = (self, due) {
-            *ask_at = now + ASK_EVERY;
+        if due {
+            self.ask_at = now + ASK_EVERY;
         }
         due
     }
 
-    /// Ends the wait once every chunk in the share has as many other copies as a saved write.
-    pub fn review(&mut self, now: Time, catalog: &Catalog, neighbours: &Neighbours) {
-        let Self::Waiting { until, .. } = *self else { return };
-        let takers = neighbours.flags(|n| n.close && n.takes_copies()).count_ones();
-        let staying = neighbours.flags(|n| n.heard && n.is_sound());
-        let share = neighbours.share();
-        let mut own =
-            catalog.under(share.prefix(), None).filter(|(a, k)| k.held && share.covers(a));
-        let needed = takers.min(RECEIPTS as u32);
-        if until <= now || own.all(|(_, known)| (known.claims & staying).count_ones() >= needed) {
-            *self = Self::Done;
+    /// The surveys have brought news, so each chunk that is owed gets another attempt.
+    pub fn plan(&mut self, catalog: &Catalog) {
+        self.owed.retain(|chunk| catalog.holds(chunk));
+        if self.todo.is_empty() {
+            self.todo.extend(&self.owed);
         }
+    }
+
+    /// Opens as many cases as the limit allows, and moves on if nothing is owed.
+    pub fn pump(
+        &mut self,
+        cx: &mut Context,
+        shelf: &Shelf,
+        (neighbours, sweeper): (&Neighbours, &Sweeper),
+        nonces: &mut Nonces,
+    ) {
+        while self.cases.len() < AT_ONCE
+            && let Some(chunk) = self.todo.pop()
+        {
+            let is_due = self.owed.contains(&chunk) && !self.cases.contains_key(&chunk);
+            let known = shelf.catalog.get(&chunk).filter(|_| is_due);
+            let case = known.and_then(|known| Case::new(cx, neighbours, sweeper, (&chunk, known)));
+            if let Some(case) = case {
+                self.pursue(cx, chunk, case, nonces);
+            }
+        }
+        if self.owed.is_empty() && !self.is_done() {
+            self.owed = shelf.catalog.held().filter(|chunk| !self.safe.contains(chunk)).collect();
+            let storing = shelf.jobs().any(|job| matches!(job.work, Work::Store(_)));
+            self.stage = if self.owed.is_empty() && !storing { Stage::Done } else { Stage::Closed };
+            if !self.owed.is_empty() {
+                self.ask_at = cx.now;
+            }
+        }
+    }
+
+    /// Asks for the proofs that are lacking, and keeps the case for as long as one is awaited.
+    fn pursue(&mut self, cx: &mut Context, chunk: Address, mut case: Case, nonces: &mut Nonces) {
+        while case.asked < case.lacking
+            && let Some(heir) = case.heirs.pop()
+        {
+            let range = sample(nonces, case.len);
+            let prove = Request::Prove { address: chunk, range: range.clone() };
+            let call = cx.out.call(heir, cx.section.mark(), prove.into(), TIMEOUT);
+            self.calls.insert(call, (chunk, range));
+            case.asked += 1;
+        }
+        if case.lacking == 0 {
+            self.owed.remove(&chunk);
+            self.safe.insert(chunk);
+        } else if case.asked > 0 {
+            self.cases.insert(chunk, case);
+        }
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.calls.contains_key(&id)
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        nonces: &mut Nonces,
+        (id, result): (CallId, CallResult),
+    ) {
+        let Some((chunk, range)) = self.calls.remove(&id) else { return };
+        let mut case = self.cases.remove(&chunk).expect("a case lasts as long as its calls");
+        case.asked -= 1;
+        if let Ok(wire::Response::Custody(Response::Proof(slice))) = said(result) {
+            case.lacking -= usize::from(slice.verify(chunk, &range).is_ok());
+        }
+        self.pursue(cx, chunk, case, nonces);
+    }
+}
+
+impl Case {
+    /// None if too few can have the chunk yet.
+    fn new(
+        cx: &Context,
+        neighbours: &Neighbours,
+        sweeper: &Sweeper,
+        (chunk, known): (&Address, &Known),
+    ) -> Option<Self> {
+        let leaves = |adult| neighbours.get(adult).is_some_and(|neighbour| neighbour.leaving);
+        let staying = cx.section.adults().filter(|(a, _)| **a != cx.address && !leaves(a));
+        let lacking = match cx.section.prefix() {
+            Prefix::ROOT => staying.take(RECEIPTS).count().max(1),
+            _ => RECEIPTS,
+        };
+        // Within the share, the surveys have shown who is worth asking.
+        let surveyed = neighbours.share().covers(chunk);
+        let may_have = |n: &Neighbour| n.is_sound() && (!surveyed || known.claims & n.flag != 0);
+        let is_heir = |adult: &Address| neighbours.get(adult).map_or(!surveyed, may_have);
+        let (_, mut heirs) = sweeper.closest(cx, chunk, usize::MAX, is_heir)?;
+        heirs.truncate(MOST_ASKED);
+        heirs.reverse();
+        (heirs.len() >= lacking).then_some(Self { len: known.len, heirs, lacking, asked: 0 })
     }
 }

@@ -65,6 +65,11 @@ impl Catalog {
         rest.take_while(move |(address, _)| prefix.covers(address))
     }
 
+    /// The chunks that are held.
+    pub fn held(&self) -> impl Iterator<Item = Address> {
+        self.chunks.iter().filter(|(_, known)| known.held).map(|(address, _)| *address)
+    }
+
     /// The chunks that are known and not held.
     pub fn missing(&self) -> impl Iterator<Item = (&Address, &Known)> {
         self.missing.iter().map(|address| (address, &self.chunks[address]))

@@ -35,8 +35,11 @@ const BRIEFEST: Duration = Duration::from_secs(5);
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// A source that has been asked for this long, and has delivered nothing, is barren.
 const BARREN_AFTER: Duration = Duration::from_secs(60);
-/// How long fetching pauses after the disk has failed to store.
+/// How long fetching pauses after the disk has failed to store. After that it tries one chunk.
 const DISK_REST: Duration = Duration::from_secs(30);
+/// A newcomer whose disk takes nothing stays one, as it would only displace a holder that works.
+/// Nothing waits for it, so its pauses grow, up to this many times as long.
+const LONGEST_DISK_REST: u32 = 10;
 
 /// Chunks that are equally pressing and have the same sources. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +66,8 @@ pub struct Shortfall {
     pub wanted: u64,
     /// Those of which it knows fewer than five copies.
     pub short: u64,
+    /// Those that it needs as a holder, has room for and can get.
+    pub owed: u64,
     /// Whether some cannot be stored.
     pub cramped: bool,
 }
@@ -83,6 +88,8 @@ pub struct Fetcher {
     barren: Flags,
     chunk_bytes: u64,
     paused_until: Option<Time>,
+    /// Pauses since the disk last stored a chunk.
+    pauses: u32,
 }
 
 impl Fetcher {
@@ -101,6 +108,7 @@ impl Fetcher {
             barren: 0,
             chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
+            pauses: 0,
         }
     }
 
@@ -135,10 +143,12 @@ impl Fetcher {
             let sources = known.claims & if copies > 0 { sound } else { answering };
             let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
             let copies = if is_rumour { 0 } else { copies };
+            let fits = self.len(known) <= room[usize::from(spare)];
+            self.shortfall.owed += u64::from(!spare && copies > 0 && fits);
             let can_wait = !known.fresh && (spare || unhurried && !short);
             if sources == 0 || can_wait && neighbours.is_reserved(chunk) {
                 continue;
-            } else if self.len(known) > room[usize::from(spare)] {
+            } else if !fits {
                 self.shortfall.cramped |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
                 self.queue.entry(Lot { spare, copies, sources }).or_default().push(*chunk);
@@ -209,8 +219,10 @@ impl Fetcher {
         let pressed = self.queue.keys().any(|lot| !lot.spare && lot.copies > 0);
         let lots = self.queue.keys().filter(|lot| !(lot.spare && pressed));
         let in_flight = self.transfers.len() + self.storing.len();
-        let affordable = |lot: &&Lot| {
-            in_flight < if lot.spare { self.max_transfers * 2 / 3 } else { self.max_transfers }
+        let affordable = |lot: &&Lot| match (self.pauses, lot.spare) {
+            (1.., _) => in_flight == 0,
+            (0, true) => in_flight < self.max_transfers * 2 / 3,
+            (0, false) => in_flight < self.max_transfers,
         };
         lots.filter(affordable).find_map(|lot| {
             let load = |source: &Address| {
@@ -274,10 +286,13 @@ impl Fetcher {
     }
 
     /// The disk has ended a store that [`Self::handle_reply`] gave it.
-    pub fn stored(&mut self, now: Time, chunk: &Address, durable: bool) {
+    pub fn stored(&mut self, now: Time, chunk: &Address, durable: bool, is_adult: bool) {
         self.storing.remove(chunk);
-        if !durable {
-            self.paused_until = Some(now + DISK_REST);
+        if durable {
+            self.pauses = 0;
+        } else if self.paused_until.is_none() {
+            self.pauses = LONGEST_DISK_REST.min(self.pauses + 1);
+            self.paused_until = Some(now + DISK_REST * if is_adult { 1 } else { self.pauses });
         }
     }
 }

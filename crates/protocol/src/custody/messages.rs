@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Share, Stats};
 use crate::chunk::{Chunk, Slice};
+use crate::history::Generation;
 use crate::io::{CallError, CallResult};
 use crate::wire::{self, Priority, Reply};
 use crate::{Address, Hash, Prefix};
@@ -23,6 +24,7 @@ pub enum Request {
     /// Gives [`Response::List`].
     List { prefix: Prefix, after: Option<Address> },
     /// A range of a chunk, as proof of a copy. Gives [`Response::Proof`] or [`Response::Missing`].
+    /// A node that is leaving refuses it to members.
     Prove { address: Address, range: Range<u32> },
     /// Digests of the node's chunks in `share` under `prefix`, and the caller's doubts about
     /// other members. Gives [`Response::Digests`].
@@ -42,6 +44,8 @@ pub enum Request {
     Has { chunks: Vec<Address> },
     /// What does the node have, and lack? Gives [`Response::Stock`].
     Stock,
+    /// When did the node last lack nothing as a holder? Gives [`Response::Complete`].
+    Complete,
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -61,7 +65,9 @@ impl Request {
     pub fn priority(&self) -> Priority {
         match self {
             // These are tiny, and "not found" waits for them.
-            Self::Compare { .. } | Self::Complain { .. } | Self::Room => Priority::Reader,
+            Self::Compare { .. } | Self::Complain { .. } | Self::Room | Self::Complete => {
+                Priority::Reader
+            }
             // A node that is slow to answer this is shown as silent.
             Self::Stock => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
@@ -106,6 +112,8 @@ pub enum Response {
     Held(Vec<bool>),
     /// The node's own word, which is only for people to look at.
     Stock(Stats),
+    /// In this generation, or never if it is 0.
+    Complete(Generation),
 }
 
 impl From<Response> for wire::Response {

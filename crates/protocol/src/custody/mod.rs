@@ -8,6 +8,7 @@
 //!   full and lacks the chunk. An extra copy is always safe, so this needs no agreement or quorum.
 //! - **Deleting.** Only an unwanted copy, and only once the five holders have proved theirs. They
 //!   are all closer, and XOR order has no cycles, so nodes cannot delete on each other's word.
+//! - **Leaving.** Only once four adults that stay have proved each chunk.
 //! - **Repair is level-triggered.** A node compares what it wants with what its neighbours have,
 //!   and pulls the difference. Events only make it look sooner.
 //!
@@ -18,10 +19,11 @@
 //! | `share`, `neighbours` | the rule for keeping, and who is usable |
 //! | `survey`, `watch`, `scrub` | what neighbours have; whether that is true; whether it is here |
 //! | `fetch`, `spread`, `sweep` | pulling; offering; the rule for deleting |
-//! | `bequest` | when a leaving node may go |
+//! | `bequest` | the rule for leaving |
 //! | `repair` | when each of those runs |
 //! | `inquiry` | an elder's test of an adult that is said not to store |
 //! | `strays` | an elder's test that a split leaves no chunk on the wrong side |
+//! | `mending` | an elder's test that a failed adult's chunks have five holders again |
 //!
 //! # A saved chunk is never "not found"
 //!
@@ -50,14 +52,18 @@
 //!
 //! 4. A split needs a quorum's word, and so an honest elder's, that each chunk on a possible anchor
 //!    in the other half has been anchored anew at four holders in its own. That is step 1 again.
-//! 5. Such an anchor is passed over only if it has failed: it has been removed or demoted, or it
-//!    has not got its chunks to their holders in eight minutes. A node that has not reconciled by
-//!    the split goes on asking it even then.
+//! 5. At most three such anchors are passed over, as failed holders, so one of a chunk's four is
+//!    not. A node that has not reconciled by the split goes on asking them even then.
+//!
+//! A leaver anchors its chunks anew before it goes. Where four holders have failed within one repair
+//! window, step 1 does not hold. The state [records](crate::history::Losses) those ranges, and
+//! nobody denies a chunk there.
 
 mod bequest;
 mod catalog;
 mod fetch;
 mod inquiry;
+mod mending;
 mod messages;
 mod neighbours;
 mod repair;
@@ -75,6 +81,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use inquiry::Inquiries;
+use mending::Mending;
 pub use messages::{Digest, Doubt, MAX_PROOF_BYTES, Need, PAGE, Request, Response};
 use repair::{Repair, Report};
 use serde::{Deserialize, Serialize};
@@ -85,7 +92,7 @@ use strays::Strays;
 
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
-use crate::history::Section;
+use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey, Time};
@@ -135,7 +142,10 @@ pub struct Custody {
     repair: Option<Box<Repair>>,
     inquiries: Inquiries,
     strays: Strays,
+    mending: Mending,
     leaving: bool,
+    /// Whether its chunks are safe with those who stay. This outlasts its membership.
+    bequeathed: bool,
     totals: Stats,
     wake: Option<Time>,
 }
@@ -151,7 +161,9 @@ impl Custody {
             repair: None,
             inquiries: Inquiries::default(),
             strays: Strays::default(),
+            mending: Mending::default(),
             leaving: false,
+            bequeathed: false,
             totals: Stats::default(),
             wake: None,
         }
@@ -168,11 +180,12 @@ impl Custody {
             });
             repair.handle_section(cx, shelf);
             if self.leaving {
-                repair.leave(cx.now);
+                repair.leave(cx.now, shelf);
             }
         }
         self.inquiries.handle_section(cx);
         self.strays.handle_section(cx);
+        self.mending.handle_section(cx);
         self.drive(cx);
     }
 
@@ -184,7 +197,16 @@ impl Custody {
         from: Origin,
         request: wire::Request,
     ) {
+        let is_closed = self.repair.as_ref().is_some_and(|repair| repair.is_closed());
         let (address, asks) = match request {
+            wire::Request::Write { .. } if is_closed => {
+                return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
+            }
+            wire::Request::Custody(Request::Prove { .. })
+                if self.leaving && cx.section.knows(&from.key) =>
+            {
+                return cx.out.reply(id, wire::Response::Refused(Refusal::NotResponsible));
+            }
             wire::Request::Read { address, range } => (address, Ask::Read(range)),
             wire::Request::Write { address, nonce, chunk } => {
                 (address, Ask::Receipt { nonce, chunk: chunk.map(Box::new) })
@@ -237,6 +259,7 @@ impl Custody {
             Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
             Request::Complain { holder, chunk } => self.hear(cx, from, holder, chunk)?,
             Request::Stock => return Ok(Response::Stock(self.stats())),
+            Request::Complete => return Ok(Response::Complete(self.complete())),
             Request::Room => {}
             _ => return Err(Refusal::Nonsense),
         }
@@ -259,6 +282,7 @@ impl Custody {
     pub fn awaits(&self, id: CallId) -> bool {
         self.inquiries.awaits(id)
             || self.strays.awaits(id)
+            || self.mending.awaits(id)
             || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
 
@@ -268,6 +292,8 @@ impl Custody {
             self.inquiries.handle_reply(cx, id, result);
         } else if self.strays.awaits(id) {
             self.strays.handle_reply(cx, &self.shelf.catalog, id, result);
+        } else if self.mending.awaits(id) {
+            self.mending.handle_reply(result);
         } else if let Some(repair) = &mut self.repair {
             match repair.handle_reply(cx, &mut self.shelf, id, result) {
                 Some(Report::Refuses { holder, chunk }) => self.complain(cx, holder, chunk),
@@ -368,13 +394,19 @@ impl Custody {
     /// The node's owner wants it to leave.
     pub fn leave(&mut self, cx: &mut Context) {
         self.leaving = true;
-        self.repair.iter_mut().for_each(|repair| repair.leave(cx.now));
+        self.repair.iter_mut().for_each(|repair| repair.leave(cx.now, &self.shelf));
         self.drive(cx);
     }
 
-    /// Whether a leaving node's chunks are safe with others, or have been waited for long enough.
+    /// Whether a leaving node's chunks are safe with others.
     pub fn may_leave(&self) -> bool {
-        self.repair.as_ref().is_none_or(|repair| repair.may_leave())
+        self.bequeathed || self.repair.is_none() && self.shelf.catalog.usage().0 == 0
+    }
+
+    /// How many chunks a leaving node is waiting for others to prove.
+    pub fn owed(&self) -> u64 {
+        let all = if self.may_leave() { 0 } else { self.shelf.catalog.usage().0 };
+        self.repair.as_ref().and_then(|repair| repair.owed()).unwrap_or(all)
     }
 
     /// The adults that this elder has itself found to answer but not store.
@@ -384,7 +416,16 @@ impl Custody {
 
     /// Whether a split is due, and this elder has itself found each half to have its chunks.
     pub fn is_gathered(&self) -> bool {
-        self.strays.are_gathered()
+        self.strays.are_gathered(|| self.mending.open())
+    }
+
+    /// The vacancies that this elder has itself found to be mended.
+    pub fn mended(&self) -> impl Iterator<Item = Address> {
+        self.mending.mended()
+    }
+
+    fn complete(&self) -> Generation {
+        self.repair.as_ref().map_or(0, |repair| repair.complete)
     }
 
     /// The counters.
@@ -399,6 +440,8 @@ impl Custody {
         self.inquiries.send_due(cx, &mut self.nonces);
         let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
         let strays = self.strays.drive(cx, &self.shelf.catalog);
-        self.wake = earliest([repair, strays, self.inquiries.poll_timeout()]);
+        let mending = self.mending.drive(cx, self.complete());
+        self.bequeathed |= self.repair.as_ref().is_some_and(|repair| repair.has_bequeathed());
+        self.wake = earliest([repair, strays, mending, self.inquiries.poll_timeout()]);
     }
 }

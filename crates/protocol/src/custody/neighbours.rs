@@ -37,11 +37,13 @@ pub struct Neighbour {
     pub silent_since: Option<Time>,
     /// Whether it has been caught with a claim that it could not prove, and has proved none since.
     pub failing: bool,
-    /// That claim, while it keeps it up.
+    /// A claim that it has not proved when asked, while it keeps it up.
     pub unproved: Option<Address>,
     /// Its own word, as is `leaving`.
     pub full: bool,
     pub leaving: bool,
+    /// When it last passed a challenge, or came into view.
+    pub proved_at: Time,
     doubted_at: Option<Time>,
 }
 
@@ -156,10 +158,8 @@ impl Neighbours {
         news
     }
 
-    /// The node is leaving. What the neighbours said before, they said without knowing that.
     pub fn leave(&mut self) {
         (self.leaving, self.stirred) = (true, true);
-        self.table.values_mut().for_each(|neighbour| neighbour.heard = false);
     }
 
     /// What to tell the others, who may have to stand in.
@@ -181,6 +181,11 @@ impl Neighbours {
 
     pub fn may_deny(&self, chunk: &Address) -> bool {
         self.reconciled && self.is_keeper(chunk)
+    }
+
+    /// Whether it knows of every chunk in its share, and none of their sources has fallen silent.
+    pub fn is_informed(&self) -> bool {
+        self.reconciled && self.table.values().all(|n| n.answers() || !n.close)
     }
 
     /// All that the node may want.
@@ -245,9 +250,9 @@ impl Neighbours {
         let own = cx.member().filter(|member| member.role == Role::Adult);
         let promoted = std::mem::replace(&mut self.adult_since, own.map(|member| member.since))
             != self.adult_since;
-        // A newcomer goes by membership alone: it stands in for nobody.
+        // A newcomer or a leaver goes by membership alone: it stands in for nobody.
         let passes = |address: &Address, test: fn(&Neighbour) -> bool| {
-            own.is_none() || self.table.get(address).is_none_or(test)
+            own.is_none() || self.leaving || self.table.get(address).is_none_or(test)
         };
         let present: BTreeSet<_> =
             adults().filter(|a| passes(a, Neighbour::is_sound)).copied().collect();
@@ -323,6 +328,7 @@ impl Neighbours {
                 unproved: None,
                 full: false,
                 leaving: false,
+                proved_at: cx.now,
                 doubted_at: None,
             };
             self.table.insert(address, neighbour);

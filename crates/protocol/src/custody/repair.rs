@@ -1,6 +1,7 @@
 //! All that a member does about its chunks unasked. This ties the parts together, and decides
 //! when each of them runs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Limits;
@@ -13,9 +14,11 @@ use super::shelf::Shelf;
 use super::spread::{Checked, Spreader};
 use super::survey::{Progress, Surveys};
 use super::sweep::Sweeper;
-use super::watch::{Challenges, Probes};
+use super::watch::{Challenges, Probes, wards};
 use crate::crypto::Nonces;
+use crate::history::Generation;
 use crate::io::{CallId, CallResult, Context, earliest};
+use crate::network::RECEIPTS;
 use crate::{Address, Hash, Prefix, PublicKey, Time};
 
 /// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
@@ -42,6 +45,8 @@ pub struct Repair {
     pub neighbours: Neighbours,
     pub sweeper: Sweeper,
     pub scrubber: Scrubber,
+    /// The latest generation in which the node has lacked nothing as a holder, or 0.
+    pub complete: Generation,
     surveys: Surveys,
     probes: Probes,
     challenges: Challenges,
@@ -60,8 +65,6 @@ pub struct Repair {
     reunion: Option<Time>,
     demoted: bool,
     bequest: Option<Bequest>,
-    /// The depth of the section's prefix, which a merge lowers.
-    depth: u8,
 }
 
 impl Repair {
@@ -73,6 +76,7 @@ impl Repair {
             neighbours: Neighbours::new(cx, returned),
             sweeper: Sweeper::default(),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
+            complete: 0,
             surveys: Surveys::default(),
             probes: Probes::default(),
             challenges: Challenges::default(),
@@ -86,7 +90,6 @@ impl Repair {
             reunion: returned.then_some(cx.now + REUNION),
             demoted: false,
             bequest: None,
-            depth: cx.section.prefix().depth(),
         }
     }
 
@@ -103,26 +106,33 @@ impl Repair {
             && self.fetcher.is_done()
             && !(self.demoted && self.shortfall().cramped)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
+            // So many could be all who know of a chunk.
+            && close.clone().filter(|(_, neighbour)| !neighbour.heard).count() < RECEIPTS
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }
 
-    pub fn leave(&mut self, now: Time) {
+    pub fn leave(&mut self, now: Time, shelf: &Shelf) {
         if self.bequest.is_none() {
-            self.bequest = Some(Bequest::new(now));
+            self.bequest = Some(Bequest::new(now, &shelf.catalog));
             self.neighbours.leave();
         }
     }
 
-    pub fn may_leave(&self) -> bool {
-        !self.neighbours.is_adult() || matches!(self.bequest, Some(Bequest::Done))
+    /// Whether the node is about to leave, and takes no more chunks.
+    pub fn is_closed(&self) -> bool {
+        self.bequest.as_ref().is_some_and(Bequest::is_closed)
+    }
+
+    pub fn owed(&self) -> Option<u64> {
+        self.bequest.as_ref().map(Bequest::owed)
+    }
+
+    pub fn has_bequeathed(&self) -> bool {
+        self.bequest.as_ref().is_some_and(Bequest::is_done)
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
-        let depth = cx.section.prefix().depth();
-        if depth < std::mem::replace(&mut self.depth, depth) && self.bequest.take().is_some() {
-            self.leave(cx.now);
-        }
         self.sweeper.hurry();
         self.review(cx, shelf);
     }
@@ -132,7 +142,7 @@ impl Repair {
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
         self.fetcher.prune(cx, &self.neighbours);
-        self.plan(cx.now, shelf);
+        self.plan(cx, shelf);
     }
 
     fn request_surveys(&mut self, now: Time, all: bool) {
@@ -153,12 +163,15 @@ impl Repair {
         self.stale_since.get_or_insert(now);
     }
 
-    fn plan(&mut self, now: Time, shelf: &mut Shelf) {
+    fn plan(&mut self, cx: &Context, shelf: &mut Shelf) {
         self.stale_since = None;
         if let Some(bequest) = &mut self.bequest {
-            bequest.review(now, &shelf.catalog, &self.neighbours);
+            bequest.plan(&shelf.catalog);
         }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
+        if self.shortfall().owed == 0 && self.neighbours.is_informed() {
+            self.complete = cx.section.generation;
+        }
     }
 
     fn plan_at(&self) -> Option<Time> {
@@ -223,7 +236,7 @@ impl Repair {
 
     /// The disk has stored a fetched chunk, or failed to.
     pub fn fetched(&mut self, now: Time, chunk: Address, durable: bool) {
-        self.fetcher.stored(now, &chunk, durable);
+        self.fetcher.stored(now, &chunk, durable, self.neighbours.is_adult());
         if durable && self.neighbours.is_adult() {
             self.spreader.stored(now, chunk, false);
         }
@@ -241,7 +254,9 @@ impl Repair {
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.sweeper.awaits(id) || self.callee(id).is_some()
+        self.sweeper.awaits(id)
+            || self.callee(id).is_some()
+            || self.bequest.as_ref().is_some_and(|bequest| bequest.awaits(id))
     }
 
     pub fn handle_reply(
@@ -251,6 +266,10 @@ impl Repair {
         id: CallId,
         result: CallResult,
     ) -> Option<Report> {
+        if let Some(bequest) = self.bequest.as_mut().filter(|bequest| bequest.awaits(id)) {
+            bequest.handle_reply(cx, &mut self.nonces, (id, result));
+            return None;
+        }
         let Some(callee) = self.callee(id) else {
             let deleted = self.sweeper.handle_reply(cx, shelf, &self.neighbours, (id, result));
             return deleted.then_some(Report::Deleted);
@@ -317,25 +336,32 @@ impl Repair {
         } else if now.reached(self.neighbours.review_at()) {
             self.review(cx, shelf);
         } else if now.reached(self.plan_at()) {
-            self.plan(now, shelf);
+            self.plan(cx, shelf);
         }
         self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
         self.spreader.send_due(cx, &shelf.catalog, &self.neighbours);
-        self.fetcher.pump(cx, shelf, &self.neighbours);
+        if let Some(bequest) = &mut self.bequest {
+            bequest.pump(cx, shelf, (&self.neighbours, &self.sweeper), &mut self.nonces);
+        }
+        // A leaver fetches only while it is somebody's keeper, and may be one for long.
+        let fetches = self.bequest.is_none() || self.neighbours.is_adult() && !self.is_closed();
+        if fetches {
+            self.fetcher.pump(cx, shelf, &self.neighbours);
+        }
         self.sweeper.pump(cx, shelf, &mut self.nonces);
         self.scrubber.pump(cx, shelf);
         earliest([
             Some(self.visit.0),
             self.patience,
             self.reunion,
-            self.bequest.and_then(|bequest| bequest.poll_timeout()),
+            self.bequest.as_ref().and_then(Bequest::poll_timeout),
             self.plan_at(),
             self.neighbours.review_at(),
             self.surveys.poll_timeout(),
             self.probes.poll_timeout(),
             self.spreader.poll_timeout(),
-            self.fetcher.poll_timeout(),
+            self.fetcher.poll_timeout().filter(|_| fetches),
         ])
     }
 
@@ -353,17 +379,20 @@ impl Repair {
         if let Some(address) = next.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }
-        let failing =
-            close.clone().filter(|(_, neighbour)| neighbour.failing).map(|(address, _)| *address);
+        let answering = self.neighbours.iter().filter(|(_, neighbour)| neighbour.answers());
+        let doubted = answering.filter(|(_, n)| n.failing || n.unproved.is_some()).map(|(a, _)| *a);
         // The one that is visited, over the same connection; but a turn is not wasted on one that
         // claims nothing.
         let known = shelf.catalog.under(self.neighbours.share().prefix(), None);
-        let claims = known.fold(0, |flags, (_, known)| flags | known.claims);
+        let mut sets = BTreeSet::new();
+        sets.extend(known.map(|(_, known)| known.claims));
+        let claims = sets.iter().fold(0, |all, flags| all | flags);
         let claimants: Vec<_> =
             close.filter(|(_, n)| n.flag & claims != 0).map(|(a, _)| *a).collect();
         let visited = next.filter(|address| claimants.contains(address));
         let challenged = visited.or_else(|| self.nonces.rng().choice(claimants));
-        for address in challenged.into_iter().chain(failing).collect::<Vec<_>>() {
+        let wards = wards(cx, &self.neighbours, &sets);
+        for address in challenged.into_iter().chain(doubted).chain(wards).collect::<Vec<_>>() {
             let Self { challenges, neighbours, nonces, .. } = self;
             challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }

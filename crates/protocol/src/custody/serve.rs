@@ -79,7 +79,7 @@ impl Server {
                 let known = shelf.catalog.get(&question.address).is_some();
                 let denies = !known
                     && place.is_some_and(|p| p.may_deny(&question.address))
-                    && !cx.section.may_have_lost(&question.address);
+                    && !cx.section.losses.may_hide(&question.address);
                 cx.out.reply(question.id, absent(&question.asks, denies));
             }
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),

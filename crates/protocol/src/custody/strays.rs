@@ -8,7 +8,8 @@
 //! Otherwise it waits until four holders have each, as a writer would. Repair sees to that.
 //!
 //! Nobody can tell a senior that lies from one that is slow. So one that has not passed after
-//! [`PATIENCE`] counts as a failed holder, as one that has been removed does.
+//! [`PATIENCE`] counts as a failed holder, as one that has been removed does. Four of those could be
+//! all who have a chunk, and then the split waits however long it takes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use super::catalog::Catalog;
 use super::messages::{PAGE, Request, Response};
 use super::survey::TIME_TO_LIST;
 use crate::history::{Generation, Member, State};
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::{self, Refusal, Reply};
 use crate::{Address, Prefix, PublicKey, Time};
@@ -60,7 +61,8 @@ struct Search {
     half: Prefix,
     /// It stands for as long as the half has had five adults ever since this generation.
     began: Generation,
-    until: Time,
+    /// None once its time is up. The search goes on all the same.
+    until: Option<Time>,
     /// The strays up to here are with their holders.
     after: Option<Address>,
     failures: u32,
@@ -94,9 +96,11 @@ impl Strays {
         }
     }
 
-    /// Whether a split is due, and no senior stands in its way.
-    pub fn are_gathered(&self) -> bool {
-        self.split_is_due && self.searches.values().all(|s| matches!(s.stage, Stage::Over))
+    /// Whether a split is due, and no senior stands in its way. `vacancies` counts the open ones.
+    pub fn are_gathered(&self, vacancies: impl Fn() -> usize) -> bool {
+        let open = self.searches.values().filter(|search| !matches!(search.stage, Stage::Over));
+        let failed = |half| open.clone().filter(|search| search.half == half).count() + vacancies();
+        self.split_is_due && open.clone().all(|s| s.until.is_none() && failed(s.half) < RECEIPTS)
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -136,7 +140,7 @@ fn back_off((least, most): (Duration, Duration), times: u32) -> Duration {
 impl Search {
     fn new(cx: &Context, senior: Member, half: Prefix) -> Self {
         let (began, until, stage) =
-            (cx.section.generation, cx.now + PATIENCE, Stage::Pause(cx.now));
+            (cx.section.generation, Some(cx.now + PATIENCE), Stage::Pause(cx.now));
         Self { senior, half, began, until, after: None, failures: 0, timeouts: 0, stage }
     }
 
@@ -149,9 +153,7 @@ impl Search {
     }
 
     fn drive(&mut self, cx: &mut Context, catalog: &Catalog) -> Option<Time> {
-        if self.until <= cx.now {
-            self.stage = Stage::Over;
-        }
+        self.until.take_if(|until| *until <= cx.now);
         while matches!(self.stage, Stage::Pause(at) if at <= cx.now) {
             let (prefix, after) = (self.half, self.after);
             if self.senior.key == cx.key.public() {
@@ -162,8 +164,8 @@ impl Search {
             }
         }
         match self.stage {
-            Stage::Pause(at) => Some(at.min(self.until)),
-            Stage::List(_) | Stage::Count(_) => Some(self.until),
+            Stage::Pause(at) => earliest([Some(at), self.until]),
+            Stage::List(_) | Stage::Count(_) => self.until,
             Stage::Over => None,
         }
     }

@@ -105,7 +105,7 @@ impl Sweeper {
             let Some(known) = shelf.catalog.get(&address).filter(|known| known.held) else {
                 continue;
             };
-            let Some((mark, holders)) = self.holders(cx, &address) else {
+            let Some((mark, holders)) = self.closest(cx, &address, HOLDERS, |_| true) else {
                 self.lookup = Lookup::Wanted(address);
                 return self.todo.push(address);
             };
@@ -123,15 +123,23 @@ impl Sweeper {
         }
     }
 
-    /// The holders of `chunk` but for this node, if its section is known.
-    fn holders(&self, cx: &Context, chunk: &Address) -> Option<(Mark, Vec<Peer>)> {
+    /// Those of the `count` adults closest to `chunk` that are `chosen`, but for this node, if
+    /// its section is known.
+    pub fn closest(
+        &self,
+        cx: &Context,
+        chunk: &Address,
+        count: usize,
+        chosen: impl Fn(&Address) -> bool,
+    ) -> Option<(Mark, Vec<Peer>)> {
         let abroad = self.abroad.iter().find(|(section, _)| section.prefix().covers(chunk));
         let section = match abroad {
             _ if cx.section.prefix().covers(chunk) => cx.section,
             abroad => &abroad?.0,
         };
         let peer = |key| abroad.and_then(|(_, peers)| peers.get(&key)).cloned();
-        let others = section.holders(chunk).into_iter().filter(|holder| holder.0 != cx.address);
+        let adults = section.closest(chunk, count).into_iter();
+        let others = adults.filter(|(adult, _)| *adult != cx.address && chosen(adult));
         let peers = others.map(|(_, key)| peer(key).unwrap_or_else(|| cx.book.peer(key)));
         Some((section.mark(), peers.collect()))
     }

@@ -1,22 +1,26 @@
 //! Finds out whether a neighbour answers, and whether it has what it claims.
 //!
-//! Nothing here runs by itself while all is well. A *probe* follows a failed call or a doubt. It
+//! A *probe* follows a failed call or a doubt. It
 //! is a ping, which waits for no transfer, so a busy neighbour is not taken for a dead one.
 //!
 //! A *challenge* reads a random range of a claimed chunk, as a reader would. An honest node may
 //! fail it: its copy has rotted, or has been deleted since. But then it stops claiming the chunk.
 //! So a neighbour is *failing* only if it goes on listing the chunk, and then fails again.
+//!
+//! Each node is challenged every minute by its *wardens*: the four nearest to it that have a chunk
+//! in common with it. So one that withholds its chunks is found in time, unless four more lie.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Flags};
 use super::messages::{Request, Response, said};
-use super::neighbours::Neighbours;
+use super::neighbours::{Neighbour, Neighbours};
 use super::share::Share;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
+use crate::network::RECEIPTS;
 use crate::wire::{self, Refusal};
 use crate::{Address, Prefix, Time};
 
@@ -35,6 +39,9 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The last chance is longer by this many times what the list took, since a link or a machine
 /// that is merely overloaded is slow for both.
 const SLACK: u32 = 8;
+/// A ward's proof stands for this long, so it is challenged at every third visit. With half a minute
+/// for the verdict, that leaves half of the promised three minutes for those who stand in.
+const PROOF_LASTS: Duration = Duration::from_secs(50);
 /// One leaf of BLAKE3, the least that can be proved.
 const SAMPLE_BYTES: u32 = 1024;
 
@@ -42,6 +49,24 @@ const SAMPLE_BYTES: u32 = 1024;
 pub fn sample(nonces: &mut Nonces, len: u32) -> Range<u32> {
     let start = nonces.rng().u32(..len.div_ceil(SAMPLE_BYTES).max(1)) * SAMPLE_BYTES;
     start..start.saturating_add(SAMPLE_BYTES)
+}
+
+/// The neighbours whose warden this node is, and whose proof is due. They are next to it on the
+/// ring of addresses more often than not, and then a connection is open already.
+/// `claims` has each set of neighbours that claim some chunk.
+pub fn wards(cx: &Context, neighbours: &Neighbours, claims: &BTreeSet<Flags>) -> Vec<Address> {
+    let is_warden = |(ward, neighbour): &(&Address, &Neighbour)| {
+        let shared = claims.iter().filter(|flags| *flags & neighbour.flag != 0);
+        let partners = shared.fold(0, |all, flags| all | flags);
+        let nearer = neighbours.iter().filter(|(other, n)| {
+            let is_nearer = other != ward && other.distance(ward) < cx.address.distance(ward);
+            is_nearer && n.is_sound() && partners & n.flag != 0
+        });
+        partners != 0 && nearer.count() < RECEIPTS
+    };
+    let due =
+        neighbours.iter().filter(|(_, n)| n.is_sound() && cx.now - n.proved_at >= PROOF_LASTS);
+    due.filter(is_warden).map(|(address, _)| *address).collect()
 }
 
 #[derive(Debug)]
@@ -206,7 +231,9 @@ impl Challenges {
             (Stage::Read(range) | Stage::LastChance(range, _), Ok(Slice(slice)))
                 if slice.verify(chunk, &range).is_ok() =>
             {
-                return neighbours.note(&neighbour, |n| (n.failing, n.unproved) = (false, None));
+                let passed = (false, None, cx.now);
+                return neighbours
+                    .note(&neighbour, |n| (n.failing, n.unproved, n.proved_at) = passed);
             }
             (Stage::Read(_), _) => Stage::List(cx.now),
             (Stage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
@@ -219,8 +246,10 @@ impl Challenges {
                 let range = sample(nonces, held.map_or(claimed, |known| known.len));
                 Stage::LastChance(range, (cx.now - since) * SLACK)
             }
-            // It is gone or swamped. That is for a probe to say.
-            (Stage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => return,
+            // It is gone or swamped. That is for a probe to say, and the next visit asks again.
+            (Stage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => {
+                return neighbours.note(&neighbour, |n| n.unproved = Some(chunk));
+            }
             (Stage::List(_) | Stage::LastChance(..), _) => {
                 return neighbours
                     .note(&neighbour, |n| (n.failing, n.unproved) = (true, Some(chunk)));

@@ -94,11 +94,6 @@ impl Agenda {
         self.evidence = Evidence::new(network, section);
     }
 
-    /// Forgets what members have asked for. Those who still want it ask again.
-    pub fn drop_petitions(&mut self) {
-        self.petitions.clear();
-    }
-
     pub fn slot(&self) -> Slot {
         self.evidence.slot
     }
@@ -245,7 +240,8 @@ impl Agenda {
 
     /// As many changes to members as fit together, the most urgent first.
     pub fn batch(&self, network: &Network, section: &Section) -> Option<Change> {
-        let mut room = Room { section, named: BTreeSet::new(), adults: section.adults().count() };
+        let (places, adults) = (Batch::MAX_CHANGES, section.adults().count());
+        let mut room = Room { section, named: BTreeSet::new(), places, adults };
         let mut batch = Batch::default();
         let banned = |evidence: &&Equivocation| {
             section.equivocator(evidence).is_ok_and(|address| room.take(address, 1))
@@ -270,6 +266,14 @@ impl Agenda {
             Finding::Unfit(address) => room.is_adult(&address) && room.name(address),
             _ => false,
         }));
+        // These matter only to a later failure, so they are not worth an entry of their own.
+        let spare = if batch.findings.is_empty() { 0 } else { room.spare() };
+        let is_open = |address| section.losses.vacancies.contains_key(address);
+        let mended = agreed.iter().filter(|f| matches!(f, Finding::Mended(a) if is_open(a)));
+        for finding in mended.take(spare) {
+            batch.findings.insert(*finding);
+            room.places -= 1;
+        }
         batch.reports = self.evidence.backing(&batch.findings);
 
         let mut keys = BTreeSet::new();
@@ -284,6 +288,8 @@ impl Agenda {
 struct Room<'a> {
     section: &'a Section,
     named: BTreeSet<Address>,
+    /// How many may be named.
+    places: usize,
     adults: usize,
 }
 
@@ -292,9 +298,13 @@ impl Room<'_> {
         self.section.members.get(address).is_some_and(|member| member.role == Role::Adult)
     }
 
+    fn spare(&self) -> usize {
+        self.places - self.named.len()
+    }
+
     /// Makes room for a change to `address`, if there is any.
     fn name(&mut self, address: Address) -> bool {
-        self.named.len() < Batch::MAX_CHANGES && self.named.insert(address)
+        self.spare() > 0 && self.named.insert(address)
     }
 
     /// The same for a change after which it is no adult, if `floor` others remain.

@@ -2,10 +2,12 @@
 //!
 //! - `agenda` holds the requests and evidence, and makes changes of them.
 //! - `envoy` deals with the other side of a merge.
+//! - `leavers` knows how many adults stay.
 //! - `voter` decides one entry after another, and confirms generations.
 
 mod agenda;
 mod envoy;
+mod leavers;
 mod throttle;
 mod voter;
 
@@ -14,6 +16,7 @@ use std::time::Duration;
 
 use agenda::Agenda;
 use envoy::Envoy;
+use leavers::Leavers;
 use throttle::Throttle;
 pub use voter::{Input, Logged, Message, Proposal, Step};
 use voter::{Voter, VoterEvent};
@@ -59,6 +62,7 @@ pub(crate) struct Elder {
     voter: Voter,
     agenda: Agenda,
     envoy: Envoy,
+    leavers: Leavers,
     admissions: Throttle,
     promotions: Throttle,
     /// Ticks for which each adult has held the section up, in this term.
@@ -87,6 +91,7 @@ impl Elder {
             voter: Voter::new(cx, log, restarted),
             agenda: Agenda::new(cx.network, cx.section),
             envoy: Envoy::default(),
+            leavers: Leavers::default(),
             admissions,
             promotions,
             delays: BTreeMap::new(),
@@ -126,7 +131,7 @@ impl Elder {
             self.envoy.hurry();
         }
         if section.prefix().depth() < before.prefix().depth() {
-            self.agenda.drop_petitions();
+            self.leavers.handle_merge(cx.now);
         }
         self.agenda.handle_section(cx.network, section);
         self.voter.handle_section(cx);
@@ -199,8 +204,7 @@ impl Elder {
                 let at_most = cx.section.members.len();
                 addresses.into_iter().take(at_most).for_each(|a| liveness.check(cx, a));
             }
-            // It is from before a merge, after which a leaver has others to hand its chunks to.
-            Notice::Petition(_) if note.mark.prefix.depth() > cx.section.prefix().depth() => {}
+            Notice::Leaving => self.leavers.hear(cx.now, from),
             Notice::Report(_) | Notice::Ready(_) if note.mark != cx.section.mark() => {
                 if note.mark.generation > cx.section.generation {
                     self.early.insert((from, matches!(note.notice, Notice::Ready(_))), note);
@@ -320,7 +324,8 @@ impl Elder {
 
     /// Reports and proposes whatever has become due, and says what the node must do next.
     pub fn poll(&mut self, cx: &mut Context, senses: &Senses) -> Option<Need> {
-        self.stirred |= senses.custody.is_gathered() != self.findings.contains(&Finding::Gathered);
+        self.stirred |=
+            self.finds_gathered(cx, senses) != self.findings.contains(&Finding::Gathered);
         loop {
             if std::mem::take(&mut self.stirred) {
                 let findings = self.find(cx, senses);
@@ -355,6 +360,10 @@ impl Elder {
         }
     }
 
+    fn finds_gathered(&self, cx: &Context, senses: &Senses) -> bool {
+        senses.custody.is_gathered() && self.leavers.allow_split(cx)
+    }
+
     fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Finding> {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
@@ -364,11 +373,17 @@ impl Elder {
         let last = marked.max_by_key(|(address, at)| (*at, *address)).map(|(address, _)| address);
         let unfit =
             self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
-        (self.envoy.findings(section, senses.map))
-            .chain(senses.custody.is_gathered().then_some(Finding::Gathered))
-            .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
+        let failures: Vec<_> = (unreachable.map(|(address, _)| Finding::Unreachable(address)))
             .chain(unfit.map(|(address, _)| Finding::Unfit(*address)))
             .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
+            .collect();
+        // Said only along with a failure, as an elder repeats its findings and should be quiet.
+        let mended = senses.custody.mended().filter(|_| !failures.is_empty());
+        (self.envoy.findings(section, senses.map))
+            .chain(self.leavers.finding(cx))
+            .chain(self.finds_gathered(cx, senses).then_some(Finding::Gathered))
+            .chain(failures.iter().copied())
+            .chain(mended.map(Finding::Mended))
             .take(Report::MAX_FINDINGS)
             .collect()
     }

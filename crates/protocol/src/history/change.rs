@@ -51,7 +51,7 @@ pub struct Batch {
     pub petitions: Vec<Petition>,
     /// Banned for good.
     pub bans: Vec<Equivocation>,
-    /// Removed, passed over or demoted, as each finding says.
+    /// Removed, passed over, demoted or made up for, as each finding says.
     pub findings: BTreeSet<Finding>,
     /// The evidence for the findings.
     pub reports: BTreeMap<SeatIndex, Report>,
@@ -202,6 +202,8 @@ pub enum Finding {
     SiblingSealed(Hash),
     /// A split is due, and neither half depends on the other for a saved chunk.
     Gathered,
+    /// The adults around this [vacancy](super::Losses) have all the chunks that they should hold.
+    Mended(Address),
 }
 
 /// All that one elder finds, said for one slot and worthless in any other.

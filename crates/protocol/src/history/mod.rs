@@ -11,6 +11,7 @@
 
 mod change;
 mod entry;
+mod losses;
 mod rules;
 mod state;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
     SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
+pub use losses::{Losses, Vacancy};
 pub use rules::Invalid;
 pub use state::{Departure, Mark, Member, Role, Section, State};
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::{
     Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
     Generation, Header, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex, Section,
-    State, Wish,
+    State, Vacancy, Wish,
 };
 use crate::{Address, Network, Params, Prefix, Signature};
 
@@ -305,10 +305,28 @@ impl State {
                 Finding::Unfit(address) if is_adult(address) => {
                     self.unfit.insert(once(address)?, since);
                 }
+                Finding::Mended(address) if parent.losses.vacancies.contains_key(&address) => {
+                    self.losses.vacancies.remove(&address);
+                }
                 _ => return Err(Invalid::NoSuchMember),
             }
         }
+        self.record_losses(network.params(), parent, batch);
         ensure(self.adults().count() >= floor, Invalid::TooFewAdults)
+    }
+
+    /// Each adult of `parent` that is none now has failed, unless it asked to leave.
+    fn record_losses(&mut self, params: &Params, parent: &Self, batch: &Batch) {
+        let adults: Vec<_> = self.adults().map(|(address, member)| (*address, *member)).collect();
+        let has_failed = |address: &Address| {
+            self.members.get(address).is_none_or(|member| member.role != Role::Adult)
+                && batch.petitions.iter().all(|petition| petition.address != *address)
+        };
+        let failed = parent.adults().filter(|(address, _)| has_failed(address));
+        let failed = failed.map(|(a, m)| (*a, Vacancy { key: m.key, since: self.generation }));
+        let failed = failed.collect();
+        self.losses.welcome(&adults, params.copies());
+        self.losses.open(self.prefix(), &adults, failed);
     }
 
     fn set_role(&mut self, address: Address, role: Role) {
@@ -327,6 +345,7 @@ impl State {
     fn restrict(&mut self, prefix: Prefix) {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
+        self.losses.restrict(prefix);
         self.unfit.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));
     }
@@ -343,6 +362,7 @@ impl State {
             self.depart(*address);
         }
         self.departures.extend(&sealed.departures);
+        self.losses.absorb(&sealed.losses);
         self.unfit.extend(&sealed.unfit);
         self.banned.extend(&sealed.banned);
         let pledges = [self.pledge, sealed.pledge].into_iter().flatten();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Certified, Finding, Generation, Outcome, Seat, Slot, Term};
-use crate::network::{HOLDERS, RECEIPTS};
+use super::{Authority, Certified, Finding, Generation, Losses, Outcome, Seat, Slot, Term};
+use crate::network::HOLDERS;
 use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Zone};
 
 /// What a member is responsible for. An elder is an adult with a [`Seat`].
@@ -72,6 +72,8 @@ pub struct State {
     pub members: BTreeMap<Address, Member>,
     /// The departures of the last [`State::JOIN_WINDOW`] generations.
     pub departures: BTreeSet<Departure>,
+    /// The failures that repair has not made good.
+    pub losses: Losses,
     /// Addresses that rank last for a seat, and when they were last found unfit.
     pub unfit: BTreeMap<Address, Generation>,
     /// Addresses that are never admitted again.
@@ -154,23 +156,6 @@ impl State {
     /// The holders of `chunk`, closest first; fewer than five only in a section without five adults.
     pub fn holders(&self, chunk: &Address) -> Vec<(Address, PublicKey)> {
         self.closest(chunk, HOLDERS)
-    }
-
-    /// Whether all who gave receipts for `chunk`, had it been saved, may be among those who have
-    /// lately departed. Then the members cannot know that it does not exist.
-    pub fn may_have_lost(&self, chunk: &Address) -> bool {
-        let is_back = |d: &&Departure| {
-            self.members.get(&d.address).is_some_and(|m| m.key == d.key && m.role == Role::Adult)
-        };
-        let gone: Vec<_> = self.departures.iter().filter(|d| !is_back(d)).collect();
-        // Just before each departure, the holders were among these.
-        (0..gone.len().saturating_sub(RECEIPTS - 1)).any(|first| {
-            let stayed = self.adults().filter(|(_, m)| m.since < gone[first].generation);
-            let went = gone[first..].iter().map(|d| (d.address.distance(chunk), true));
-            let then: BTreeSet<_> =
-                stayed.map(|(address, _)| (address.distance(chunk), false)).chain(went).collect();
-            then.iter().take(HOLDERS).filter(|(_, went)| *went).count() >= RECEIPTS
-        })
     }
 
     /// Whether a write can be saved in this generation.
@@ -302,6 +287,7 @@ impl Section {
             splits: Vec::new(),
             members: [(address, Member { key, role: Role::Adult, since: 0, zone })].into(),
             departures: BTreeSet::new(),
+            losses: Losses::default(),
             unfit: BTreeMap::new(),
             banned: BTreeSet::new(),
             pledge: None,

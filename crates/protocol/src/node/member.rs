@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::custody::Custody;
 use crate::history::{Petition, Ready, Role, Wish};
 use crate::io::Context;
 use crate::wire::Notice;
@@ -15,6 +16,8 @@ const REPEAT_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub struct Member {
     wish: Option<Wish>,
+    /// Whether it wants to leave, and may not ask yet.
+    handing_over: bool,
     /// Whether it is among the elders that a due handover or split would install.
     candidate: bool,
     /// The entry after which it last said "ready".
@@ -38,8 +41,15 @@ impl Member {
         self.readied_after == Some(authority.origin) && authority.since == cx.section.generation
     }
 
-    pub fn set_wish(&mut self, now: Time, wish: Option<Wish>) {
-        if std::mem::replace(&mut self.wish, wish) != wish {
+    /// Takes what the node's owner wants, and what its chunks allow.
+    pub fn set_wish(&mut self, now: Time, leaving: bool, custody: &Custody) {
+        let wish = match leaving {
+            true => custody.may_leave().then_some(Wish::Leave),
+            false => custody.has_share().then_some(Wish::Promote),
+        };
+        let wanted = (wish, leaving && wish.is_none());
+        if (self.wish, self.handing_over) != wanted {
+            (self.wish, self.handing_over) = wanted;
             self.next = Some(now);
         }
     }
@@ -50,7 +60,7 @@ impl Member {
 
     /// What to tell the elders now.
     pub fn statements(&mut self, cx: &Context) -> Vec<Notice> {
-        let mut notices = Vec::new();
+        let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
         if let (Some(wish), Some(member)) = (self.wish, cx.member())
             && (wish == Wish::Leave || member.role == Role::Newcomer)
         {

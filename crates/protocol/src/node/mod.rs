@@ -380,7 +380,7 @@ impl Node {
     pub fn leave(&mut self, now: Time) {
         self.leaving = true;
         self.custody.leave(&mut self.chain.cx(now));
-        if let Phase::Joining(_) = self.phase {
+        if matches!(self.phase, Phase::Joining(_)) && self.custody.may_leave() {
             self.phase = Phase::after_leaving(now, &self.chain);
         }
         self.settle(now);
@@ -523,7 +523,10 @@ impl Node {
             (Phase::Member(member), true) => Phase::Member(member),
             (_, true) => Phase::Member(Member::default()),
             (_, false) if section.banned.contains(address) => Phase::Out,
-            (_, false) if self.leaving => Phase::after_leaving(now, &self.chain),
+            // One that was removed before it had handed its chunks over must join again for that.
+            (_, false) if self.leaving && self.custody.may_leave() => {
+                Phase::after_leaving(now, &self.chain)
+            }
             (Phase::Joining(mut applicant), false) => {
                 applicant.handle_section(now, section.authority != before.authority);
                 Phase::Joining(applicant)
@@ -584,9 +587,7 @@ impl Node {
             self.phase = Phase::Out;
         }
         if let Phase::Member(member) = &mut self.phase {
-            let leave = self.custody.may_leave().then_some(Wish::Leave);
-            let promote = self.custody.has_share().then_some(Wish::Promote);
-            member.set_wish(now, if self.leaving { leave } else { promote });
+            member.set_wish(now, self.leaving, &self.custody);
         }
         let deaf = self.chain.section.sealed
             || self.chain.is_superseded()

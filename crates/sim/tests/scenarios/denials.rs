@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
-use sectionstore_protocol::history::Change;
+use sectionstore_protocol::history::{Change, State};
 use sectionstore_protocol::wire::{Notice, Request, Response};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{HostId, Kind, Setup, World, secs};
@@ -116,21 +116,70 @@ fn a_missing_chunk_is_not_found_soon_after_the_last_change() {
     }
 }
 
-#[test]
-fn a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them() {
-    let mut world = one_section(3, 13, 60);
-    let client = world.add_client();
+/// Saves chunks, and has every keeper of one of them killed and removed.
+fn remove_all_keepers(world: &mut World, client: HostId) -> (Address, Vec<HostId>) {
     let chunks = world.save(client, 20);
     let seats = |chunk: &&_| world.keepers(chunk).iter().filter(|k| world.is_elder(**k)).count();
     let chunk = *chunks.iter().min_by_key(seats).unwrap();
     let keepers = world.keepers(&chunk);
     keepers.iter().for_each(|node| world.kill(*node));
-    await_removal(&mut world, &keepers);
+    await_removal(world, &keepers);
+    (chunk, keepers)
+}
+
+#[test]
+fn a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them() {
+    let mut world = one_section(3, 13, 60);
+    let client = world.add_client();
+    let (chunk, keepers) = remove_all_keepers(&mut world, client);
     world.run_for(secs(10));
     assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
     keepers.iter().for_each(|node| world.restart(*node));
     world.settle();
     assert!(world.read(client, chunk).is_ok());
+}
+
+#[test]
+fn a_chunk_whose_keepers_stay_away_is_not_denied_whatever_happens_meanwhile() {
+    let mut world = one_section(3, 13, 60);
+    let client = world.add_client();
+    let (chunk, keepers) = remove_all_keepers(&mut world, client);
+    let (removed, far) = (root(&world).generation, Prefix::of(&chunk.flip(0), 1));
+    while root(&world).generation < removed + 2 * State::JOIN_WINDOW {
+        let passer_by = world.add_node_under(far);
+        world.calm_down();
+        world.kill(passer_by);
+        await_removal(&mut world, &[passer_by]);
+    }
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    world.calm_down();
+    world.run_for(secs(10));
+    assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
+    assert_eq!(world.read(client, chunk.flip(0)), Err(ReadError::NotFound));
+
+    keepers.iter().for_each(|node| world.restart(*node));
+    world.settle();
+    world.run_for(secs(10));
+    assert!(world.read(client, chunk).is_ok());
+    assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
+}
+
+#[test]
+fn a_missing_chunk_is_not_found_after_its_holders_have_died_in_turn_or_left_together() {
+    let mut world = one_section(4, 7, 30);
+    let (client, missing) = (world.add_client(), world.new_chunk(1).0);
+    world.stock(300, 64);
+    for _ in 0..8 {
+        let holder = world.holders(&missing)[0];
+        world.kill(holder);
+        await_removal(&mut world, &[holder]);
+        world.run_for(secs(10));
+        assert_eq!(world.read(client, missing), Err(ReadError::NotFound));
+    }
+    let holders = world.holders(&missing);
+    see_off(&mut world, &holders);
+    world.run_for(secs(10));
+    assert_eq!(world.read(client, missing), Err(ReadError::NotFound));
 }
 
 #[test]

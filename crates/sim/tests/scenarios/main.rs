@@ -11,6 +11,7 @@ mod detection;
 mod floods;
 mod found;
 mod handovers;
+mod leaving;
 mod maps;
 mod outages;
 mod refusals;

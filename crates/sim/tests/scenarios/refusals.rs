@@ -1,5 +1,7 @@
 //! Holders that cannot store, will not, or lie about it.
 
+use std::collections::BTreeSet;
+
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::{self, Limits};
 use sectionstore_protocol::history::{Change, Finding};
@@ -97,6 +99,43 @@ fn s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for() {
         assert!(world.missing_copy().is_some());
         assert!(world.await_repair() < secs(60), "seed {seed}");
     }
+}
+
+/// One visit in twenty seconds, by each neighbour in an order of its own, once left gaps of minutes.
+#[test]
+fn s32_every_holder_is_challenged_every_minute_by_several() {
+    let mut setup = Setup::new(32).one_section(4);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 60);
+    let client = world.add_client();
+    let chunks = world.save(client, 40);
+    world.run_for(secs(60));
+    let reads = world.record(|e| matches!(e.message.request(), Some(Request::Read { .. })));
+    for _ in 0..10 {
+        world.run_for(secs(61));
+        let challenges: BTreeSet<_> = reads.take().iter().map(|e| (e.to, e.from)).collect();
+        for holder in chunks.iter().flat_map(|chunk| world.holders(chunk)) {
+            let challengers = challenges.iter().filter(|(to, _)| *to == holder).count();
+            assert!(challengers >= 4, "{challengers} have challenged {holder:?}");
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_whose_disk_takes_nothing_stays_one_and_seldom_tries_until_it_has_room() {
+    let mut world = one_section(31, 4, 8);
+    world.stock(100, 1024);
+    let newcomer = world.add_node();
+    world.fill_disk(newcomer, Some(0));
+    world.run_for(secs(60));
+    let fetches = world.record(|e| {
+        matches!(e.message.request(), Some(Request::Custody(custody::Request::Fetch { .. })))
+    });
+    world.run_for(secs(1800));
+    assert!(world.is_member(newcomer) && !world.is_adult(newcomer));
+    assert!(fetches.count() < 20, "{} chunks were fetched in vain", fetches.count());
+    world.fill_disk(newcomer, None);
+    world.run_until("it is promoted", secs(330), |w| w.is_adult(newcomer));
 }
 
 #[test]

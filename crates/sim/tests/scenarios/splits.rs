@@ -254,30 +254,6 @@ fn the_history_of_an_absorbed_side_outlives_all_of_its_members() {
     }
 }
 
-/// With nobody left who stays, they need wait for nobody. But then the merge brings others.
-#[test]
-fn the_last_members_of_a_side_hand_their_chunks_to_the_other() {
-    for side in ["0", "1"].map(prefix) {
-        let mut world = shaped(40, &[("0", 12), ("1", 12)]);
-        let (chunks, mut leavers) = (world.stock(100, 1024), nodes_under(&world, side));
-        let unmerged = world.drop_messages(|e| matches!(notice(e), Some(Notice::Merge)));
-        let last = leavers.pop().unwrap();
-        see_off(&mut world, &leavers);
-        world.leave(last);
-        world.run_for(secs(10));
-        let slow = world.drop_messages(|e| e.kind == Kind::Custody);
-        world.unfilter(unmerged);
-        world.run_until("the sides merge", secs(60), |w| prefixes(w) == [Prefix::ROOT]);
-        world.run_for(secs(20));
-        assert!(world.is_member(last), "it has gone with the only copies");
-        world.unfilter(slow);
-        world.step_until("it has left", secs(120), |w| w.standing(last) == Some(Standing::Left));
-        world.kill(last);
-        let reader = world.add_client();
-        chunks.iter().for_each(|chunk| drop(world.read(reader, *chunk).unwrap()));
-    }
-}
-
 /// Proves its section as it was just before the seal, for ever.
 #[derive(Debug, Default)]
 struct HidesTheSeal(Option<Correction>);

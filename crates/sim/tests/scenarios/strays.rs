@@ -72,11 +72,13 @@ fn s25_keepers_that_come_once_a_split_is_due_never_deny_a_saved_chunk() {
 }
 
 #[test]
-fn s25_keepers_go_on_asking_old_holders_that_a_split_has_given_up_on() {
+fn s25_a_split_never_gives_up_on_all_the_old_holders_of_a_chunk() {
     let (mut world, away) = lopsided(25);
     let stranded = strand(&mut world, away);
-    world.run_until("the split", secs(600), |w| w.sections().len() == 2);
+    world.run_for(secs(600));
     let client = world.add_client();
+    assert_ne!(world.read(client, stranded.0), Err(ReadError::NotFound));
+    nodes_under(&world, away).into_iter().for_each(|node| world.restart(node));
     assert_never_denied(&mut world, client, stranded);
 }
 

@@ -36,7 +36,7 @@ fn seeds_that_once_failed() {
         22, 99, 119, 141, 163, 248, 278, 281, 285, 327, 329, 555, 576, 844, 968, 1046, 1094, 1257,
         1271, 1562, 1936, 11407, 21202, 23123, 25021, 1000000843, 1000001104, 1000003313,
         1000005509, 1000006965, 1000011138, 1000013063, 5241, 5265, 1000143, 2002561, 3003301,
-        1200833, 1500087, 2007505, 3006345, 2012574,
+        1200833, 1500087, 2007505, 3006345, 2012574, 1310232, 1472609, 1001111439,
     ]);
 }
 
@@ -45,9 +45,9 @@ fn a_growing_network_under_churn_breaks_no_promise() {
     let (elders, split_at, merge_at) = (13, 20, 16);
     let churn =
         Churn { sections: 8, minutes: 1, joins: 4, operations: 4, elders, split_at, merge_at };
-    // One seed has only a handful of splits, and may have no overlap among them.
+    // About every other seed has an overlap, so it goes on beyond three until one has.
     let overlaps = |seed| churn.run(seed, Detail::Nothing).get("split: overlapping a handover");
-    assert!((0..3).map(overlaps).sum::<u64>() > 0);
+    assert!((0..3).map(overlaps).sum::<u64>() > 0 || (3..20).any(|seed| overlaps(seed) > 0));
 }
 
 #[test]

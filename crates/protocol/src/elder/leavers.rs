@@ -1,0 +1,54 @@
+//! The members that want to leave and are still handing their chunks over.
+//!
+//! They go only once adults that stay have their chunks. So a section must merge as soon as too
+//! few *stay*, and must not then split again because those who are leaving make up its numbers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::history::Finding;
+use crate::io::Context;
+use crate::{Prefix, PublicKey, Time};
+
+/// How long a member's word stands. It repeats it every 5 s at least, until a restart makes it stay.
+const WORD_LASTS: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub struct Leavers {
+    until: BTreeMap<PublicKey, Time>,
+    /// After a merge: until when those of the other side may not have spoken yet.
+    incomplete_until: Time,
+}
+
+impl Leavers {
+    /// `member` has said that it is leaving.
+    pub fn hear(&mut self, now: Time, member: PublicKey) {
+        self.until.retain(|_, until| *until > now);
+        self.until.insert(member, now + WORD_LASTS);
+    }
+
+    pub fn handle_merge(&mut self, now: Time) {
+        self.incomplete_until = now + WORD_LASTS;
+    }
+
+    /// The reason to pledge, if too few stay.
+    pub fn finding(&self, cx: &Context) -> Option<Finding> {
+        let prefix = cx.section.prefix();
+        let is_due =
+            cx.section.pledge.is_none() && !self.until.is_empty() && self.drain(cx, prefix);
+        Some(Finding::MergeAsked(prefix.parent()?.depth())).filter(|_| is_due)
+    }
+
+    /// Whether enough stay in both halves.
+    pub fn allow_split(&self, cx: &Context) -> bool {
+        let mut halves = cx.section.prefix().children().into_iter().flatten();
+        self.incomplete_until <= cx.now && !halves.any(|half| self.drain(cx, half))
+    }
+
+    /// Whether those who stay under `prefix` are too few for a section.
+    fn drain(&self, cx: &Context, prefix: Prefix) -> bool {
+        let stays = |key| self.until.get(key).is_none_or(|until| *until <= cx.now);
+        let staying = cx.section.adults().filter(|(a, m)| prefix.covers(a) && stays(&m.key));
+        staying.count() < cx.network.params().merge_at.into()
+    }
+}

@@ -1,0 +1,87 @@
+//! A node that leaves by its own wish takes no needed copy with it.
+
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::Notice;
+use sectionstore_protocol::{Address, Prefix};
+use sectionstore_sim::liar::Pretender;
+use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+/// Two sections of twelve, with chunks.
+fn two_sides(seed: u32) -> (World, Vec<Address>) {
+    let mut world = World::new(Setup::new(seed).sections(7, 10, 9));
+    ["0", "1"].into_iter().for_each(|side| fill(&mut world, prefix(side), 12));
+    world.calm_down();
+    assert_eq!(world.sections().len(), 2);
+    let chunks = world.stock(100, 1024);
+    (world, chunks)
+}
+
+/// Stops each leaver as soon as it says that it may be, and demands four true copies throughout.
+fn await_leaves(world: &mut World, mut leavers: Vec<HostId>, chunks: &[Address]) {
+    let has_left = |w: &World, node| w.standing(node) == Some(Standing::Left);
+    while !leavers.is_empty() {
+        world.step_until("one has left", secs(180), |w| leavers.iter().any(|n| has_left(w, *n)));
+        let left: Vec<_> = leavers.extract_if(.., |node| has_left(world, *node)).collect();
+        left.into_iter().for_each(|node| world.kill(node));
+        for chunk in chunks {
+            let copies = world.keepers(chunk).into_iter().filter(|n| !world.is_liar(*n)).count();
+            assert!(copies >= 4, "{chunk:?} has {copies} copies");
+        }
+    }
+    let reader = world.add_client();
+    chunks.iter().for_each(|chunk| drop(world.read(reader, *chunk).unwrap()));
+}
+
+#[test]
+fn a_side_that_leaves_at_once_merges_first_and_hands_its_chunks_to_the_other() {
+    for (side, staying) in [("0", 0), ("1", 0), ("0", 1), ("1", 3)] {
+        let (mut world, chunks) = two_sides(40);
+        let leavers = nodes_under(&world, prefix(side)).split_off(staying);
+        let all_stay = |w: &World| leavers.iter().all(|node| w.is_member(*node));
+        let unmerged = world.drop_messages(|e| matches!(notice(e), Some(Notice::Merge)));
+        leavers.iter().for_each(|node| world.leave(*node));
+        world.run_for(secs(30));
+        assert!(all_stay(&world), "one has gone, and too few stay to take its chunks");
+
+        let slow = world.drop_messages(|e| e.kind == Kind::Custody);
+        world.unfilter(unmerged);
+        world.run_until("the sides merge", secs(60), |w| w.sections().len() == 1);
+        world.run_for(secs(60));
+        assert!(all_stay(&world), "one has gone before the other side had its chunks");
+        assert_eq!(root(&world).prefix(), Prefix::ROOT);
+        world.unfilter(slow);
+        await_leaves(&mut world, leavers, &chunks);
+    }
+}
+
+#[test]
+fn leavers_wait_however_long_their_chunks_take_and_believe_only_proofs() {
+    let mut setup = Setup::new(41).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(100, 1024);
+    let holders = world.holders(&chunks[0]);
+    let leavers = holders[..3].to_vec();
+    world.corrupt(holders[4], Pretender);
+    let slow = world.drop_messages(|e| e.kind == Kind::Custody);
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(900));
+    assert!(leavers.iter().all(|node| world.is_member(*node)));
+    world.unfilter(slow);
+    await_leaves(&mut world, leavers, &chunks);
+}
+
+#[test]
+fn leavers_that_are_cut_off_and_removed_come_back_to_hand_over() {
+    let mut world = one_section(42, 13, 60);
+    let chunks = world.stock(50, 1024);
+    let seats = |chunk: &&_| world.keepers(chunk).iter().filter(|k| world.is_elder(**k)).count();
+    let leavers = world.keepers(chunks.iter().min_by_key(seats).unwrap());
+    world.partition(&leavers, Direction::Both);
+    leavers.iter().for_each(|node| world.leave(*node));
+    await_removal(&mut world, &leavers);
+    world.heal();
+    await_leaves(&mut world, leavers, &chunks);
+}
