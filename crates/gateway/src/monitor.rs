@@ -140,9 +140,13 @@ impl Monitor {
 
     /// Notes what `member` says, and tells whether it has answered.
     async fn ask(&self, section: &Section, member: PublicKey) -> bool {
-        let answer: Option<Stats> = glance::stock(&self.client, section, member).await;
-        self.known().answers.insert(member, answer);
+        let answer = glance::stock(&self.client, section, member).await;
+        self.note(member, answer);
         answer.is_some()
+    }
+
+    pub fn note(&self, member: PublicKey, answer: Option<Stats>) {
+        self.known().answers.insert(member, answer);
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {

@@ -4,7 +4,10 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod alerts;
+mod browser;
 mod guide;
+mod mirrors;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]
 mod shell;

@@ -25,7 +25,8 @@ impl Area {
     /// The part that `bits` of `address` lead to.
     fn narrow(mut self, address: &Address, bits: std::ops::Range<u8>) -> Self {
         for bit in bits {
-            let axis = usize::from(bit % 2);
+            // The turn is swapped at 256 sections, or the next 256 would be slivers on a phone.
+            let axis = usize::from((bit % 2 == 1) != (bit >= 8));
             self.0[axis + 2] /= 2.0;
             self.0[axis] += if address.bit(bit) { self.0[axis + 2] } else { 0.0 };
         }

@@ -46,7 +46,7 @@ pub(super) async fn get(
         h1 { "Where the copies are" }
         p { a href=(place.url()) { "Open the record" } " (" (size(bytes)) ")" }
         table {
-            thead { tr { th { "Chunk" } th { "Copies" } th { "Holders" } th { "Spares" } } }
+            thead { tr { th { "Chunk" } th { "Holders" } th { "Spares" } } }
             tbody #copies data-live { @for row in rows { (row) } }
         }
         p .legend {
@@ -63,7 +63,7 @@ pub(super) async fn get(
 async fn row(site: &Site, health: &Health, chunk: Address) -> Markup {
     let client = &site.pages.monitor.client;
     let Some(section) = health.map.section(&chunk) else {
-        return html! { tr { td { (short(&chunk)) } td colspan="3" { "Its section has not been reached." } } };
+        return html! { tr { td { (short(&chunk)) } td colspan="2" { "Its section has not been reached." } } };
     };
     let keepers = section.closest(&chunk, client.network().params().copies());
     let held = join_all(keepers.iter().map(|(_, key)| glance::has(client, section, *key, chunk)));
@@ -72,8 +72,10 @@ async fn row(site: &Site, health: &Health, chunk: Address) -> Markup {
     let marks = Vec::from_iter(marks);
     html! {
         tr {
-            td { (short(&chunk)) br; small { "in " (section_link(section.prefix())) } }
-            td { (held.iter().filter(|held| **held == Some(true)).count()) " of " (keepers.len()) }
+            td {
+                (short(&chunk)) br; small { "in " (section_link(section.prefix())) } br;
+                (held.iter().filter(|held| **held == Some(true)).count()) " of " (keepers.len())
+            }
             @for group in marks.chunks(HOLDERS) {
                 td { div .copies { @for mark in group { (mark) } } }
             }

@@ -1,8 +1,11 @@
 //! The network's page, and what it makes of the members' answers.
 
+use std::collections::VecDeque;
+
 use sectionstore_protocol::custody::Stats;
-use sectionstore_protocol::history::{Change, Section};
+use sectionstore_protocol::history::{Authority, Change, Member, Section, State};
 use sectionstore_protocol::map::{Anchor, Map};
+use sectionstore_protocol::{Hash, Prefix, PublicKey};
 
 use super::*;
 use crate::health::{Answers, Condition, Health};
@@ -30,13 +33,7 @@ fn a_section_is_as_well_as_its_members_say() {
     let mut cast = Cast::new(Params::default());
     let grown = cast.grow(&Section::genesis(&cast.network), 1..20).1;
     let section = cast.decide(&grown, cast.succession(&grown).unwrap()).1.remove(0);
-    let anchor = Anchor {
-        authority: section.authority.id(),
-        generation: section.generation,
-        head: section.head(),
-        last_seen: Some(section.clone()),
-    };
-    let map = Map::from_anchors([(section.prefix(), anchor)].into()).unwrap();
+    let map = map_of([section.clone()]);
     let judge = |answers: &Answers| {
         Health::new(map.clone(), answers.clone(), 0).sections[&section.prefix()].condition
     };
@@ -53,4 +50,43 @@ fn a_section_is_as_well_as_its_members_say() {
     assert_eq!(judge(&answers), Condition::Short);
     answers.insert(seats[4].key, None);
     assert_eq!(judge(&answers), Condition::NoQuorum);
+}
+
+#[tokio::test]
+async fn the_page_of_400_sections_is_small_and_lists_the_worst_first() {
+    let (site, cast) = (Site::new(0, 1).await, Cast::new(Params::default()));
+    let model = Section::genesis(&cast.network);
+    let member = *model.members.values().next().unwrap();
+    let mut prefixes = VecDeque::from([Prefix::ROOT]);
+    while prefixes.len() < 400 {
+        let whole = prefixes.pop_front().unwrap();
+        prefixes.extend(whole.children().unwrap());
+    }
+    let sections = prefixes.iter().zip(1u32..).map(|(&prefix, number)| {
+        let (wanted, short) = (u64::from(number % 7 == 0) * 90, u64::from(number == 400));
+        let stats =
+            Stats { chunks: 16_800, bytes: 16_800 << 20, wanted, short, ..Stats::default() };
+        let keys = (0..60).map(|index| PublicKey(Hash::of("key", &(number, index)).0));
+        keys.clone().for_each(|key| site.monitor.note(key, Some(stats)));
+        let state = State {
+            authority: Authority { prefix, ..(*model.authority).clone() }.into(),
+            members: keys.map(|key| (Address(key.0), Member { key, ..member })).collect(),
+            ..(*model).clone()
+        };
+        Section { certified: None, state: state.into() }
+    });
+    site.monitor.draw(map_of(sections));
+    let page = text(site.get("/", &[]).await).await;
+    assert!(page.matches("<rect").count() == 400 && page.len() < 100_000, "{}", page.len());
+    let first_row = page.split("<tr>").nth(2).unwrap();
+    assert!(first_row.contains(&format!("/{}<", prefixes[399])), "{first_row}");
+}
+
+fn map_of(sections: impl IntoIterator<Item = Section>) -> Map {
+    let anchor = |section: Section| {
+        let (authority, generation) = (section.authority.id(), section.generation);
+        let (prefix, head) = (section.prefix(), section.head());
+        (prefix, Anchor { authority, generation, head, last_seen: Some(section) })
+    };
+    Map::from_anchors(sections.into_iter().map(anchor).collect()).unwrap()
 }

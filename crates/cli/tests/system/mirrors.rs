@@ -1,0 +1,35 @@
+//! Other programs mirror a collection through a gateway, as `docs/readers.md` says.
+
+use std::fs;
+
+use anyhow::Result;
+use sectionstore_lab::Network;
+
+use crate::BINARY;
+use crate::guide::Guide;
+use crate::shell::Shell;
+
+#[test]
+fn the_readers_guide_works_and_wget_and_rclone_mirror_a_collection() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 7 --elders 4 --chunk-kib 64")?;
+    let shell = Shell::of(&network);
+    fs::create_dir_all(shell.path("box/1911/Öl & <b>50% #1?"))?;
+    for name in ["a b.txt", "1911/Öl & <b>50% #1?/it's:x+y.txt", "1911/page.html"] {
+        shell.write(&format!("box/{name}"), name);
+    }
+    shell.script("head -c 3000000 /dev/urandom > box/1911/page-1.tiff; touch box/empty")?;
+
+    let mut guide = Guide::open("docs/readers.md");
+    guide.fill("https://archive.example", &network.dev()?.gateways[0].url);
+    guide.fill("LINK", shell.run("put box")?);
+    guide.fill("TICKET", network.dev()?.ticket);
+    for (program, copy) in [("wget", "by-wget"), ("rclone", "by-rclone"), (" get ", "verified")] {
+        shell.script(&guide.take(program))?;
+        shell.script(&format!("diff -r box {copy} >&2"))?;
+    }
+    shell.script(&guide.take("curl -O"))?;
+    shell.script("cmp page-1.tiff box/1911/page-1.tiff")?;
+    assert!(shell.script(&guide.take("application/json"))?.contains("\"name\":\"a b.txt\""));
+    guide.finish();
+    Ok(())
+}

@@ -1,0 +1,54 @@
+# promtool test rules dist/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one gateway's word is enough for a fork
+    interval: 1m
+    input_series:
+      - {series: 'sectionstore_forks{instance="a"}', values: 0 0 1}
+      - {series: 'sectionstore_forks{instance="b"}', values: 0 0 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: SectionstoreFork}
+      - eval_time: 2m
+        alertname: SectionstoreFork
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: A section has two certified histories. Stop publishing, and run `sectionstore audit`.
+
+  - name: a lost quorum needs every gateway's word, and three minutes
+    interval: 1m
+    input_series:
+      - {series: 'sectionstore_sections{instance="a", condition="no_quorum"}', values: 400x20}
+      - {series: 'sectionstore_sections{instance="b", condition="no_quorum"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: SectionstoreQuorumLost}
+      - eval_time: 13m
+        alertname: SectionstoreQuorumLost
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Sections without a quorum of elders, which take no writes: 1."}
+
+  - name: repair that ends in time raises nothing
+    interval: 1m
+    input_series:
+      - {series: sectionstore_short_copies, values: 90x9 0 7x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: SectionstoreChunksShort}
+      - eval_time: 26m
+        alertname: SectionstoreChunksShort
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Chunks have fewer than five copies. Copies missing: 7."}
+
+  - name: failing reads are counted for each gateway
+    interval: 1m
+    input_series:
+      - {series: 'sectionstore_requests_total{instance="a", route="/a/{*path}", status="200"}', values: 0+100x20}
+      - {series: 'sectionstore_requests_total{instance="a", route="/a/{*path}", status="503"}', values: 0+5x20}
+      - {series: 'sectionstore_requests_total{instance="b", route="/a/{*path}", status="200"}', values: 0+9000x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SectionstoreReadsFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a answers over 1% of reads with 503.}

@@ -1,0 +1,58 @@
+# Prometheus alert rules for a Sectionstore network, from its gateways' /metrics.
+# Scrape the gateways as the job "sectionstore". docs/staff.md says what to do about each alert.
+#
+# A gateway that is itself cut off finds every node silent. So the network's troubles are judged by
+# the gateway that sees the least of them.
+groups:
+  - name: sectionstore
+    rules:
+      - alert: SectionstoreFork
+        expr: max(sectionstore_forks) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A section has two certified histories. Stop publishing, and run `sectionstore audit`.
+
+      - alert: SectionstoreQuorumLost
+        expr: min(sectionstore_sections{condition="no_quorum"}) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Sections without a quorum of elders, which take no writes: {{ $value }}."
+
+      # A large network's members are asked only every few minutes, which is why this waits longer
+      # than the three minutes that repair is promised to take.
+      - alert: SectionstoreChunksShort
+        expr: min(sectionstore_short_copies) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Chunks have fewer than five copies. Copies missing: {{ $value }}."
+
+      - alert: SectionstoreSectionsUnreached
+        expr: min(sectionstore_sections{condition="unknown"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Sections that no gateway has news of: {{ $value }}."
+
+      - alert: SectionstoreReadsFailing
+        expr: |
+          sum by (instance) (rate(sectionstore_requests_total{route=~"/a/.*", status="503"}[5m]))
+            / sum by (instance) (rate(sectionstore_requests_total{route=~"/a/.*"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers over 1% of reads with 503."
+
+      - alert: SectionstoreDenyListFaulty
+        expr: sectionstore_deny_list_mistakes > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use all of its deny list. Its log says why."
+
+      - alert: SectionstoreGatewayDown
+        expr: up{job="sectionstore"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."

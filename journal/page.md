@@ -1,0 +1,37 @@
+# The network's page, and taking records down
+
+## Who knows that chunks are short of copies?
+
+The map says who is a member, but nothing about copies. Only a node knows what it lacks. These were weighed on paper, and only
+the last was built:
+
+| | cost at 25,000 nodes | why not |
+|---|---|---|
+| count as `audit` does | every member's whole list: 400 million addresses | too dear to repeat |
+| members report to their elders, and the gateway asks one elder | nothing when calm | in a storm it opens connections to elders just when they are needed, and puts state for a picture into the protocol |
+| **the gateway asks members for their counters** | 50 calls a second, whatever the size | a round takes over eight minutes |
+
+Eight minutes is too long for a lost quorum, which needs no round: if 5 of 13 elders are gone, calling one in turn every 15 s
+meets a silent one within nine turns, and then all are called. A gateway that is itself cut off finds every section without a
+quorum, so the alert rules take the least over all gateways. A fork is proved, and so needs only one.
+
+A small network would be asked many times a second at that rate, and its elders have little idle processor time to spare. So
+a section is counted once a minute at most, unless someone has the page open.
+
+The figures are the members' own word. One liar can raise a false "short of copies", and cannot hide another's.
+
+## Drawing 400 sections
+
+A bar of 400 parts gives each under a pixel on a phone. Halving across and down in turn gives rectangles, in which a split is
+seen as a cut. The first screenshot at 360 pixels showed tiles of 10 by 30, as the ninth bit cut them lengthwise. Swapping the
+turn there made them 20 by 15. The test of the page's width also caught a table of four columns that did not fit.
+
+The page is HTML from the server, and its script only fetches it again. That leaves one place where names are escaped. The
+policy names the script by its hash: `'self'` would have let in every stored file.
+
+## A deny list by content
+
+The first sketch compared links. But a file in a denied folder has a link of its own, which the listing has given out, and
+every chunk of a large file is a small file. So a line is followed down to its chunks, and whatever starts with one of them is
+refused. Refusing the chunks themselves, wherever they are read, was rejected: a scan with one blank megabyte in common with a
+denied one would be cut off in the middle, with no status to say why.
