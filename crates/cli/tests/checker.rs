@@ -3,7 +3,7 @@
 
 #![allow(clippy::unwrap_used)]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use clap::Parser;
@@ -13,7 +13,7 @@ use sectionstore_checker::record::{
 };
 use sectionstore_checker::run::{Options, run};
 use sectionstore_protocol::history::{Authority, Certified, Change, Entry};
-use sectionstore_protocol::{Address, Hash};
+use sectionstore_protocol::{Address, Hash, Signature};
 
 type Doctor = fn(&mut Vec<Event>);
 
@@ -85,6 +85,14 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
                 batch.joins.iter_mut().for_each(|join| join.seen += 1);
             }
         }
+    }),
+    (Check::Authority, "no good evidence for the readiness", |events| {
+        let ready = ready(events);
+        let another = *ready.values().next_back().unwrap();
+        *ready.values_mut().next().unwrap() = another;
+    }),
+    (Check::Authority, "no good evidence for the readiness", |events| {
+        *ready(events).values_mut().next().unwrap() = None;
     }),
     (Check::Placement, "copies, none on", |events| {
         let disks = census(events).disks.values_mut();
@@ -179,6 +187,14 @@ fn entries(events: &mut [Event]) -> impl Iterator<Item = &mut Entry> {
 fn entry(events: &mut [Event]) -> &mut Entry {
     let entries = entries(events).filter(|entry| entry.header().authority.seats.len() == 4);
     entries.min_by_key(|entry| entry.header().generation).unwrap()
+}
+
+/// The statements in the first handover.
+fn ready(events: &mut [Event]) -> &mut BTreeMap<Address, Option<Signature>> {
+    let handovers = entries(events).filter(|e| matches!(*e.change, Change::Handover { .. }));
+    let first = handovers.min_by_key(|entry| entry.header().generation).unwrap();
+    let Change::Handover { ready } = Arc::make_mut(&mut first.change) else { unreachable!() };
+    ready
 }
 
 fn certified(entry: &mut Entry) -> &mut Certified {

@@ -228,10 +228,10 @@ fn check_evidence(
     if entry.change.hash() != header.change {
         violate(Check::Authority, "its change is not the one that was signed".into());
     }
-    let Change::Batch(batch) = &*entry.change else { return };
-    if let Some(what) = parent.unproved(&facts.network, batch) {
+    if let Some(what) = parent.unproved(&facts.network, &entry.change) {
         violate(Check::Authority, format!("there is no good evidence for {what}"));
     }
+    let Change::Batch(batch) = &*entry.change else { return };
     for ban in &batch.bans {
         let was_rolled_back = |address: &Address| {
             facts.faults.iter().any(|(f, _)| f.kind == Kind::OldDisk && f.nodes.contains(address))

@@ -1,9 +1,9 @@
 //! The judge's own idea of a section, and of what an entry does to one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::crypto::Statement;
-use sectionstore_protocol::history::{Batch, Change, Finding, Slot, Wish};
+use sectionstore_protocol::history::{Batch, Change, Finding, Ready, Report, Slot, Wish};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Signature};
 
 /// A section at one generation: the entry that made it, and its prefix.
@@ -24,6 +24,8 @@ pub struct Section {
     /// In the order of their addresses.
     pub seats: Vec<(Address, PublicKey)>,
     pub members: BTreeMap<Address, Member>,
+    /// Those who were ranked last in this term.
+    ranked_last: BTreeSet<Address>,
     pub is_sealed: bool,
     /// The entries that follow it. More than one is a fork.
     pub next: Vec<Hash>,
@@ -38,6 +40,7 @@ impl Section {
             slot: sectionstore_protocol::history::Section::genesis(network).slot(),
             seats: vec![(address, key)],
             members: BTreeMap::from([(address, Member { key, is_adult: true })]),
+            ranked_last: BTreeSet::new(),
             is_sealed: false,
             next: Vec::new(),
         }
@@ -65,7 +68,7 @@ impl Section {
     pub fn closest(&self, chunk: &Address) -> Vec<Address> {
         let adults = self.members.iter().filter(|(_, member)| member.is_adult);
         let mut adults: Vec<_> = adults.map(|(address, _)| *address).collect();
-        adults.sort_by_key(|adult| std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i]));
+        adults.sort_by_cached_key(|adult| std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i]));
         adults
     }
 
@@ -94,6 +97,7 @@ impl Section {
                 next.prefix = parent;
                 next.generation = next.generation.max(sealed.generation + 1);
                 next.members.extend(&sealed.members);
+                next.ranked_last.clear();
             }
         }
         vec![next]
@@ -105,6 +109,7 @@ impl Section {
             .iter()
             .filter(|(address, member)| member.is_adult && ready.contains_key(address));
         self.seats = adults.map(|(address, member)| (*address, member.key)).collect();
+        self.ranked_last.clear();
     }
 
     fn apply(&mut self, network: &Network, batch: &Batch) {
@@ -130,6 +135,9 @@ impl Section {
                 Finding::Refuses(address) => self.set_adult(*address, false),
                 _ => {}
             }
+            if let Finding::Refuses(address) | Finding::Unfit(address) = finding {
+                self.ranked_last.insert(*address);
+            }
         }
     }
 
@@ -137,8 +145,62 @@ impl Section {
         self.members.entry(address).and_modify(|member| member.is_adult = is_adult);
     }
 
-    /// What in `batch` lacks its evidence, if anything does.
-    pub fn unproved(&self, network: &Network, batch: &Batch) -> Option<String> {
+    /// What in `change` lacks its evidence, if anything does.
+    pub fn unproved(&self, network: &Network, change: &Change) -> Option<String> {
+        let unreported = |reports, finding| self.unreported(network, reports, [&finding]);
+        match change {
+            Change::Batch(batch) => self.unproved_in(network, batch),
+            Change::Handover { ready } => {
+                self.unready(network, ready, ready.len().saturating_sub(1) / 3)
+            }
+            Change::Split { ready, reports } => {
+                self.unready(network, ready, 0).or_else(|| unreported(reports, Finding::Gathered))
+            }
+            Change::Pledge { .. } => None,
+            Change::Seal { reports } => unreported(reports, Finding::SiblingWaits),
+            Change::Absorb { sealed, reports } => {
+                unreported(reports, Finding::SiblingSealed(sealed.head()))
+            }
+        }
+    }
+
+    /// An elder-to-be who has not said "ready" for this slot. Up to `excused` need not, if they
+    /// were ranked last in this term.
+    fn unready(
+        &self,
+        network: &Network,
+        ready: &BTreeMap<Address, Option<Signature>>,
+        excused: usize,
+    ) -> Option<String> {
+        let silent = ready.values().filter(|signature| signature.is_none()).count();
+        let (unready, _) = ready.iter().find(|(address, signature)| {
+            let adult = self.members.get(address).filter(|member| member.is_adult);
+            !adult.is_some_and(|adult| match signature {
+                Some(signature) => network.verify(&adult.key, &Ready(self.slot), signature),
+                None => silent <= excused && self.ranked_last.contains(address),
+            })
+        })?;
+        Some(format!("the readiness of {unready}"))
+    }
+
+    /// One of `findings` that no quorum has reported for this slot.
+    fn unreported<'a>(
+        &self,
+        network: &Network,
+        reports: &BTreeMap<u8, Report>,
+        findings: impl IntoIterator<Item = &'a Finding>,
+    ) -> Option<String> {
+        let reports = reports.iter().filter(|(seat, report)| {
+            let seat = self.seats.get(usize::from(**seat));
+            seat.is_some_and(|(_, key)| report.verify(network, key, self.slot))
+        });
+        let reports: Vec<_> = reports.map(|(_, report)| &report.findings).collect();
+        let witnesses = |finding| reports.iter().filter(|report| report.contains(finding)).count();
+        let finding = findings.into_iter().find(|finding| witnesses(*finding) < self.quorum());
+        finding.map(|finding| format!("{finding:?}"))
+    }
+
+    fn unproved_in(&self, network: &Network, batch: &Batch) -> Option<String> {
         for join in &batch.joins {
             let address = join.invitation.address(network);
             let is_free = self.prefix.covers(&address) && !self.members.contains_key(&address);
@@ -152,14 +214,7 @@ impl Section {
                 return Some(format!("the petition of {}", petition.address));
             }
         }
-        let reports = batch.reports.iter().filter(|(seat, report)| {
-            let seat = self.seats.get(usize::from(**seat));
-            seat.is_some_and(|(_, key)| report.verify(network, key, self.slot))
-        });
-        let reports: Vec<_> = reports.map(|(_, report)| &report.findings).collect();
-        let witnesses = |finding| reports.iter().filter(|report| report.contains(finding)).count();
-        let finding = batch.findings.iter().find(|finding| witnesses(finding) < self.quorum());
         let ban = batch.bans.iter().find(|ban| !ban.verify(network));
-        finding.map(|finding| format!("{finding:?}")).or(ban.map(|_| "a ban".into()))
+        self.unreported(network, &batch.reports, &batch.findings).or(ban.map(|_| "a ban".into()))
     }
 }
