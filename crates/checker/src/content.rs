@@ -1,21 +1,45 @@
 //! Chunks that can be made again from their seed, so that a record need not hold them.
+//!
+//! The lowest seeds make *pages*: full chunks of a network with small ones, so that a few in a row
+//! are a file. The end of a page's seed changes only its last bytes, so it is cheap to look for a
+//! page in a given part of the address space.
 
 use bytes::Bytes;
 use sectionstore_protocol::Address;
 
-/// The network's largest chunk. Small, as 200 nodes keep their copies in one machine's memory.
+/// The largest chunk. Small, as 200 nodes keep their copies in one machine's memory.
 pub const CHUNK_KIB: usize = 256;
+/// The length of a page.
+pub const PAGE_BYTES: usize = 16 << 10;
 
 /// The chunk of `seed`. It starts with its own length, so that [`is_in`] needs only the file.
 pub fn bytes(seed: u64) -> Bytes {
-    let mut rng = fastrand::Rng::with_seed(seed);
+    let page = u32::try_from(seed >> u16::BITS).ok();
+    let mut rng = fastrand::Rng::with_seed(page.map_or(seed, u64::from));
     // One in 16 may span several of the ranges that verify alone.
     let longest = if rng.u8(..16) == 0 { CHUNK_KIB << 10 } else { 8 << 10 };
-    let mut bytes = vec![0; rng.usize(64..=longest)];
+    let mut bytes = vec![0; page.map_or_else(|| rng.usize(64..=longest), |_| PAGE_BYTES)];
     rng.fill(&mut bytes);
     let length = bytes.len() as u32;
     bytes[..4].copy_from_slice(&length.to_le_bytes());
+    if page.is_some() {
+        bytes[PAGE_BYTES - 2..].copy_from_slice(&(seed as u16).to_le_bytes());
+    }
     bytes.into()
+}
+
+/// The seed of the first version of page `number` whose address `fits`.
+pub fn page(number: u32, fits: impl Fn(&Address) -> bool) -> u64 {
+    let first = u64::from(number) << u16::BITS;
+    let mut most = blake3::Hasher::new();
+    most.update(&bytes(first)[..PAGE_BYTES - 2]);
+    let address = |end: u16| Address(most.clone().update(&end.to_le_bytes()).finalize().into());
+    first + u64::from((0..=u16::MAX).find(|end| fits(&address(*end))).unwrap_or(0))
+}
+
+/// The chunks of `seeds`, one after the other.
+pub fn file(seeds: impl IntoIterator<Item = u64>) -> Bytes {
+    Vec::from_iter(seeds.into_iter().map(bytes)).concat().into()
 }
 
 pub fn hash(bytes: &[u8]) -> Address {

@@ -21,6 +21,7 @@ pub struct Status {
     address: String,
     key: String,
     pub standing: serde_json::Value,
+    pub net: serde_json::Value,
 }
 
 impl Status {

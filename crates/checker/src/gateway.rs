@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use sectionstore_client::testing::Memory;
 use sectionstore_protocol::{Grant, Ticket};
 use tokio::time::timeout;
 
-use crate::content::{self, CHUNK_KIB};
+use crate::content;
 use crate::record::Answer;
 use crate::shell::Process;
 
@@ -30,21 +31,39 @@ const PATIENCE: Duration = Duration::from_secs(90);
 pub struct Gateway {
     client: Client<HttpConnector, Full<Bytes>>,
     url: String,
-    _process: Process,
+    chunk_bytes: usize,
+    pub process: Process,
 }
 
 impl Gateway {
-    pub fn start(binary: &Path, out: &Path, ticket: &Ticket, grant: &Grant) -> Result<Self> {
-        let socket = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    /// It keeps its map in the folder `map` in `out`.
+    pub fn start(
+        binary: &Path,
+        out: &Path,
+        map: &str,
+        ticket: &Ticket,
+        grant: &Grant,
+    ) -> Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        rustix::net::listen(&listener, i32::MAX)?;
+        let url = format!("http://{}", listener.local_addr()?);
         fs::create_dir_all(out.join("logs"))?;
-        let log = File::create(out.join("logs/gateway.log"))?;
+        let log = File::options().create(true).append(true).open(out.join("logs/gateway.log"))?;
         let mut command = Command::new(binary);
-        command.args(["gateway", "--cache-mib", "0", "--listen", &socket, "--token", TOKEN]);
+        command.args(["gateway", "--cache-mib", "0", "--listen-on-stdin", "--token", TOKEN]);
+        command.stdin(OwnedFd::from(listener));
         command.args(["--ticket", &ticket.to_string(), "--grant", &grant.to_string()]);
-        command.arg("--map-dir").arg(out.join("map")).stdout(log.try_clone()?).stderr(log);
+        command.arg("--map-dir").arg(out.join(map)).stdout(log.try_clone()?).stderr(log);
         let client = Client::builder(TokioExecutor::new()).build_http();
-        let _process = Process::spawn(&mut command)?;
-        Ok(Self { client, url: format!("http://{socket}"), _process })
+        let chunk_bytes = ticket.genesis.params.chunk_bytes();
+        Ok(Self { client, url, chunk_bytes, process: Process::spawn(&mut command)? })
+    }
+
+    /// Its Prometheus metrics.
+    pub async fn metrics(&self) -> Result<String> {
+        let response = self.client.get(format!("{}/metrics", self.url).parse()?);
+        let body = timeout(PATIENCE, response).await??.collect().await?.to_bytes();
+        Ok(String::from_utf8(body.into())?)
     }
 
     pub async fn write(&self, bytes: Bytes) -> Result<()> {
@@ -56,9 +75,9 @@ impl Gateway {
         Ok(())
     }
 
-    /// Reads the file that is the one chunk `bytes`.
+    /// Reads the file that is `bytes`, without having been told its link.
     pub async fn read(&self, bytes: &[u8], range: Option<Range<u32>>) -> Result<Answer> {
-        let link = Memory::new(CHUNK_KIB << 10).publisher().put_stream(bytes).await?;
+        let link = Memory::new(self.chunk_bytes).publisher().put_stream(bytes).await?;
         let mut request = Request::get(format!("{}/a/{link}", self.url));
         if let Some(range) = range {
             request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));

@@ -14,7 +14,7 @@ use crate::shell::output;
 /// With 7 elders, at most two from each zone sit, so the loss of one zone leaves a quorum.
 pub(crate) const ZONES: usize = 5;
 /// Joins that are aimed at one section need many addresses to choose from.
-const INVITES_PER_ZONE: usize = 1000;
+pub const INVITES: usize = 5000;
 
 /// Small sections, so that 200 nodes make a dozen of them.
 pub const PARAMETERS: &str = "--elders 7 --split-at 12 --merge-at 10";
@@ -31,19 +31,27 @@ pub struct Kit {
 
 impl Kit {
     /// Founds a network in `dir`, with `parameters` for `steward init`.
-    pub fn found(binary: &Path, dir: &Path, founder: SocketAddr, parameters: &str) -> Result<Self> {
+    pub fn found(
+        binary: &Path,
+        dir: &Path,
+        founder: SocketAddr,
+        parameters: &str,
+        invites: usize,
+    ) -> Result<Self> {
         fs::create_dir_all(dir)?;
         let binary = fs::canonicalize(binary).with_context(|| format!("no binary {binary:?}"))?;
         let steward = |line: &str| {
             let words = line.split_whitespace();
             output(Command::new(&binary).current_dir(dir).arg("steward").args(words))
         };
-        let init =
-            format!("init --address {founder} --zone 0 --chunk-kib {CHUNK_KIB} {parameters}");
+        let mut init = format!("init --address {founder} --zone 0 {parameters}");
+        if !parameters.contains("--chunk-kib") {
+            init += &format!(" --chunk-kib {CHUNK_KIB}");
+        }
+        let each = invites.div_ceil(ZONES);
         fs::write(dir.join("ticket"), steward(&init)?)?;
         fs::write(dir.join("grant"), steward("grant")?)?;
-        let zones =
-            (0..ZONES).map(|z| steward(&format!("invite -n {INVITES_PER_ZONE} --zone {z}")));
+        let zones = (0..ZONES).map(|z| steward(&format!("invite -n {each} --zone {z}")));
         let zones = zones.collect::<Result<Vec<_>>>()?;
         let mut zones: Vec<_> = zones.iter().map(|zone| zone.lines()).collect();
         let in_turn: Vec<_> = (0..).map_while(|i| zones[i % ZONES].next()).collect();

@@ -1,8 +1,8 @@
 //! Records a network of real processes under faults and load, and judges it by the promises.
 //!
-//! The two halves meet only in the [`record`]. [`run`] and [`machine`] make one, and the [`judge`]
-//! reads it afterwards. The judge was written from the documents, without reading the node's code.
-//! It takes types, hashes and single signatures from the protocol, and no rule.
+//! The two halves meet only in the [`record`]. [`run`], [`machine`] and [`plan`] make one, and the
+//! [`judge`] reads it afterwards. The judge was written from the documents, without reading the
+//! node's code. It takes types, hashes and single signatures from the protocol, and no rule.
 
 mod content;
 mod disks;
@@ -15,6 +15,7 @@ mod load;
 mod logs;
 pub mod machine;
 mod observer;
+pub mod plan;
 pub mod record;
 pub mod run;
 mod shell;

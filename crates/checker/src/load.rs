@@ -31,13 +31,13 @@ const UNDER_WAY: u32 = 2048;
 const NAP: Duration = Duration::from_secs(10);
 const BURST: usize = 16;
 /// Tries at what must succeed once the faults have stopped.
-const TRIES: usize = 3;
+pub const TRIES: usize = 3;
 /// Writes that show that all of a dozen sections take them again.
 const PROBES: usize = 64;
 
 pub struct Load {
     clients: Vec<Client>,
-    gateway: Gateway,
+    gateway: Mutex<Arc<Gateway>>,
     grant: Grant,
     recorder: Recorder,
     chunks: Mutex<Chunks>,
@@ -64,7 +64,24 @@ impl Load {
         let rng = fastrand::Rng::with_seed(seed);
         let chunks = Mutex::new(Chunks { rng, tried: Vec::new(), saved: Vec::new(), swept: 0 });
         let (running, under_way) = (AtomicBool::new(false), Semaphore::new(UNDER_WAY as usize));
+        let gateway = Mutex::new(gateway.into());
         Arc::new(Self { clients, gateway, grant, recorder, chunks, running, under_way })
+    }
+
+    pub fn gateway(&self) -> Arc<Gateway> {
+        lock(&self.gateway).clone()
+    }
+
+    /// The old one ends when its last request does.
+    pub fn replace_gateway(&self, gateway: Gateway) {
+        *lock(&self.gateway) = gateway.into();
+    }
+
+    /// A seed whose chunk is not too long for the network.
+    fn new_seed(&self, rng: &mut fastrand::Rng) -> u64 {
+        let longest = self.clients[0].chunk_bytes();
+        let mut seeds = std::iter::repeat_with(|| rng.u64(..));
+        seeds.find(|seed| content::bytes(*seed).len() <= longest).expect("most are short")
     }
 
     /// Starts `rate` operations a second, until [`Self::stop`].
@@ -121,7 +138,7 @@ impl Load {
     /// Saves new chunks all over the address space.
     pub async fn probe(&self) {
         join_all((0..PROBES).map(async |_| {
-            let seed = lock(&self.chunks).rng.u64(..);
+            let seed = self.new_seed(&mut lock(&self.chunks).rng);
             for tries in 1..=TRIES {
                 if self.write(Some(&self.clients[0]), seed, false, tries == TRIES).await {
                     break;
@@ -151,7 +168,7 @@ impl Load {
             let recent = rng.choice(&saved[saved.len().saturating_sub(20)..]).copied();
             (rng.fork(), recent, rng.choice(tried.iter()).copied())
         };
-        let new = rng.u64(..);
+        let new = self.new_seed(&mut rng);
         let (seed, is_write) = match rng.u8(..20) {
             0..5 => (new, true),
             5 => (tried.unwrap_or(new), true),
@@ -174,27 +191,14 @@ impl Load {
         lock(&self.chunks).tried.push(seed);
         let start = now();
         let outcome = match client {
-            Some(client) => self.prove(client, seed, ask_first).await,
-            None => self.gateway.write(content::bytes(seed)).await.map(|()| Acknowledgment::Link),
+            Some(client) => prove(client, &self.grant, seed, ask_first).await,
+            None => self.gateway().write(content::bytes(seed)).await.map(|()| Acknowledgment::Link),
         };
         let (span, saved) = (Span::since(start), outcome.is_ok());
         let outcome = outcome.map_err(|error| format!("{error:#}"));
         self.recorder.add(Event::Write(Written { seed, span, due, outcome }));
         lock(&self.chunks).saved.extend(saved.then_some(seed));
         saved
-    }
-
-    async fn prove(&self, client: &Client, seed: u64, ask_first: bool) -> Result<Acknowledgment> {
-        let (bytes, address) = (content::bytes(seed), content::address(seed));
-        let chunk = Chunk { stamp: self.grant.stamp(client.network(), address), bytes };
-        let proof = client.write(address, chunk, ask_first).await?;
-        Ok(Acknowledgment::Proof(Box::new(Proof {
-            receipt: proof.receipt,
-            holders: proof.holders,
-            head: (proof.confirmed.section.head(), proof.confirmed.section.prefix()),
-            covers: proof.confirmed.covers.clone(),
-            elders: proof.confirmed.signatures.clone(),
-        })))
     }
 
     /// Says whether there was an answer.
@@ -216,12 +220,39 @@ impl Load {
                 Err(Error::Unavailable(_)) => Answer::Error("unavailable".into()),
                 Err(error) => Answer::Error(error.to_string()),
             },
-            None => (self.gateway.read(&bytes, range.clone()).await)
+            None => (self.gateway().read(&bytes, range.clone()).await)
                 .unwrap_or_else(|error| Answer::Error(format!("{error:#}"))),
         };
         let (span, by_gateway) = (Span::since(start), client.is_none());
         let answered = !matches!(answer, Answer::Error(_));
-        self.recorder.add(Event::Read(Read { seed, range, by_gateway, span, due, answer }));
+        self.recorder.add(Event::Read(Read {
+            seed,
+            rest: Vec::new(),
+            range,
+            by_gateway,
+            span,
+            due,
+            answer,
+        }));
         answered
     }
+}
+
+/// Saves the chunk of `seed` through the library.
+pub async fn prove(
+    client: &Client,
+    grant: &Grant,
+    seed: u64,
+    ask_first: bool,
+) -> Result<Acknowledgment> {
+    let (bytes, address) = (content::bytes(seed), content::address(seed));
+    let chunk = Chunk { stamp: grant.stamp(client.network(), address), bytes };
+    let proof = client.write(address, chunk, ask_first).await?;
+    Ok(Acknowledgment::Proof(Box::new(Proof {
+        receipt: proof.receipt,
+        holders: proof.holders,
+        head: (proof.confirmed.section.head(), proof.confirmed.section.prefix()),
+        covers: proof.confirmed.covers.clone(),
+        elders: proof.confirmed.signatures.clone(),
+    })))
 }

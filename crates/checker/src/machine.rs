@@ -21,7 +21,7 @@ use crate::gateway::Gateway;
 use crate::kit::Kit;
 use crate::load::{CLIENTS, Load};
 use crate::observer::Observer;
-use crate::record::{Event, Fault, Kind, Recorder, Span, now};
+use crate::record::{Event, Kind, Recorder, now};
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -118,7 +118,7 @@ impl Clients {
             for _ in 0..CLIENTS {
                 clients.push(Client::connect(&ticket, None).await?);
             }
-            let gateway = Gateway::start(&self.binary, &self.out, &ticket, &kit.grant)?;
+            let gateway = Gateway::start(&self.binary, &self.out, "map", &ticket, &kit.grant)?;
             let load = Load::new(clients, gateway, kit.grant, recorder, self.seed);
             eprintln!("the load starts, on {} sections", observer.sections().len());
             load.start(self.rate, observer.clone());
@@ -140,15 +140,7 @@ pub fn fault_ended(out: &Path) -> Result<()> {
 }
 
 fn note(recorder: &Recorder) {
-    let (id, span, none) = (fastrand::u64(..), Span::since(now()), BTreeSet::new);
-    recorder.add(Event::Fault(Fault {
-        id,
-        kind: Kind::Outside,
-        nodes: none(),
-        chunks: none(),
-        span,
-    }));
-    recorder.add(Event::Undone(id, span));
+    recorder.passed(Kind::Outside, BTreeSet::new(), now());
 }
 
 /// Records what is on the disks in `data`.

@@ -1,17 +1,17 @@
 //! The checker's commands. See `docs/checker.md`.
 
-use std::env;
 use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{self, ExitCode};
+use std::{env, fs};
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use sectionstore_checker::kit::{self, Kit};
 use sectionstore_checker::record::{self, Event};
-use sectionstore_checker::{judge, machine, run};
+use sectionstore_checker::{judge, machine, plan, run};
 
 /// Set for the run that is inside the namespaces.
 const ISOLATED: &str = "SECTIONSTORE_CHECKER_ISOLATED";
@@ -28,7 +28,12 @@ enum Command {
         /// How far apart the clocks of the machines that made them may be
         #[arg(long, default_value_t = 0)]
         skew_ms: u64,
+        /// Write the figures of each phase of a fleet's run to this file, as JSON
+        #[arg(long)]
+        figures: Option<PathBuf>,
     },
+    /// Play one machine's share of a plan: thousands of nodes, on any number of machines
+    Fleet(plan::Plan),
     /// Print a record, an event on each line
     Show { record: PathBuf },
     /// On several machines: found the network, in a folder to copy to each of them
@@ -45,6 +50,9 @@ enum Command {
         /// Flags for `steward init`
         #[arg(long, default_value = kit::PARAMETERS, allow_hyphen_values = true)]
         parameters: String,
+        /// How many nodes can ever join
+        #[arg(long, default_value_t = kit::INVITES)]
+        invites: usize,
     },
     /// On several machines: run this one's nodes, also again after a power cut
     Host(machine::Host),
@@ -77,12 +85,13 @@ fn main() -> Result<ExitCode> {
                 return isolate();
             }
             run::run(&options)?;
-            return verdict(&[options.out.join("record")], 0);
+            return verdict(&[options.out.join("record")], 0, None);
         }
-        Command::Judge { records, skew_ms } => return verdict(&records, skew_ms),
+        Command::Judge { records, skew_ms, figures } => return verdict(&records, skew_ms, figures),
+        Command::Fleet(plan) => plan.play()?,
         Command::Show { record } => record::read(&record)?.iter().try_for_each(show)?,
-        Command::Found { binary, kit, founder, parameters } => {
-            Kit::found(&binary, &kit, founder, &parameters)?;
+        Command::Found { binary, kit, founder, parameters, invites } => {
+            Kit::found(&binary, &kit, founder, &parameters, invites)?;
         }
         Command::Host(host) => host.run()?,
         Command::Clients(clients) => clients.run()?,
@@ -100,9 +109,15 @@ fn isolate() -> Result<ExitCode> {
     Err(error).context("cannot run unshare")
 }
 
-fn verdict(records: &[PathBuf], skew_ms: u64) -> Result<ExitCode> {
-    let records = records.iter().map(|path| record::read(path)).collect::<Result<Vec<_>>>()?;
-    let verdict = judge::judge(&records.concat(), skew_ms)?;
+fn verdict(records: &[PathBuf], skew_ms: u64, figures: Option<PathBuf>) -> Result<ExitCode> {
+    let mut events = Vec::new();
+    for path in records {
+        events.extend(record::read(path)?);
+    }
+    if let Some(path) = figures {
+        fs::write(path, format!("{:#}", judge::measure(&events)?))?;
+    }
+    let verdict = judge::judge(&events, skew_ms)?;
     print!("{verdict}");
     Ok(if verdict.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

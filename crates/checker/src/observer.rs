@@ -2,6 +2,7 @@
 //! still has it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
 use sectionstore_protocol::history::{Change, Entry, Section};
 use sectionstore_protocol::wire::{Call, Request, Response};
-use sectionstore_protocol::{Hash, Prefix, Ticket};
+use sectionstore_protocol::{Address, Hash, Prefix, Ticket};
 use tokio::time::{sleep, timeout};
 
 use crate::lock;
@@ -22,6 +23,8 @@ const POLL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Members that are asked for an entry at once.
 const ASKED: usize = 4;
+/// More at once would spend the patience of each in our own queue.
+const PAGES_AT_ONCE: usize = 32;
 /// Enough to have asked every member, nearly for certain.
 const LAST_TRIES: usize = 40;
 /// Enough that some survive any fault.
@@ -44,10 +47,16 @@ struct Seen {
 }
 
 impl Observer {
-    pub fn start(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
+    /// One that looks only when it is told to.
+    pub fn new(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
         let (fetched, wanted) = (BTreeSet::from([client.network().id()]), BTreeMap::new());
         let seen = Seen { sections: Vec::new(), ticket, fetched, wanted, events: 0 };
-        let observer = Self { client, recorder, seen: Arc::new(Mutex::new(seen)) };
+        Self { client, recorder, seen: Arc::new(Mutex::new(seen)) }
+    }
+
+    /// One that keeps looking at the whole network.
+    pub fn start(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
+        let observer = Self::new(client, ticket, recorder);
         let (mapper, fetcher) = (observer.clone(), observer.clone());
         tokio::spawn(async move {
             while mapper.look().await.is_ok() {
@@ -103,19 +112,54 @@ impl Observer {
     /// Fetches what is still missing, and records up to when the history is complete.
     pub async fn finish(&self) {
         let time = now();
-        for _ in 0..LAST_TRIES {
-            sleep(POLL).await;
+        sleep(POLL).await;
+        self.complete().await;
+        self.recorder.add(Event::End(time));
+    }
+
+    /// Fetches the whole history of `addresses`, and leaves the rest to other observers.
+    pub async fn collect(&self, addresses: RangeInclusive<Address>) {
+        let (mut sections, mut next, mut tries) = (Vec::new(), Some(*addresses.start()), 0);
+        while let Some(address) = next.filter(|next| addresses.contains(next) && tries < LAST_TRIES)
+        {
+            match self.client.locate(address).await {
+                Ok(section) => {
+                    next = after(section.prefix());
+                    sections.push(section);
+                }
+                Err(error) => {
+                    eprintln!("cannot find the section of {address}: {error}");
+                    tries += 1;
+                }
+            }
+        }
+        {
+            let seen = &mut *lock(&self.seen);
+            (seen.sections, seen.events) = (sections, usize::MAX);
+        }
+        self.complete().await;
+    }
+
+    /// The judge reports what this does not get.
+    async fn complete(&self) {
+        let mut fruitless = 0;
+        while fruitless < LAST_TRIES {
+            let before = lock(&self.seen).fetched.len();
             if self.fetch().await {
                 break;
             }
+            if lock(&self.seen).fetched.len() == before {
+                fruitless += 1;
+                sleep(POLL).await;
+            }
         }
-        self.recorder.add(Event::End(time));
     }
 
     /// Asks once for each entry that is known only by its hash, and says if there was none.
     pub async fn fetch(&self) -> bool {
         let wanted = self.wanted();
-        let pages = join_all(wanted.iter().map(|(hash, prefix)| self.page(*hash, *prefix))).await;
+        let pages = stream::iter(wanted.clone()).map(|(hash, prefix)| self.page(hash, prefix));
+        let pages: Vec<_> = pages.buffer_unordered(PAGES_AT_ONCE).collect().await;
         let seen = &mut *lock(&self.seen);
         for entry in pages.into_iter().flatten().flatten() {
             if seen.fetched.insert(entry.header().hash()) {
@@ -132,12 +176,12 @@ impl Observer {
     fn wanted(&self) -> BTreeMap<Hash, Prefix> {
         let seen = &mut *lock(&self.seen);
         self.recorder.look(|events| {
-            for event in &events[seen.events..] {
+            for event in events.iter().skip(seen.events) {
                 if let Event::Accepted(accepted) = event {
                     seen.wanted.insert(accepted.hash, accepted.prefix);
                 }
             }
-            seen.events = events.len();
+            seen.events = seen.events.max(events.len());
         });
         seen.wanted.extend(seen.sections.iter().map(|section| (section.head(), section.prefix())));
         seen.wanted.retain(|hash, _| !seen.fetched.contains(hash));
@@ -147,12 +191,14 @@ impl Observer {
     /// The entry `last` and a few before it, from the first member that has it.
     async fn page(&self, last: Hash, prefix: Prefix) -> Option<Vec<Entry>> {
         let mut members = Vec::new();
-        for section in self.sections().iter().filter(|section| section.prefix().overlaps(prefix)) {
+        for section in
+            lock(&self.seen).sections.iter().filter(|section| section.prefix().overlaps(prefix))
+        {
             members.extend(section.members.values().map(|member| (member.key, section.mark())));
         }
         fastrand::shuffle(&mut members);
         let answers = stream::iter(members.into_iter().take(ASKED)).map(|(key, known)| {
-            let request = Request::Entries { last, max_bytes: 16 << 10 };
+            let request = Request::Entries { last, max_bytes: 32 << 10 };
             self.client.call(key, Call { known, request }, PATIENCE)
         });
         let mut answers = answers.buffer_unordered(ASKED);
@@ -169,4 +215,10 @@ impl Observer {
         }
         None
     }
+}
+
+/// The first address after those of `prefix`.
+fn after(prefix: Prefix) -> Option<Address> {
+    let mut ancestors = (1..=prefix.depth()).rev().map(|depth| prefix.truncate(depth));
+    ancestors.find(|prefix| !prefix.is_one_child())?.sibling().map(Prefix::first)
 }

@@ -71,6 +71,21 @@ pub enum Event {
     Withholds(Address),
     /// This liar may prove chunks, but is no holder that a reader can rely on.
     Unreliable(Address),
+    /// A phase of a fleet's plan.
+    Phase(String, Span),
+    Usage(Usage),
+}
+
+/// What some processes of one machine have used.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Usage {
+    /// "Adult", "Elder", "Gateway" and so on.
+    pub who: String,
+    pub span: Span,
+    pub processes: usize,
+    /// Each summed over them. A counter is given as its growth in each second.
+    pub sums: BTreeMap<String, f64>,
 }
 
 /// A write of the chunk that `seed` makes.
@@ -92,6 +107,8 @@ pub enum Acknowledgment {
     Proof(Box<Proof>),
     /// From the gateway, which shows no proof.
     Link,
+    /// From the library, in a bulk load that keeps only a sample of its proofs.
+    Bulk,
 }
 
 /// The library's proof, without the section: the judge works that out from the history.
@@ -111,12 +128,21 @@ pub struct Proof {
 #[allow(missing_docs)]
 pub struct Read {
     pub seed: u64,
+    /// The chunks that follow it, in a file of several.
+    pub rest: Vec<u64>,
     pub range: Option<Range<u32>>,
     pub by_gateway: bool,
     pub span: Span,
     /// The last try after the faults, which must succeed.
     pub due: bool,
     pub answer: Answer,
+}
+
+impl Read {
+    /// The seeds of all its chunks.
+    pub fn seeds(&self) -> impl Iterator<Item = u64> {
+        [self.seed].into_iter().chain(self.rest.iter().copied())
+    }
 }
 
 /// What a reader got.
@@ -253,6 +279,13 @@ impl Recorder {
         fs::create_dir_all(out)?;
         let file = File::options().create(true).append(true).open(out.join("record"))?;
         Ok(Self(Arc::new(Mutex::new((file, Vec::new())))))
+    }
+
+    /// Records a fault on `nodes` that began at `start`, and is over.
+    pub fn passed(&self, kind: Kind, nodes: BTreeSet<Address>, start: Millis) {
+        let (id, span) = (fastrand::u64(..), Span { start, end: start });
+        self.add(Event::Fault(Fault { id, kind, nodes, chunks: BTreeSet::new(), span }));
+        self.add(Event::Undone(id, Span::since(now())));
     }
 
     /// A record with a hole could hide a violation, so this ends the process if it cannot write.

@@ -138,7 +138,13 @@ impl<'a> Run<'a> {
         // Below the ports that the system hands out, so that a killed node's stays free.
         let first_port = free_port(LOOPBACK, 10_000 + fastrand::u16(..40) * 500)?;
         let founder = (LOOPBACK, first_port).into();
-        let kit = Kit::found(&options.binary, &data.join("kit"), founder, &options.parameters)?;
+        let kit = Kit::found(
+            &options.binary,
+            &data.join("kit"),
+            founder,
+            &options.parameters,
+            kit::INVITES,
+        )?;
         let kit = Arc::new(kit);
         let reshapes = [Kind::Join, Kind::Leave].iter().all(|kind| kinds.contains(kind));
         let must_reshape = reshapes && options.nodes >= 200;
@@ -158,7 +164,7 @@ impl<'a> Run<'a> {
         let ticket = observer.ticket();
         let clients = (0..CLIENTS).map(|_| connect(options, &ticket));
         let (clients, ports) = clients.collect::<Result<(Vec<_>, Vec<_>)>>()?;
-        let gateway = Gateway::start(&options.binary, &options.out, &ticket, &kit.grant)?;
+        let gateway = Gateway::start(&options.binary, &options.out, "map", &ticket, &kit.grant)?;
         let mut rng = fastrand::Rng::with_seed(options.seed);
         let load = Load::new(clients, gateway, kit.grant.clone(), recorder.clone(), rng.u64(..));
         let (wire, seed) = (Wire::new(spared, script), rng.u64(..));

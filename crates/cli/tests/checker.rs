@@ -1,13 +1,16 @@
 //! One short run of the checker on real processes. Its record is then doctored in one way for each
-//! check, to show that each can fail.
+//! check, to show that each can fail. And one short plan for a fleet.
 
 #![allow(clippy::unwrap_used)]
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::UdpSocket;
 use std::sync::Arc;
 
 use clap::Parser;
-use sectionstore_checker::judge::{Check, REPAIR_MS, judge};
+use sectionstore_checker::judge::{Check, REPAIR_MS, judge, measure};
+use sectionstore_checker::kit::Kit;
+use sectionstore_checker::plan::Plan;
 use sectionstore_checker::record::{
     self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
 };
@@ -142,6 +145,39 @@ fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
         let mut said = verdict.violations.get(check).into_iter().flatten();
         assert!(said.any(|what| what.contains(words)), "{check:?} misses {words:?}:\n{verdict}");
     }
+    out.disable_cleanup(false);
+}
+
+#[test]
+fn a_small_fleet_keeps_the_promises_and_is_measured() {
+    let mut out = tempfile::tempdir().unwrap();
+    out.disable_cleanup(true);
+    eprintln!("if this fails, the records and the logs are in {:?}", out.path());
+    let (binary, dir) = (env!("CARGO_BIN_EXE_sectionstore"), out.path().to_str().unwrap());
+    let founder = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let parameters = "--elders 4 --split-at 8 --merge-at 7 --chunk-kib 16";
+    Kit::found(binary.as_ref(), &out.path().join("kit"), founder, parameters, 30).unwrap();
+    let line = format!(
+        "fleet --kit {dir}/kit --out {dir} --data {dir}/data --port {} --gateways 2 --reads 10 \
+         --keep-quorums --phases grow=20:2,idle:20,fill=20:5,churn=2:2,stale:40,census:2,finish:8",
+        founder.port()
+    );
+    Plan::parse_from(line.split(' ').chain(["--binary", binary])).play().unwrap();
+    let read = |share| record::read(&out.path().join(format!("{share}/record"))).unwrap();
+    let mut events = [0, 1, 2].map(read).concat();
+    let verdict = judge(&events, 0).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}");
+    let figures = measure(&events).unwrap();
+    let stale = &figures["phases"][4];
+    assert_eq!(stale["adults"], 20, "{stale}");
+    assert!(stale["read_ms"]["p50"].is_u64(), "{stale}");
+
+    let record = events.iter_mut().find_map(|event| match event {
+        Event::Read(read @ Read { answer: Answer::Bytes { .. }, .. }) => read.rest.last_mut(),
+        _ => None,
+    });
+    *record.unwrap() += 1;
+    assert!(judge(&events, 0).unwrap().violations.contains_key(&Check::Bytes));
     out.disable_cleanup(false);
 }
 

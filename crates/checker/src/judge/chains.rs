@@ -17,7 +17,8 @@ pub struct Chains {
     /// Every generation of every section.
     pub sections: BTreeMap<Head, Section>,
     /// When each entry was there at the latest: when it or a later one was first accepted.
-    born: BTreeMap<Hash, Millis>,
+    pub born: BTreeMap<Hash, Millis>,
+    by_prefix: BTreeMap<Prefix, Vec<Head>>,
 }
 
 impl Chains {
@@ -50,7 +51,16 @@ impl Chains {
                 *parent = time.min(*parent);
             }
         }
-        Self { sections, born }
+        let mut by_prefix: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        sections.keys().for_each(|head| by_prefix.entry(head.1).or_default().push(*head));
+        Self { sections, born, by_prefix }
+    }
+
+    /// Every generation that has covered `address`.
+    pub fn covering(&self, address: &Address) -> impl Iterator<Item = &Section> {
+        let prefixes = (0..=Prefix::MAX_DEPTH).map(|depth| Prefix::of(address, depth));
+        let heads = prefixes.filter_map(|prefix| self.by_prefix.get(&prefix)).flatten();
+        heads.map(|head| &self.sections[head])
     }
 
     /// From when `section` was surely there, until it had surely been superseded.
@@ -109,8 +119,11 @@ impl Chains {
         for accepted in &facts.accepted {
             let (prefix, generation, hash) = (accepted.prefix, accepted.generation, accepted.hash);
             let heads = by_generation.entry(generation).or_default();
+            let is_new = heads.insert((hash, prefix));
             let complaint = match self.sections.get(&(hash, prefix)) {
-                _ if heads.iter().any(|(h, p)| *h != hash && p.overlaps(prefix)) => "FORK, with",
+                _ if is_new && heads.iter().any(|(h, p)| *h != hash && p.overlaps(prefix)) => {
+                    "FORK, with"
+                }
                 Some(ours)
                     if (ours.generation, ours.members.len()) != (generation, accepted.members) =>
                 {
@@ -125,7 +138,6 @@ impl Chains {
                     format!("{complaint} /{prefix} {generation} {hash:?} ({node:?}, {when})");
                 verdict.violate(Check::Chain, what);
             }
-            heads.insert((hash, prefix));
         }
         verdict.count("history: acceptances by honest nodes", facts.accepted.len());
     }
@@ -157,7 +169,7 @@ impl Chains {
 }
 
 /// The sections that `entry` continues: its own, and the one that it absorbs.
-fn parents(entry: &Entry) -> Vec<Head> {
+pub fn parents(entry: &Entry) -> Vec<Head> {
     let mut parents = vec![(entry.header().parent, entry.header().authority.prefix)];
     if let Change::Absorb { sealed, .. } = &*entry.change {
         parents.push((sealed.head(), sealed.prefix()));
@@ -246,7 +258,7 @@ fn check_evidence(
     }
 }
 
-fn kind(change: &Change) -> &'static str {
+pub fn kind(change: &Change) -> &'static str {
     match change {
         Change::Batch(batch) if batch.changes() == 0 => "empty",
         Change::Batch(_) => "members",

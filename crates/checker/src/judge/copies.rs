@@ -5,7 +5,7 @@
 //! has no quorum to remove it. A file that the checker damaged behind a node's back may stay
 //! damaged: nothing promises when that is noticed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use sectionstore_protocol::Address;
 
@@ -36,9 +36,9 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
     let lasting = facts.faults.iter().filter(lasts).map(|(fault, _)| *fault).collect();
     let scene = Scene { facts, census, lasting };
     let sections = chains.at(time);
-    for write in facts.saved.values().filter(|write| write.span.end + facts.skew < time) {
-        let chunk = content::address(write.seed);
-        let copies = copies(facts, census, &chunk);
+    let copies = copies(facts, census);
+    for &(write, chunk) in facts.saved.values().filter(|(w, _)| w.span.end + facts.skew < time) {
+        let copies = copies.get(&chunk).copied().unwrap_or(0);
         let name = format!("{name}: {chunk}, saved at {},", facts.clock(write.span.end));
         let section = sections.iter().find(|section| section.prefix.covers(&chunk));
         if copies == 0 && is_excused(facts, chains, write) {
@@ -69,10 +69,14 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
     verdict.count(format!("round {round}: sections"), sections.len());
 }
 
-/// The sound copies of `chunk` on honest nodes.
-pub fn copies(facts: &Facts, census: &Census, chunk: &Address) -> usize {
+/// The sound copies of each chunk on honest nodes.
+pub fn copies(facts: &Facts, census: &Census) -> HashMap<Address, usize> {
     let honest = census.disks.iter().filter(|(node, _)| !facts.liars.contains(node));
-    honest.filter(|(_, disk)| disk.sound.contains(chunk)).count()
+    let mut copies = HashMap::new();
+    for chunk in honest.flat_map(|(_, disk)| &disk.sound) {
+        *copies.entry(*chunk).or_default() += 1;
+    }
+    copies
 }
 
 impl Scene<'_> {

@@ -4,27 +4,36 @@
 //! never prove a chunk. So a copy must stay for as long as one of those is among the holders, or
 //! its own node is. A node is known to have had a copy from its receipt, or from a census.
 
+use std::collections::HashMap;
+
 use sectionstore_protocol::Address;
 
 use super::chains::Chains;
 use super::facts::Facts;
 use super::{Check, HOLDERS, Verdict};
-use crate::content;
-use crate::record::{Acknowledgment, Census, Kind, Span, Written};
+use crate::record::{Acknowledgment, Census, Kind, Millis, Span, Written};
 
 pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verdict) {
-    for write in facts.saved.values().filter(|w| w.span.end + facts.skew < census.span.start) {
-        let chunk = content::address(write.seed);
-        for (node, kept) in keepers(facts, census, write, &chunk) {
+    let earlier = facts.censuses.range(..census.round).next_back().map(|(_, earlier)| earlier);
+    let mut had: HashMap<_, Vec<_>> = HashMap::new();
+    for (node, disk) in earlier.iter().flat_map(|earlier| &earlier.disks) {
+        disk.sound.iter().for_each(|chunk| had.entry(*chunk).or_default().push(*node));
+    }
+    let saved = facts.saved.values();
+    for &(write, chunk) in saved.filter(|(w, _)| w.span.end + facts.skew < census.span.start) {
+        let (keepers, since) = keepers(write, earlier, had.remove(&chunk).unwrap_or_default());
+        let start = since.saturating_sub(facts.skew);
+        let kept = Span { start, end: census.span.end + facts.skew };
+        for node in keepers {
             let Some(disk) = census.disks.get(&node) else { continue };
             let is_gone = !disk.sound.contains(&chunk) && !disk.damaged.contains(&chunk);
             if !is_gone || facts.liars.contains(&node) || was_taken(facts, &node, &chunk, kept) {
                 continue;
             }
             verdict.count("copies: deletions checked", 1);
-            let mut sections = chains.sections.values().filter(|section| {
+            let mut sections = chains.covering(&chunk).filter(|section| {
                 let life = chains.life(section);
-                section.prefix.covers(&chunk) && life.start <= kept.end && kept.start <= life.end
+                life.start <= kept.end && kept.start <= life.end
             });
             let can_prove =
                 |holder: &Address| *holder != node && !facts.withholders.contains(holder);
@@ -37,27 +46,14 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
     }
 }
 
-/// Who had `chunk` at the census before `census`, or else signed for it, and the time since.
-fn keepers(
-    facts: &Facts,
-    census: &Census,
-    write: &Written,
-    chunk: &Address,
-) -> Vec<(Address, Span)> {
-    let since = |span: Span| Span {
-        start: span.start.saturating_sub(facts.skew),
-        end: census.span.end + facts.skew,
-    };
-    let earlier = facts.censuses.range(..census.round).next_back();
-    match (earlier.filter(|(_, earlier)| write.span.end < earlier.span.start), &write.outcome) {
-        (Some((_, earlier)), _) => {
-            let had = earlier.disks.iter().filter(|(_, disk)| disk.sound.contains(chunk));
-            had.map(|(node, _)| (*node, since(earlier.span))).collect()
-        }
+/// Who `had` a chunk at the `earlier` census, or else signed for it, and when.
+fn keepers(write: &Written, earlier: Option<&Census>, had: Vec<Address>) -> (Vec<Address>, Millis) {
+    match (earlier.filter(|earlier| write.span.end < earlier.span.start), &write.outcome) {
+        (Some(earlier), _) => (had, earlier.span.start),
         (None, Ok(Acknowledgment::Proof(proof))) => {
-            proof.holders.keys().map(|node| (*node, since(write.span))).collect()
+            (proof.holders.keys().copied().collect(), write.span.start)
         }
-        (None, _) => Vec::new(),
+        (None, _) => (Vec::new(), write.span.start),
     }
 }
 

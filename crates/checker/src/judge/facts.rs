@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Network};
 
+use crate::content;
 use crate::record::{Accepted, Census, Event, Fault, Kind, Millis, Span, Written};
 
 pub struct Facts<'a> {
@@ -17,8 +18,8 @@ pub struct Facts<'a> {
     pub accepted: Vec<&'a Accepted>,
     /// When the first of them accepted each entry.
     pub first_accepted: BTreeMap<Hash, Span>,
-    /// The first acknowledged write of each seed.
-    pub saved: BTreeMap<u64, &'a Written>,
+    /// The first acknowledged write of each seed, and its chunk.
+    pub saved: BTreeMap<u64, (&'a Written, Address)>,
     /// Each fault, and when it was undone.
     pub faults: Vec<(&'a Fault, Span)>,
     pub liars: BTreeSet<Address>,
@@ -43,7 +44,7 @@ impl<'a> Facts<'a> {
         for event in events {
             match event {
                 Event::Network { genesis: this, .. } => genesis = Some(this.clone()),
-                Event::End(time) => end = Some(*time),
+                Event::End(time) => end = Some(end.map_or(*time, |end: Millis| end.min(*time))),
                 Event::Accepted(this) => accepted.push(this),
                 Event::Withholds(node) => withholders.extend([*node]),
                 Event::Unreliable(node) => unreliable.extend([*node]),
@@ -77,7 +78,7 @@ impl<'a> Facts<'a> {
             skew,
             entries,
             accepted,
-            saved,
+            saved: saved.into_iter().map(|(seed, w)| (seed, (w, content::address(seed)))).collect(),
             liars,
             withholders,
             unreliable,

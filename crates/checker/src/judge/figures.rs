@@ -57,6 +57,7 @@ fn figure(event: &Event) -> Option<String> {
         Event::Write(write) => match &write.outcome {
             Ok(Acknowledgment::Proof(_)) => "writes: saved with a proof".into(),
             Ok(Acknowledgment::Link) => "writes: saved by the gateway".into(),
+            Ok(Acknowledgment::Bulk) => "writes: saved in bulk".into(),
             Err(error) => format!("writes: error: {error:.60}"),
         },
         Event::Read(read) => {

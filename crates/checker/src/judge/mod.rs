@@ -5,7 +5,9 @@ mod copies;
 mod deletions;
 mod facts;
 mod figures;
+mod measures;
 mod operations;
+mod outages;
 mod section;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use anyhow::Result;
 
 use self::chains::Chains;
 use self::facts::Facts;
+pub use self::measures::measure;
 use crate::record::{Census, Event, Millis};
 
 /// Promise 5's three minutes.

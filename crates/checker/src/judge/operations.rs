@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::client::{self, Confirmed};
-use sectionstore_protocol::history;
 use sectionstore_protocol::wire::Confirmation;
+use sectionstore_protocol::{Address, history};
 
 use super::chains::Chains;
 use super::copies::{copies, is_excused};
@@ -46,12 +46,17 @@ pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
                 None => violate(Check::Currency, "its generation is in no chain".into()),
             },
             Err(error) if write.due => violate(Check::Recovery, error.clone()),
-            Ok(Acknowledgment::Link) | Err(_) => {}
+            Ok(Acknowledgment::Link | Acknowledgment::Bulk) | Err(_) => {}
         }
     }
+    let copies = facts.censuses.values().next_back().map(|last| copies(facts, last));
+    let is_lost = |(write, chunk): &(&Written, Address)| {
+        copies.as_ref().is_some_and(|copies| !copies.contains_key(chunk))
+            && is_excused(facts, chains, write)
+    };
     for event in facts.events {
         if let Event::Read(read) = event {
-            check_read(facts, chains, read, verdict);
+            check_read(facts, read, is_lost, verdict);
         }
     }
 }
@@ -112,11 +117,19 @@ fn check_confirmation(
     }
 }
 
-fn check_read(facts: &Facts, chains: &Chains, read: &Read, verdict: &mut Verdict) {
-    let saved = facts.saved.get(&read.seed).filter(|w| w.span.end + facts.skew < read.span.start);
+/// `is_lost` says whether a chunk is gone in a way that promise 1 allows.
+fn check_read(
+    facts: &Facts,
+    read: &Read,
+    is_lost: impl Fn(&(&Written, Address)) -> bool,
+    verdict: &mut Verdict,
+) {
+    let saved =
+        |seed| facts.saved.get(&seed).filter(|(w, _)| w.span.end + facts.skew < read.span.start);
+    let saved: Option<Vec<_>> = read.seeds().map(saved).collect();
     let (check, what) = match &read.answer {
         Answer::Bytes { hash, length, cut } => {
-            let mut bytes = content::bytes(read.seed);
+            let mut bytes = content::file(read.seeds());
             if let Some(range) = &read.range {
                 bytes = bytes.slice(range.start as usize..range.end as usize);
             }
@@ -132,13 +145,7 @@ fn check_read(facts: &Facts, chains: &Chains, read: &Read, verdict: &mut Verdict
         Answer::Error(error) if read.due => (Check::Survival, error.clone()),
         Answer::NotFound | Answer::Error(_) => return,
     };
-    let is_lost = |write: &Written| {
-        let chunk = content::address(write.seed);
-        let last = facts.censuses.values().next_back();
-        last.is_some_and(|census| copies(facts, census, &chunk) == 0)
-            && is_excused(facts, chains, write)
-    };
-    if check != Check::Bytes && saved.is_some_and(|write| is_lost(write)) {
+    if check != Check::Bytes && saved.into_iter().flatten().any(is_lost) {
         return verdict.count("OUTSIDE THE ASSUMPTIONS: reads of chunks that were lost", 1);
     }
     let name = name(facts, read.seed, read.span);

@@ -68,7 +68,9 @@ impl Section {
     pub fn closest(&self, chunk: &Address) -> Vec<Address> {
         let adults = self.members.iter().filter(|(_, member)| member.is_adult);
         let mut adults: Vec<_> = adults.map(|(address, _)| *address).collect();
-        adults.sort_by_cached_key(|adult| std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i]));
+        adults.sort_by_cached_key(|adult| {
+            std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i])
+        });
         adults
     }
 

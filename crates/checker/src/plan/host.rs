@@ -1,0 +1,292 @@
+//! A host's share: it starts and kills its nodes, fills its slice, and counts its disks.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fs;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use sectionstore_client::Client;
+use sectionstore_protocol::{Address, Peer, PublicKey, Reach};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use super::script::{Kind as Doing, LAST_ZONE, Step};
+use super::usage::{self, Look, Meter};
+use super::{Share, until};
+use crate::disks::{self, Status};
+use crate::fleet::{Fleet, Node, Site};
+use crate::kit::ZONES;
+use crate::load::{TRIES, prove};
+use crate::observer::Observer;
+use crate::record::{Acknowledgment, Event, Kind, Millis, Span, Written, now};
+
+const TICK: Duration = Duration::from_millis(100);
+/// Adults of this host that a new node's ticket names.
+const TICKET_PEERS: usize = 8;
+/// Pages that are being saved at once.
+const WRITES: usize = 64;
+/// A proof is a hundred times as long as the rest of a write's record.
+const PAGES_PER_PROOF: usize = 32;
+/// At the end a page is saved for every so many nodes, which puts several in each section.
+const NODES_PER_PROBE: usize = 3;
+
+struct Host<'a> {
+    share: &'a Share<'a>,
+    fleet: Fleet,
+    rng: fastrand::Rng,
+    /// What is still to do, and when.
+    steps: VecDeque<(Millis, Step)>,
+    /// Nodes whose time has come, and that wait for room among the `joining`.
+    waiting: VecDeque<usize>,
+    joining: BTreeSet<usize>,
+    /// What runs beside the phases.
+    work: Vec<JoinHandle<Result<()>>>,
+    /// Started when it is first needed.
+    client: Option<Client>,
+    meter: Arc<Mutex<Meter>>,
+    next_look: Millis,
+}
+
+pub fn play(share: &Share) -> Result<()> {
+    let Share { plan, number, start, .. } = *share;
+    let site = Site {
+        binary: plan.binary.clone(),
+        data: plan.data.clone(),
+        out: share.out.clone(),
+        ip: plan.ip,
+        first_port: plan.port,
+        own_disks: false,
+        faketime: None,
+    };
+    let ours = plan.moves().filter(|(_, host, _)| *host == number);
+    let host = Host {
+        share,
+        fleet: Fleet::new(site, share.kit.clone(), share.recorder.clone())?,
+        rng: fastrand::Rng::with_seed(plan.seed ^ number as u64),
+        steps: ours.map(|(time, _, step)| (start + time, step)).collect(),
+        waiting: VecDeque::new(),
+        joining: BTreeSet::new(),
+        work: Vec::new(),
+        client: None,
+        meter: Arc::default(),
+        next_look: start,
+    };
+    sleep(until(start));
+    host.play()
+}
+
+impl Host<'_> {
+    fn play(mut self) -> Result<()> {
+        let share = self.share;
+        let pages = share.plan.pages(share.kit.network.params().copies());
+        for ((phase, span), round) in share.phases().zip(1..) {
+            match phase.kind {
+                Doing::Fill => self.fill(0..pages, false)?,
+                Doing::Census => self.census(round),
+                Doing::Finish => {
+                    self.fill(pages..pages + share.plan.nodes() / NODES_PER_PROBE, true)?;
+                    self.collect_history(span)?;
+                }
+                _ => {}
+            }
+            while now() < span.end {
+                self.tick()?;
+                if now() >= self.next_look {
+                    self.next_look += usage::EVERY_MS;
+                    self.measure(phase.to_string())?;
+                }
+                sleep(TICK.min(until(span.end)));
+            }
+            if phase.kind == Doing::Cut {
+                let zone = self.fleet.running().filter(|(index, _)| index % ZONES == LAST_ZONE);
+                let nodes = zone.map(|(_, node)| node.address).collect();
+                share.recorder.passed(Kind::Outside, nodes, span.start);
+            }
+        }
+        self.work.drain(..).try_for_each(|work| Handle::current().block_on(work)?)
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        while let Some((_, step)) = self.steps.pop_front_if(|(time, _)| *time <= now()) {
+            match step {
+                Step::Join(index) => self.waiting.push_back(index),
+                Step::Kill(zone) => self.kill(zone)?,
+            }
+        }
+        let nodes = &self.fleet.nodes;
+        self.joining
+            .retain(|index| nodes[index].process.is_some() && peer(&nodes[index]).is_none());
+        while self.joining.len() < self.share.plan.joining
+            && let Some(index) = self.waiting.pop_front()
+        {
+            self.refresh_ticket();
+            self.fleet.add(index)?;
+            self.joining.insert(index);
+        }
+        Ok(())
+    }
+
+    /// The running nodes that are not known to be joining, in a random order.
+    fn shuffled(&mut self) -> Vec<usize> {
+        let running = self.fleet.running().map(|(index, _)| index);
+        let mut nodes = Vec::from_iter(running.filter(|index| !self.joining.contains(index)));
+        self.rng.shuffle(&mut nodes);
+        nodes
+    }
+
+    fn refresh_ticket(&mut self) {
+        let adults = self.shuffled().into_iter().filter_map(|index| {
+            let (key, port) = peer(&self.fleet.nodes[&index])?;
+            let sockets = vec![SocketAddr::new(self.share.plan.ip, port)];
+            Some(Peer { key, reach: Arc::new(Reach { sockets, relay: None }) })
+        });
+        let mut peers = Vec::from_iter(adults.take(TICKET_PEERS));
+        if peers.len() < TICKET_PEERS {
+            peers.extend(self.share.kit.ticket.peers.clone());
+        }
+        self.fleet.ticket.peers = peers;
+    }
+
+    fn client(&mut self) -> Result<Client> {
+        if let Some(client) = &self.client {
+            return Ok(client.clone());
+        }
+        self.refresh_ticket();
+        let client = Handle::current().block_on(Client::connect(&self.fleet.ticket, None))?;
+        Ok(self.client.insert(client).clone())
+    }
+
+    /// The founder is spared, as the gateways' tickets name only it.
+    fn kill(&mut self, zone: Option<usize>) -> Result<()> {
+        for index in self.shuffled() {
+            if index == 0
+                || zone.is_some_and(|zone| index % ZONES != zone)
+                || !self.may_die(index)?
+            {
+                continue;
+            }
+            let (start, node) = (now(), self.fleet.node(index));
+            node.process = None;
+            self.share.recorder.passed(Kind::Replace, [node.address].into(), start);
+            let disk = node.disk.clone();
+            self.work.push(Handle::current().spawn_blocking(|| Ok(fs::remove_dir_all(disk)?)));
+            return Ok(());
+        }
+        eprintln!("a kill is left out, as no node may die");
+        Ok(())
+    }
+
+    fn may_die(&mut self, index: usize) -> Result<bool> {
+        if !self.share.plan.keep_quorums {
+            return Ok(true);
+        }
+        let (client, address) = (self.client()?, self.fleet.nodes[&index].address);
+        let Ok(section) = Handle::current().block_on(client.locate(address)) else {
+            return Ok(false);
+        };
+        // Any adult may be about to take a seat, so each is treated like an elder.
+        let dead = self.fleet.nodes.values().filter(|node| node.process.is_none());
+        let dead: BTreeSet<Address> = dead.map(|node| node.address).collect();
+        let seats = &section.authority.seats;
+        let empty = seats.iter().filter(|seat| dead.contains(&seat.address)).count();
+        Ok(empty < (seats.len() - 1) / 3)
+    }
+
+    /// Saves those of `pages` that are this host's. If they are `due`, a failure is a violation.
+    fn fill(&mut self, pages: Range<usize>, due: bool) -> Result<()> {
+        let (client, &Share { plan, number, .. }) = (self.client()?, self.share);
+        let (grant, recorder) = (self.share.kit.grant.clone(), self.share.recorder.clone());
+        let ours = pages.filter(|page| page % plan.hosts == number);
+        let pages = Vec::from_iter(ours.map(|page| plan.page(page)).enumerate());
+        let save = move |nth: usize, seed: u64| {
+            let (client, grant, recorder) = (client.clone(), grant.clone(), recorder.clone());
+            async move {
+                for tries in 1..=TRIES {
+                    let start = now();
+                    let outcome = match prove(&client, &grant, seed, tries > 1).await {
+                        Ok(proof) if due || nth.is_multiple_of(PAGES_PER_PROOF) => Ok(proof),
+                        Ok(_) => Ok(Acknowledgment::Bulk),
+                        Err(error) => Err(format!("{error:#}")),
+                    };
+                    let (span, is_saved) = (Span::since(start), outcome.is_ok());
+                    let due = due && tries == TRIES;
+                    recorder.add(Event::Write(Written { seed, span, due, outcome }));
+                    if is_saved {
+                        break;
+                    }
+                }
+            }
+        };
+        self.work.push(tokio::spawn(async move {
+            let start = now();
+            stream::iter(pages).for_each_concurrent(WRITES, |(nth, seed)| save(nth, seed())).await;
+            eprintln!("the pages are saved, in {} s", (now() - start) / 1000);
+            Ok(())
+        }));
+        Ok(())
+    }
+
+    fn census(&mut self, round: u32) {
+        let dirs = Vec::from_iter(self.fleet.running().map(|(_, node)| node.dir()));
+        let recorder = self.share.recorder.clone();
+        self.work.push(Handle::current().spawn_blocking(move || {
+            disks::census(round, dirs).map(|census| recorder.add(Event::Census(census)))
+        }));
+    }
+
+    /// Once at the start of `span`, and again near its end, for what the last writes may name.
+    fn collect_history(&mut self, span: Span) -> Result<()> {
+        let (recorder, slice) =
+            (self.share.recorder.clone(), self.share.plan.slice(self.share.number));
+        let observer = Observer::new(self.client()?, self.fleet.ticket.clone(), recorder.clone());
+        self.work.push(tokio::spawn(async move {
+            observer.collect(slice.clone()).await;
+            eprintln!("the history is fetched, in {} s", (now() - span.start) / 1000);
+            tokio::time::sleep(until(span.end - (span.end - span.start) / 4)).await;
+            let time = now();
+            observer.collect(slice).await;
+            recorder.add(Event::End(time));
+            Ok(())
+        }));
+        Ok(())
+    }
+
+    fn measure(&mut self, phase: String) -> Result<()> {
+        self.fleet.reap()?;
+        let meter = self.meter.clone();
+        let nodes =
+            self.fleet.running().flat_map(|(_, n)| Some((n.dir(), n.process.as_ref()?.0.id())));
+        let (nodes, recorder) = (Vec::from_iter(nodes), self.share.recorder.clone());
+        let (seconds, waiting) = ((now() - self.share.start) / 1000, self.waiting.len());
+        self.work.push(Handle::current().spawn_blocking(move || {
+            let meter = &mut *crate::lock(&meter);
+            let looks = nodes.into_iter().filter_map(look).chain([Look::at_machine("Host")]);
+            let line = meter.record(looks.collect(), &recorder);
+            eprintln!("{seconds} s, {phase}:{line}, {waiting} waiting");
+            Ok(())
+        }));
+        Ok(())
+    }
+}
+
+/// The key and port of `node`, if it says that it is an adult.
+fn peer(node: &Node) -> Option<(PublicKey, u16)> {
+    let status = Status::read(&node.dir())?;
+    let is_adult = status.standing == "Adult" || status.standing == "Elder";
+    Some((status.key().ok().filter(|_| is_adult)?, node.port))
+}
+
+fn look((dir, pid): (PathBuf, u32)) -> Option<Look> {
+    let status = Status::read(&dir)?;
+    let mut look = Look::at(status.standing.as_str()?, pid);
+    let net = |name| (name, status.net[name].as_f64().unwrap_or(0.0));
+    look.levels.push(net("connections"));
+    look.counters.extend(["bytes_sent", "bytes_received", "dials", "calls", "notes"].map(net));
+    Some(look)
+}

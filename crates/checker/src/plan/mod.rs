@@ -1,0 +1,167 @@
+//! A run of thousands of nodes on any number of machines, which never talk to each other.
+//!
+//! Every machine gets the same plan, and the number of its *share* in it. A [`host`]'s share is
+//! nodes, their faults, and a slice of the address space to fill and to fetch the history of. A
+//! [`reader`]'s is a gateway and load. The phases follow each other by the clock, from a common
+//! start, and each share writes a record of its own.
+
+mod host;
+mod reader;
+mod script;
+mod usage;
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use sectionstore_protocol::Address;
+use tokio::runtime::Runtime;
+
+pub use self::script::Phase;
+use self::script::Step;
+use crate::content::{self, PAGE_BYTES};
+use crate::kit::Kit;
+use crate::record::{Event, Millis, Recorder, Span, now};
+
+/// What all machines do, and which part of it is this one's.
+#[derive(Debug, clap::Parser)]
+pub struct Plan {
+    /// The `sectionstore` binary to check
+    #[arg(long, default_value = "target/release/sectionstore")]
+    binary: PathBuf,
+    /// The folder from `checker found`, of a network with `--chunk-kib 16`
+    #[arg(long)]
+    kit: PathBuf,
+    /// The folder for the records and the logs
+    #[arg(long)]
+    out: PathBuf,
+    /// The folder for the nodes' disks
+    #[arg(long)]
+    data: PathBuf,
+    /// This machine's share: first come the hosts, then the gateways [default: all of them]
+    #[arg(long, requires = "start")]
+    share: Option<usize>,
+    /// Where other machines reach this one
+    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
+    ip: IpAddr,
+    /// The first node's port
+    #[arg(long, default_value_t = 10_000)]
+    port: u16,
+    /// When the first phase starts, in seconds since 1970 [default: now]
+    #[arg(long)]
+    start: Option<u64>,
+    /// Machines that run nodes. With a multiple of five, host H is all in zone H % 5
+    #[arg(long, default_value_t = 1, value_parser = at_least_one)]
+    hosts: usize,
+    /// Machines that run a gateway and its load
+    #[arg(long, default_value_t = 1, value_parser = at_least_one)]
+    gateways: usize,
+    /// The phases, each as KIND[=NUMBER]:SECONDS
+    #[arg(long, required = true, value_delimiter = ',', long_help = script::HELP)]
+    phases: Vec<Phase>,
+    /// Decides who joins and leaves when, and what is read
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Reads of records each second, at each gateway
+    #[arg(long, default_value_t = 50.0)]
+    reads: f64,
+    /// Other operations each second, beside each gateway. Three in ten are writes
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// A host starts no node while this many of its own have yet to become adults
+    #[arg(long, default_value_t = 48, value_parser = at_least_one)]
+    joining: usize,
+    /// Leave every section a quorum. It counts only a host's own nodes, so it is for one host
+    #[arg(long)]
+    keep_quorums: bool,
+}
+
+fn at_least_one(text: &str) -> Result<usize> {
+    Ok(text.parse::<std::num::NonZeroUsize>()?.get())
+}
+
+/// One share of a plan that is under way.
+struct Share<'a> {
+    plan: &'a Plan,
+    kit: Arc<Kit>,
+    /// Among the hosts, or among the gateways.
+    number: usize,
+    start: Millis,
+    out: PathBuf,
+    recorder: Recorder,
+}
+
+impl Plan {
+    /// Plays this machine's shares to the end. Share N's record is `OUT/N/record`.
+    pub fn play(&self) -> Result<()> {
+        let kit = Arc::new(Kit::open(&self.kit)?);
+        let is_fit = kit.network.params().chunk_bytes() == PAGE_BYTES;
+        ensure!(is_fit, "found the network with `--chunk-kib 16` among its parameters");
+        let joins = self.moves().filter(|(_, _, step)| matches!(step, Step::Join(_))).count();
+        ensure!(joins <= kit.invites.len(), "found the network with `--invites {joins}`");
+        let all = 0..self.hosts + self.gateways;
+        ensure!(self.share.is_none_or(|share| all.contains(&share)), "the shares are {all:?}");
+        let (start, runtime) = (self.start.map_or(now(), |start| start * 1000), Runtime::new()?);
+        let play = |number: usize| {
+            let (_entered, out) = (runtime.enter(), self.out.join(number.to_string()));
+            ensure!(!out.join("record").exists(), "{out:?} has a record already");
+            let (kit, recorder) = (kit.clone(), Recorder::open(&out)?);
+            let share = Share { plan: self, kit, number, start, out, recorder };
+            if number == 0 {
+                share.announce();
+            }
+            match number.checked_sub(self.hosts) {
+                None => host::play(&share),
+                Some(number) => reader::play(&Share { number, ..share }),
+            }
+        };
+        thread::scope(|scope| {
+            let ours = all.filter(|number| self.share.is_none_or(|share| share == *number));
+            let threads = Vec::from_iter(ours.map(|number| scope.spawn(move || play(number))));
+            threads.into_iter().try_for_each(|t| t.join().map_err(|_| anyhow!("a panic"))?)
+        })
+    }
+
+    /// The addresses that `host` fills, and whose history it fetches.
+    fn slice(&self, host: usize) -> RangeInclusive<Address> {
+        let edge = |host: usize| ((host as u128) << u64::BITS) / self.hosts as u128;
+        let address = |start: u128, rest| {
+            let mut address = Address([rest; 32]);
+            address.0[..8].copy_from_slice(&(start as u64).to_be_bytes());
+            address
+        };
+        address(edge(host), 0)..=address(edge(host + 1) - 1, u8::MAX)
+    }
+
+    /// The seed of a page. The hosts take them in turn, so each talks only to a few sections.
+    fn page(&self, number: usize) -> impl FnOnce() -> u64 + use<> {
+        let slice = self.slice(number % self.hosts);
+        move || content::page(number as u32, |address| slice.contains(address))
+    }
+}
+
+impl Share<'_> {
+    /// Each phase with its time.
+    fn phases(&self) -> impl Iterator<Item = (Phase, Span)> {
+        self.plan.phases.iter().scan(self.start, |end, phase| {
+            let start = std::mem::replace(end, *end + phase.millis);
+            Some((*phase, Span { start, end: *end }))
+        })
+    }
+
+    fn announce(&self) {
+        let genesis = self.kit.ticket.genesis.clone();
+        self.recorder.add(Event::Network { genesis, must_reshape: false });
+        for (phase, span) in self.phases() {
+            self.recorder.add(Event::Phase(phase.to_string(), span));
+        }
+    }
+}
+
+fn until(time: Millis) -> Duration {
+    Duration::from_millis(time.saturating_sub(now()))
+}

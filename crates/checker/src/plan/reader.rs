@@ -1,0 +1,185 @@
+//! A gateway's share: reads of records, and the checker's usual [`Load`] beside them.
+//!
+//! A record is [`PAGES`] pages in a row, so its link follows from its number. Reads arrive at
+//! random whether or not earlier ones are answered, and are timed from when they were due. Most are
+//! of popular records, and a crawler reads any. The gateway has no cache.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use sectionstore_client::Client;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::script::Kind;
+use super::usage::{self, Look, Meter};
+use super::{Plan, Share, until};
+use crate::content;
+use crate::gateway::Gateway;
+use crate::load::{CLIENTS, Load};
+use crate::observer::Observer;
+use crate::record::{Answer, Event, Millis, Read, Recorder, Span, now};
+
+const PAGES: usize = 3;
+/// The crawler's share of the reads.
+const CRAWLED: f64 = 0.2;
+/// The record of rank k is read in proportion to 1/k^SKEW.
+const SKEW: f64 = 0.9;
+/// Reads under way in a rush.
+const RUSHERS: usize = 256;
+/// Reads under way, beyond which more are misses.
+const UNDER_WAY: usize = 8192;
+
+struct Reader<'a> {
+    share: &'a Share<'a>,
+    load: Arc<Load>,
+    rng: fastrand::Rng,
+    /// How many there are so far.
+    records: usize,
+    under_way: Arc<Semaphore>,
+}
+
+pub fn play(share: &Share) -> Result<()> {
+    Handle::current().block_on(async {
+        let (kit, mut phases) = (&share.kit, share.phases().zip(0..));
+        sleep(until(phases.next().map_or(0, |((_, first), _)| first.end))).await;
+        let old = Client::connect(&kit.ticket, Some(&share.out.join("old-map"))).await?;
+        old.survey().await?;
+        old.close().await;
+        let connect = || Client::connect(&kit.ticket, None);
+        let clients = try_join_all((0..CLIENTS).map(|_| connect())).await?;
+        let observer = Observer::new(connect().await?, kit.ticket.clone(), share.recorder.clone());
+        let mut rng = fastrand::Rng::with_seed(!share.plan.seed ^ share.number as u64);
+        let (gateway, recorder) = (share.gateway("map")?, share.recorder.clone());
+        let load = Load::new(clients, gateway, kit.grant.clone(), recorder, rng.u64(..));
+        let meter = tokio::spawn(measure(load.clone(), share.recorder.clone(), share.start));
+        let under_way = Arc::new(Semaphore::new(UNDER_WAY));
+        let (mut reader, mut is_loaded) =
+            (Reader { share, load, rng, records: 0, under_way }, false);
+        for ((phase, span), nth) in phases {
+            let wants_load =
+                !matches!(phase.kind, Kind::Idle | Kind::Rush | Kind::Cold | Kind::Finish);
+            match (std::mem::replace(&mut is_loaded, wants_load), wants_load) {
+                (false, true) => reader.load.start(share.plan.rate, observer.clone()),
+                (true, false) => reader.load.stop(),
+                _ => {}
+            }
+            match phase.kind {
+                Kind::Cold => reader.load.replace_gateway(share.gateway(&format!("map-{nth}"))?),
+                Kind::Stale => reader.load.replace_gateway(share.gateway("old-map")?),
+                _ => {}
+            }
+            match phase.kind {
+                Kind::Fill => {
+                    reader.records = share.plan.pages(kit.network.params().copies()) / PAGES
+                }
+                Kind::Cold => reader.rush(span).await?,
+                Kind::Rush if share.number < phase.number => reader.rush(span).await?,
+                Kind::Finish => reader.finish().await?,
+                _ if wants_load => reader.arrivals(span).await,
+                _ => {}
+            }
+            sleep(until(span.end)).await;
+        }
+        meter.abort();
+        Ok(())
+    })
+}
+
+impl Share<'_> {
+    fn gateway(&self, map: &str) -> Result<Gateway> {
+        Gateway::start(&self.plan.binary, &self.out, map, &self.kit.ticket, &self.kit.grant)
+    }
+}
+
+impl Reader<'_> {
+    async fn arrivals(&mut self, span: Span) {
+        let mut due = span.start as f64;
+        loop {
+            due -= (1.0 - self.rng.f64()).ln() * 1000.0 / self.share.plan.reads;
+            if self.records == 0 || due >= span.end as f64 {
+                return;
+            }
+            let skew = if self.rng.f64() < CRAWLED { 0.0 } else { SKEW };
+            // The inverse of the distribution, as if ranks were continuous.
+            let top = (self.records as f64 + 1.0).powf(1.0 - skew);
+            let rank = (1.0 + self.rng.f64() * (top - 1.0)).powf(1.0 / (1.0 - skew)) as usize;
+            let read = self.read(rank.clamp(1, self.records) - 1, due as Millis);
+            sleep(until(due as Millis)).await;
+            tokio::spawn(read);
+        }
+    }
+
+    async fn rush(&mut self, span: Span) -> Result<()> {
+        let turns = Arc::new(Semaphore::new(RUSHERS));
+        while let Ok(turn) =
+            tokio::time::timeout(until(span.end), turns.clone().acquire_owned()).await
+            && now() < span.end
+            && self.records > 0
+        {
+            let (turn, record) = (turn?, self.rng.usize(..self.records));
+            let read = self.read(record, now());
+            tokio::spawn(async move {
+                read.await;
+                drop(turn);
+            });
+        }
+        Ok(())
+    }
+
+    async fn finish(&self) -> Result<()> {
+        self.load.drain().await;
+        self.load.sweep(true).await;
+        Ok(self.under_way.acquire_many(UNDER_WAY as u32).await.map(drop)?)
+    }
+
+    fn read(&self, record: usize, start: Millis) -> impl Future<Output = ()> + use<> {
+        let plan: &Plan = self.share.plan;
+        let pages: [_; PAGES] = std::array::from_fn(|nth| plan.page(record * PAGES + nth));
+        let (gateway, recorder) = (self.load.gateway(), self.share.recorder.clone());
+        let permit = self.under_way.clone().try_acquire_owned();
+        async move {
+            let seeds = pages.map(|page| page());
+            let answer = match &permit {
+                Ok(_) => gateway.read(&content::file(seeds), None).await,
+                Err(_) => Ok(Answer::Error("too many reads under way".into())),
+            };
+            recorder.add(Event::Read(Read {
+                seed: seeds[0],
+                rest: seeds[1..].into(),
+                range: None,
+                by_gateway: true,
+                span: Span::since(start),
+                due: false,
+                answer: answer.unwrap_or_else(|error| Answer::Error(format!("{error:#}"))),
+            }));
+        }
+    }
+}
+
+async fn measure(load: Arc<Load>, recorder: Recorder, start: Millis) {
+    let mut meter = Meter::default();
+    loop {
+        let wait = usage::EVERY_MS - now().saturating_sub(start) % usage::EVERY_MS;
+        sleep(Duration::from_millis(wait)).await;
+        let gateway = load.gateway();
+        let metrics = match gateway.metrics().await {
+            Ok(metrics) => metrics,
+            Err(error) => {
+                eprintln!("the gateway gives no metrics: {error:#}");
+                continue;
+            }
+        };
+        let mut look = Look::at("Gateway", gateway.process.0.id());
+        let metric =
+            |name, end| (name, usage::after(&metrics, &format!("sectionstore_{name}{end}")));
+        look.levels.push(metric("sections", " "));
+        let counters = ["messages", "corrections", "hedges", "fetched_bytes"];
+        look.counters.extend(counters.map(|name| metric(name, "_total ")));
+        let line = meter.record(vec![look, Look::at_machine("Reader")], &recorder);
+        eprintln!("{} s:{line}", now().saturating_sub(start) / 1000);
+    }
+}
