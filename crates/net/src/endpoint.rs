@@ -32,6 +32,9 @@ const MIN_STREAM_WINDOW: u64 = 4096;
 /// A first packet that gets no answer is sent again after three times this, and then ever later.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 
+/// Its number among TLS's groups for exchanging keys.
+const X25519: u16 = 29;
+
 /// The socket could not be bound.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot listen on {listen} ({reason}): choose another address or port")]
@@ -57,7 +60,11 @@ pub fn alpn(network: &Network) -> Vec<u8> {
 /// Binds the socket.
 pub async fn bind(config: &Config) -> Result<Endpoint, BindError> {
     let listen = config.listen;
+    // Every handshake uses the first group. The library's first is P-384, which costs far more.
+    let mut crypto = Arc::unwrap_or_clone(iroh::tls::default_provider());
+    crypto.kx_groups.sort_by_key(|group| u16::from(group.name()) != X25519);
     let mut builder = Endpoint::builder(presets::Minimal)
+        .crypto_provider(crypto.into())
         .secret_key(iroh::SecretKey::from_bytes(&config.key.clone().into()))
         .relay_mode(RelayMode::Disabled)
         .net_report_config(NetReportConfig::minimal())

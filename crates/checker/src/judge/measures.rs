@@ -111,7 +111,8 @@ impl Run<'_> {
                         None => count("healthy_removed"),
                     },
                     Finding::Refuses(_) => count("demoted"),
-                    _ => count("ranked_last"),
+                    Finding::Unfit(_) => count("ranked_last"),
+                    _ => {}
                 }
             }
         }
