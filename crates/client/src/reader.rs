@@ -143,6 +143,24 @@ impl Reader {
         Ok(seen.into_iter().map(|(address, _)| address).collect())
     }
 
+    /// The chunks of one file or of one folder's listing, and the folder's entries.
+    pub(crate) async fn outline(
+        &self,
+        link: &Link,
+    ) -> Result<(BTreeSet<Address>, Vec<Entry>), Error> {
+        let Link::Folder(folder) = link else { return Ok((self.chunks(link).await?, Vec::new())) };
+        let (mut pages, mut entries, mut runs) =
+            (BTreeSet::new(), Vec::new(), vec![Run::whole(*folder)]);
+        while let Some(run) = runs.pop() {
+            pages.insert(run.link.page);
+            match self.page(&run).await? {
+                Page::Index(below) => runs.extend(below),
+                Page::Entries(found) => entries.extend(found),
+            }
+        }
+        Ok((pages, entries))
+    }
+
     fn roots(&self, link: &Link) -> Result<Vec<Node>, Error> {
         Ok(match link {
             Link::File(file) => self.shape().top(file)?.into_iter().map(Node::Span).collect(),

@@ -1,11 +1,13 @@
 //! `audit` and `status` on real processes. The audit's own tests give it doctored histories.
 
 use anyhow::Result;
+use sectionstore_client::Link;
 use sectionstore_lab::{Address, wait_for};
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
 use crate::start;
+use crate::transfer::{destroy, random};
 
 #[test]
 fn audit_replays_every_section_and_counts_the_copies_that_are_on_disk() -> Result<()> {
@@ -52,6 +54,37 @@ fn audit_fails_while_a_holder_is_without_its_copy() -> Result<()> {
 
     network.restart(&[victim])?;
     wait_for("the holder to be back", || shell.run("audit")).map(drop)
+}
+
+#[test]
+fn the_fixity_report_names_each_damaged_file_and_its_checksums_match_the_originals() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 4");
+    let shell = Shell::of(&network);
+    std::fs::create_dir_all(shell.path("box/lost"))?;
+    for name in ["back\\slash", "gone", "lost/page"] {
+        shell.write(&format!("box/{name}"), name);
+    }
+    shell.write("box/scan", random(40_000));
+    let link = shell.run("put box")?;
+    let report = wait_for("every copy", || shell.run(&format!("audit {link} --sha256 sums")))?;
+    assert!(report.contains("Fixity: 4 of 4 files sound"), "{report}");
+    let sums = std::fs::read_to_string(shell.path("sums"))?;
+    let gone = "283bb9deef02e6843abfb538efa1eca70801bd8a701c3f98191e123496339247  gone\n";
+    assert!(sums.lines().count() == 4 && sums.contains(gone) && sums.starts_with('\\'), "{sums}");
+
+    let folder: Link = shell.run("put box/lost")?.parse()?;
+    let chunks = [Address::of(b"gone"), folder.top()[0].to_string().parse()?].into();
+    network.await_copies(&chunks, 7)?;
+    destroy(&network, &chunks)?;
+    let output = shell.command(&format!("audit {link} --json")).output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    let files = report["files"].as_array().unwrap().iter();
+    let missing = Vec::from_iter(files.filter(|f| f["state"] == "missing").map(|f| &f["path"]));
+    assert_eq!((output.status.code(), json!(missing)), (Some(1), json!(["gone", "lost/"])));
+
+    // As the failure advises.
+    shell.run("put box")?;
+    wait_for("the files to be back", || shell.run(&format!("audit {link}"))).map(drop)
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod copies;
 mod fetch;
+mod fixity;
 pub mod glance;
 mod replay;
 #[cfg(test)]
@@ -13,6 +14,7 @@ mod tests;
 use std::time::Duration;
 
 pub use copies::{Copies, Scope, Shortfall};
+pub use fixity::{Fixity, Inventory, Item};
 pub use replay::{Fault, Histories};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::tiles;

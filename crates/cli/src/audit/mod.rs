@@ -1,11 +1,16 @@
 //! The command that checks the promises from outside.
 
+mod fixity;
+
+use std::path::PathBuf;
+
 use anyhow::{Result, bail};
-use sectionstore_client::audit::{self, Copies, Histories, Scope, Shortfall};
+use sectionstore_client::audit::{self, Copies, Histories, Inventory, Scope, Shortfall};
 use sectionstore_client::{Client, Link};
 use sectionstore_protocol::Address;
 use serde_json::{Value, json};
 
+use self::fixity::Report;
 use crate::console::{self, Console, count};
 use crate::status::raise_alarm;
 use crate::words::Access;
@@ -15,7 +20,7 @@ const SHORTFALLS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Count the copies of this file or folder only [default: of every chunk]
+    /// Report on each file under this link [default: count the copies of every chunk]
     #[arg(conflicts_with = "histories_only")]
     link: Option<Link>,
     #[command(flatten)]
@@ -26,6 +31,9 @@ pub struct Args {
     /// Take each node's word for its copies, and do not ask it to prove each one
     #[arg(long, conflicts_with = "histories_only")]
     quick: bool,
+    /// Also read every byte under the link, and write its files' checksums for `sha256sum -c`
+    #[arg(long, value_name = "FILE", requires = "link")]
+    sha256: Option<PathBuf>,
 }
 
 impl Args {
@@ -42,32 +50,44 @@ impl Args {
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
         let histories = audit::histories(client).await?;
         bar.set_message("counting copies");
-        let copies = if self.histories_only { None } else { Some(self.count(client).await?) };
+        let inventory = match &self.link {
+            Some(link) => Some(Inventory::take(&client.reader(), link).await?),
+            None => None,
+        };
+        let scope =
+            Scope { chunks: inventory.as_ref().map(Inventory::chunks), proved: !self.quick };
+        let copies =
+            if self.histories_only { None } else { Some(audit::copies(client, &scope).await?) };
+        let files =
+            inventory.as_ref().zip(copies.as_ref()).map(|(all, copies)| Report(all.judge(copies)));
         drop(bar);
 
-        let verdict = raise_alarm(client).await.and_then(|()| verdict(&histories, copies.as_ref()));
+        let mut verdict = raise_alarm(client).await;
+        verdict = verdict.and_then(|()| judge(&histories, copies.as_ref(), files.as_ref()));
+        if let Some((files, to)) = files.as_ref().zip(self.sha256.as_ref()) {
+            verdict = verdict.and(files.write_checksums(&client.reader(), to).await);
+        }
         let json = json!({
             "sound": verdict.is_ok(),
             "histories": histories_json(&histories),
             "copies": copies.as_ref().map(copies_json),
+            "files": files.as_ref().map(Report::json),
         });
-        let text =
-            histories_text(&histories) + &copies.as_ref().map(copies_text).unwrap_or_default();
+        let parts = [copies.as_ref().map(copies_text), files.as_ref().map(Report::text)];
+        let text = histories_text(&histories) + &String::from_iter(parts.into_iter().flatten());
         console.report(&json, text).and(verdict)
-    }
-
-    async fn count(&self, client: &Client) -> Result<Copies> {
-        let chunks = match &self.link {
-            Some(link) => Some(client.reader().chunks(link).await?),
-            None => None,
-        };
-        Ok(audit::copies(client, &Scope { chunks, proved: !self.quick }).await?)
     }
 }
 
-fn verdict(histories: &Histories, copies: Option<&Copies>) -> Result<()> {
+fn judge(histories: &Histories, copies: Option<&Copies>, files: Option<&Report>) -> Result<()> {
     if let Some(fault) = &histories.fault {
         bail!("{fault}");
+    }
+    if let Some(missing @ 1..) = files.map(Report::missing) {
+        bail!(
+            "{} cannot be read: if that lasts once silent nodes are back, put the originals again",
+            count(missing, "item")
+        );
     }
     if let Some(Copies { short, chunks, .. }) = copies.filter(|copies| !copies.short.is_empty()) {
         bail!(
