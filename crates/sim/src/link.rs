@@ -3,6 +3,7 @@
 //! A transfer flows through its sender's uplink and its receiver's downlink at once, and is over
 //! when both have carried all of it. So no link ever carries more than its rate.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sectionstore_protocol::Time;
@@ -21,6 +22,25 @@ impl Bandwidth {
     pub const HOME: Self = Self { up: 2_500_000, down: 12_500_000 };
     /// As good as no limit.
     pub const UNLIMITED: Self = Self { up: 1 << 50, down: 1 << 50 };
+
+    /// How long the busiest of such links needs for copies of so many `bytes`, each from any of
+    /// some nodes to one other, if they are sent in the best way and nothing else is.
+    pub(crate) fn least_time<N: Copy + Ord>(self, copies: &[(Vec<N>, N)], bytes: u64) -> Duration {
+        /// Each pass moves every copy to its idlest source. After these, none moves any more.
+        const PASSES: usize = 30;
+        let (mut sent, mut received) = (BTreeMap::<N, u64>::new(), BTreeMap::<N, u64>::new());
+        let mut sources = vec![None; copies.len()];
+        for _ in 0..PASSES {
+            for ((keepers, _), source) in copies.iter().zip(&mut sources) {
+                source.inspect(|source| *sent.entry(*source).or_default() -= 1);
+                *source = keepers.iter().copied().min_by_key(|n| sent.get(n).copied().unwrap_or(0));
+                source.inspect(|source| *sent.entry(*source).or_default() += 1);
+            }
+        }
+        copies.iter().for_each(|(_, node)| *received.entry(*node).or_default() += 1);
+        let seconds = |load: BTreeMap<N, u64>, rate| load.into_values().max().unwrap_or(0) * bytes / rate;
+        Duration::from_secs(seconds(sent, self.up).max(seconds(received, self.down)))
+    }
 }
 
 /// Names a transfer.

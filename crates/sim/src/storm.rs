@@ -2,7 +2,6 @@
 //!
 //! Each chunk is 1 KiB, and weighs 1 MiB on the links. The nodes' limits are scaled to match.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sectionstore_protocol::custody::Limits;
@@ -136,26 +135,11 @@ fn missing(
     missing
 }
 
-/// The seconds that the busiest link needs, if the surviving copies are sent in the best way and
-/// nothing else is.
+/// The seconds that the busiest link needs for the `missing` copies.
 fn links_allow(world: &World, missing: &[(Address, HostId)], dead: &[HostId]) -> u64 {
-    /// Each pass moves every copy to its idlest source. After these, none moves any more.
-    const PASSES: usize = 30;
-    let (mut sent, mut received) = (BTreeMap::<HostId, u64>::new(), BTreeMap::<HostId, u64>::new());
-    let mut sources = vec![None; missing.len()];
-    for _ in 0..PASSES {
-        for ((chunk, _), source) in missing.iter().zip(&mut sources) {
-            source.inspect(|source| *sent.entry(*source).or_default() -= 1);
-            let alive = world.keepers(chunk).into_iter().filter(|node| !dead.contains(node));
-            *source = alive.min_by_key(|node| sent.get(node).copied().unwrap_or(0));
-            source.inspect(|source| *sent.entry(*source).or_default() += 1);
-        }
-    }
-    missing.iter().for_each(|(_, node)| *received.entry(*node).or_default() += 1);
-    let seconds = |load: BTreeMap<_, u64>, rate| {
-        load.into_values().max().unwrap_or(0) * CHUNK_BYTES as u64 * WEIGHT / rate
-    };
-    seconds(sent, Bandwidth::HOME.up).max(seconds(received, Bandwidth::HOME.down))
+    let alive = |chunk| world.keepers(chunk).into_iter().filter(|n| !dead.contains(n)).collect();
+    let copies: Vec<_> = missing.iter().map(|(chunk, node)| (alive(chunk), *node)).collect();
+    Bandwidth::HOME.least_time(&copies, CHUNK_BYTES as u64 * WEIGHT).as_secs()
 }
 
 fn evicted(world: &World, since: Time, dead: &[HostId]) -> u64 {

@@ -177,6 +177,12 @@ impl Bench {
         self.now - start
     }
 
+    /// How long the links alone would need for that.
+    pub fn links_allow(&self) -> Duration {
+        let copies = self.missing().into_iter().map(|(chunk, to)| (self.keepers(&chunk).collect(), to));
+        Bandwidth::HOME.least_time(&copies.collect::<Vec<_>>(), self.weight)
+    }
+
     fn missing(&self) -> Vec<(Address, usize)> {
         let kept = self.chunks.iter().filter(|chunk| self.is_kept(chunk));
         let copies = kept.flat_map(|chunk| self.holders(chunk).into_iter().map(|at| (*chunk, at)));
@@ -193,7 +199,11 @@ impl Bench {
     }
 
     fn is_kept(&self, chunk: &Address) -> bool {
-        self.nodes.iter().any(|node| node.alive && node.disk.has(chunk))
+        self.keepers(chunk).next().is_some()
+    }
+
+    fn keepers(&self, chunk: &Address) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|at| self.nodes[*at].alive && self.nodes[*at].disk.has(chunk))
     }
 
     pub fn lost(&self) -> usize {

@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use bench::Bench;
 use fastrand::Rng;
+use rayon::prelude::*;
 use sectionstore_protocol::Params;
 
 use crate::{Tally, secs};
 
 /// Of the nodes, this part leaves for good each hour, and as many join.
 const CHURN: f64 = 0.04;
-const DROPS: [usize; 4] = [1, 30, 250, 500];
+/// The last is a zone of 5%.
+const DROPS: [usize; 5] = [1, 30, 250, 500, 1250];
 
 /// The size of a run.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -32,6 +34,9 @@ pub struct Outage {
     /// Spares for each chunk.
     #[arg(long, default_value_t = Params::default().spares)]
     pub spares: u8,
+    /// Leave out the outages of fewer nodes than this.
+    #[arg(long, default_value_t = 1)]
+    pub at_least: usize,
     /// Leave out the outages of more nodes than this. The large ones take most of the time.
     #[arg(long, default_value_t = 500)]
     pub at_most: usize,
@@ -43,6 +48,14 @@ pub struct Outage {
     pub chunk_mib: u64,
 }
 
+/// How one section came through.
+struct Recovery {
+    /// Until five copies.
+    time: Duration,
+    links_allow: Duration,
+    lost: usize,
+}
+
 impl Outage {
     /// Tries each size of outage once.
     pub fn run(&self, seed: u32) -> Tally {
@@ -50,21 +63,24 @@ impl Outage {
         let sections = self.sections(&mut dice, self.nodes, 0);
         let homes: Vec<_> = (0..sections.len()).flat_map(|at| vec![at; sections[at].0]).collect();
         let mut tally = Tally::default();
-        for drop in DROPS.into_iter().filter(|drop| *drop <= self.at_most) {
+        for drop in DROPS.into_iter().filter(|drop| (self.at_least..=self.at_most).contains(drop)) {
             let mut hits = BTreeMap::<usize, usize>::new();
             for home in dice.choose_multiple(homes.iter(), drop) {
                 *hits.entry(*home).or_default() += 1;
             }
-            let mut results: Vec<_> = hits
-                .iter()
-                .map(|(at, deaths)| self.hit(dice.fork(), sections[*at], *deaths))
-                .collect();
-            results.sort_unstable();
+            let hits: Vec<_> = hits.iter().map(|(at, n)| (dice.fork(), sections[*at], *n)).collect();
+            let hit = |(dice, section, deaths)| self.hit(dice, section, deaths);
+            let mut results: Vec<_> = hits.into_par_iter().map(hit).collect();
+            results.sort_unstable_by_key(|result| result.time);
             let mut add =
                 |what, count| tally.add(format!("{drop:>3} drop, seed {seed}: {what}"), count);
-            add("seconds", results.last().map_or(0, |(time, _)| time.as_secs()));
-            add("sections over 180 s", results.iter().filter(|r| r.0 > secs(180)).count() as u64);
-            add("chunks lost", results.iter().map(|(_, lost)| *lost as u64).sum());
+            add("seconds", results.last().map_or(0, |result| result.time.as_secs()));
+            add("seconds in the median section", results[results.len() / 2].time.as_secs());
+            let floors = results.iter().map(|result| result.links_allow.as_secs());
+            add("seconds that the links allow", floors.max().unwrap_or(0));
+            add("sections hit", results.len() as u64);
+            add("sections over 180 s", results.iter().filter(|r| r.time > secs(180)).count() as u64);
+            add("chunks lost", results.iter().map(|result| result.lost as u64).sum());
         }
         tally
     }
@@ -78,8 +94,7 @@ impl Outage {
         [zeros, nodes - zeros].map(|half| self.sections(dice, half, depth + 1)).concat()
     }
 
-    /// Gives the time to five copies, and the chunks that are lost.
-    fn hit(&self, mut dice: Rng, (nodes, depth): (usize, i32), deaths: usize) -> (Duration, usize) {
+    fn hit(&self, mut dice: Rng, (nodes, depth): (usize, i32), deaths: usize) -> Recovery {
         let bytes = self.gigabytes * 1e9 * self.nodes as f64 / 2f64.powi(depth);
         let chunks = (bytes / (self.chunk_mib << 20) as f64) as usize;
         let mut bench = Bench::new(dice.fork(), self.spares, nodes, chunks, self.chunk_mib << 20);
@@ -93,15 +108,16 @@ impl Outage {
             if dice.bool() { bench.join() } else { bench.kill(1) }
         }
         bench.kill(deaths);
-        (bench.await_five_copies(), bench.lost())
+        Recovery { links_allow: bench.links_allow(), time: bench.await_five_copies(), lost: bench.lost() }
     }
 }
 
 /// As options on the command line.
 impl std::fmt::Display for Outage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, gigabytes, spares, at_most, hours, chunk_mib } = self;
+        let Self { nodes, gigabytes, spares, at_least, at_most, hours, chunk_mib } = self;
         write!(f, "--nodes {nodes} --gigabytes {gigabytes} --spares {spares} ")?;
-        write!(f, "--at-most {at_most} --hours {hours} --chunk-mib {chunk_mib}")
+        write!(f, "--at-least {at_least} --at-most {at_most} ")?;
+ write!(f, "--hours {hours} --chunk-mib {chunk_mib}")
     }
 }
