@@ -9,7 +9,7 @@ driver for it: one thread, one queue of events, one seed. What it has found is i
     cargo run --profile sim --bin sim -- sweep --seeds 1000      # small networks, random faults
     cargo run --profile sim --bin sim -- sweep --seed 22 --trace  # one of them, as a story
     cat run1 run2 | cargo run --profile sim --bin sim -- sum     # several runs' output, added up
-    cargo run --profile sim --bin sim -- churn --help             # large networks
+    cargo run --profile sim --bin sim -- scale --help             # large networks
     SIM_SEED=5 SIM_TRACE=messages cargo test -p sectionstore-sim s09_ -- --nocapture
 
 ## Choices

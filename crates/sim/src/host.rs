@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::iter::from_fn;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use sectionstore_protocol::client::Client;
+use sectionstore_protocol::client::{Client, OpId, Outcome};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
-use sectionstore_protocol::node::{Node, Standing};
+use sectionstore_protocol::node::{Event, Node, Standing};
 use sectionstore_protocol::wire::{Call, Note, Priority, Request};
 use sectionstore_protocol::{Address, PublicKey, Reach, Time};
 
@@ -47,7 +48,7 @@ pub struct Host {
     pub port: u16,
     /// Counts its starts, so that nothing meant for one process reaches the next.
     pub life: u32,
-    pub process: Option<Process>,
+    pub process: Option<Box<Process>>,
     /// Up, then down.
     pub links: [Link; 2],
     /// The time of the next event for its links that is in the queue.
@@ -153,7 +154,34 @@ pub enum Input {
     Timeout,
 }
 
+/// All that a machine wants done.
+#[derive(Default)]
+pub struct Output {
+    pub disk: Vec<(DiskId, DiskOp)>,
+    pub events: Vec<Event>,
+    pub done: Vec<(OpId, Outcome)>,
+    pub net: Vec<NetOp>,
+    pub timeout: Option<Time>,
+}
+
 impl Machine {
+    /// A part may need a turn for each thing that is due, but never as many as this.
+    pub(crate) const MOST_TURNS: usize = 1000;
+
+    pub(crate) fn output(&mut self) -> Output {
+        let mut output = Output::default();
+        match self {
+            Self::Node(node) => {
+                output.disk.extend(from_fn(|| node.poll_disk()));
+                output.events.extend(from_fn(|| node.poll_event()));
+            }
+            Self::Client(client) => output.done.extend(from_fn(|| client.poll_done())),
+            Self::Stranger(_) => {}
+        }
+        output.net.extend(from_fn(|| self.poll_net()));
+        Output { timeout: self.poll_timeout(), ..output }
+    }
+
     /// Hands `input` to the machine.
     pub fn handle(&mut self, now: Time, input: Input) {
         match (self, input) {
@@ -274,6 +302,24 @@ impl Process {
     pub fn is_connected(&self, now: Time, with: HostId) -> bool {
         let (host, last) = self.connections[with.index() % Self::CONNECTIONS];
         host == with.0 && now.0 < secs(last.into()) + Self::IDLE
+    }
+
+    pub fn peers(&self, now: Time) -> usize {
+        let hosts = self.connections.iter().filter(|(host, _)| *host != u32::MAX);
+        hosts.filter(|(host, _)| self.is_connected(now, HostId(*host))).count()
+    }
+
+    /// Handles all that waits or is due at the world's time `now`.
+    pub fn run(&mut self, now: Time) -> Output {
+        let now = now + self.clock_offset;
+        self.inbox.drain(..).for_each(|input| self.machine.handle(now, input));
+        let mut turns = 0;
+        while now.reached(self.machine.poll_timeout()) {
+            turns += 1;
+            assert!(turns < Machine::MOST_TURNS, "a timeout never moves on");
+            self.machine.handle(now, Input::Timeout);
+        }
+        self.machine.output()
     }
 
     pub fn end_call(&mut self, id: CallId) -> Option<Pending> {

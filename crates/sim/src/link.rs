@@ -38,7 +38,8 @@ impl Bandwidth {
             }
         }
         copies.iter().for_each(|(_, node)| *received.entry(*node).or_default() += 1);
-        let seconds = |load: BTreeMap<N, u64>, rate| load.into_values().max().unwrap_or(0) * bytes / rate;
+        let seconds =
+            |load: BTreeMap<N, u64>, rate| load.into_values().max().unwrap_or(0) * bytes / rate;
         Duration::from_secs(seconds(sent, self.up).max(seconds(received, self.down)))
     }
 }

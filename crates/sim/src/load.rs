@@ -46,8 +46,13 @@ impl Load {
     /// a copy, and can save new ones.
     #[track_caller]
     pub fn demand_service(&self, world: &mut World) {
+        Self::demand_service_of(world, self.saved(world));
+    }
+
+    /// The same for any saved chunks.
+    #[track_caller]
+    pub(crate) fn demand_service_of(world: &mut World, mut unread: Vec<Address>) {
         let client = world.add_client();
-        let mut unread = self.saved(world);
         unread.retain(|chunk| !world.keepers(chunk).is_empty());
         let mut unwritten: Vec<_> = (0..8).map(|_| world.new_chunk(1024)).collect();
         for _ in 0..Self::TRIES {

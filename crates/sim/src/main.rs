@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use sectionstore_sim::{Batch, Churn, Detail, Outage, Storm, Tally, chaos, maps, secs};
+use sectionstore_sim::{Batch, Detail, Outage, Scale, Storm, Tally, chaos, secs};
 
 /// A large run spends a fifth of its time in the system's allocator.
 #[global_allocator]
@@ -45,10 +45,8 @@ enum Command {
 enum Run {
     /// Small networks that split and merge, under a mix of faults and liars that the seed picks.
     Sweep,
-    /// A large network that grows while a node leaves every second.
-    Churn(Churn),
-    /// What maps cost in such a network: in the background, when stale, and from a checkpoint.
-    Maps(Churn),
+    /// 25,000 nodes grow from one, and churn under load. `RAYON_NUM_THREADS` limits its threads.
+    Scale(Scale),
     /// Loaded nodes on home links drop within a minute, under reads.
     Storm(Storm),
     /// The time back to five copies when many of 25,000 full-sized nodes drop at once.
@@ -59,8 +57,7 @@ impl Run {
     fn seed(self, seed: u32, detail: Detail) -> Tally {
         match self {
             Self::Sweep => chaos::run(seed, detail),
-            Self::Churn(churn) => churn.run(seed, detail),
-            Self::Maps(churn) => maps::run(&churn, seed, detail),
+            Self::Scale(scale) => scale.run(seed, detail),
             Self::Storm(storm) => storm.run(seed, detail),
             Self::Outage(outage) => outage.run(seed),
         }
@@ -70,8 +67,7 @@ impl Run {
     fn arguments(self) -> String {
         match self {
             Self::Sweep => "sweep".into(),
-            Self::Churn(churn) => format!("churn {churn}"),
-            Self::Maps(churn) => format!("maps {churn}"),
+            Self::Scale(scale) => format!("scale {scale}"),
             Self::Storm(storm) => format!("storm {storm}"),
             Self::Outage(outage) => format!("outage {outage}"),
         }

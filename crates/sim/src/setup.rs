@@ -34,6 +34,8 @@ pub struct Setup {
     pub chunk_weight: u64,
     /// What a new node's owner allows it.
     pub limits: Limits,
+    /// If there is one, machines run only at its multiples, and many at once on several threads.
+    pub beat: Option<Duration>,
     /// How much of the trace to print.
     pub detail: Detail,
 }
@@ -50,6 +52,7 @@ impl Setup {
             bandwidth: Bandwidth::HOME,
             chunk_weight: 1,
             limits: Limits::default(),
+            beat: None,
             detail: variable("SIM_TRACE").map_or(Detail::Nothing, |detail| {
                 clap::ValueEnum::from_str(&detail, true).expect("SIM_TRACE is story or messages")
             }),

@@ -5,9 +5,8 @@
 use std::time::Duration;
 
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::history::{Change, Finding};
 use sectionstore_protocol::network::HOLDERS;
-use sectionstore_protocol::{Address, Params, Time};
+use sectionstore_protocol::{Address, Params};
 
 use crate::{Bandwidth, Detail, HostId, Kind, Op, Setup, Tally, World, millis, secs};
 
@@ -99,7 +98,7 @@ impl Storm {
             "chunks: lost",
             chunks.iter().filter(|c| world.keepers(c).is_empty()).count() as u64,
         );
-        tally.add("nodes: healthy ones removed or demoted", evicted(&world, start, &victims));
+        tally.add_evictions(&world, start, |node| victims.contains(&node));
         readers.report(&mut world, &mut tally);
         tally
     }
@@ -142,16 +141,6 @@ fn links_allow(world: &World, missing: &[(Address, HostId)], dead: &[HostId]) ->
     Bandwidth::HOME.least_time(&copies, CHUNK_BYTES as u64 * WEIGHT).as_secs()
 }
 
-fn evicted(world: &World, since: Time, dead: &[HostId]) -> u64 {
-    let findings =
-        world.history().since(since).iter().flat_map(|decision| match decision.change() {
-            Change::Batch(batch) => Vec::from_iter(&batch.findings),
-            _ => Vec::new(),
-        });
-    let evicts = |finding: &&Finding| matches!(finding, Finding::Unreachable(a) | Finding::Refuses(a) if !dead.contains(&world.node_at(a)));
-    findings.filter(evicts).count() as u64
-}
-
 struct Readers<'a> {
     clients: Vec<HostId>,
     chunks: &'a [Address],
@@ -190,14 +179,6 @@ impl<'a> Readers<'a> {
 
     fn report(&self, world: &mut World, tally: &mut Tally) {
         self.reads.iter().for_each(|read| drop(world.finish(*read)));
-        let served = self.reads.iter().filter(|read| world.succeeded(**read));
-        let mut times: Vec<_> = served.filter_map(|read| world.latency(*read)).collect();
-        times.sort_unstable();
-        tally.add("reads: served", times.len() as u64);
-        tally.add("reads: failed", (self.reads.len() - times.len()) as u64);
-        for (name, thousandths) in [("median", 500), ("99%", 990), ("99.9%", 999)] {
-            let time = times.get(times.len() * thousandths / 1000).copied().unwrap_or_default();
-            tally.add(format!("reads: {name}, ms"), time.as_millis() as u64);
-        }
+        tally.add_reads(world, &self.reads);
     }
 }

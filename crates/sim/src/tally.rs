@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
+use sectionstore_protocol::Time;
 use sectionstore_protocol::client::Outcome;
 use sectionstore_protocol::history::{Change, Finding, Wish};
 
-use crate::{Decision, World};
+use crate::{Decision, HostId, Op, World};
 
 /// Counts by name. The printed form of several, one after the other, parses as their sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,6 +28,32 @@ impl Tally {
     /// Adds all of another's counts.
     pub fn merge(&mut self, other: Self) {
         other.0.into_iter().for_each(|(name, count)| self.add(name, count));
+    }
+
+    /// The same, with `heading` before each name.
+    pub fn merge_as(&mut self, heading: &str, other: Self) {
+        other.0.into_iter().for_each(|(name, count)| self.add(format!("{heading}: {name}"), count));
+    }
+
+    /// Adds the ends and times of reads that are over.
+    pub fn add_reads(&mut self, world: &World, reads: &[Op]) {
+        let served = reads.iter().filter(|read| world.succeeded(**read)).count();
+        self.add("reads: served", served as u64);
+        self.add("reads: failed", (reads.len() - served) as u64);
+        for (name, thousandths) in [("median", 500), ("99%", 990), ("99.9%", 999)] {
+            let time = world.percentile(reads, thousandths);
+            self.add(format!("reads: {name}, ms"), time.as_millis() as u64);
+        }
+    }
+
+    /// Adds the members that have been removed or demoted since `start`, and were not `gone`.
+    pub fn add_evictions(&mut self, world: &World, start: Time, gone: impl Fn(HostId) -> bool) {
+        let findings = world.history().since(start).iter().flat_map(|d| match d.change() {
+            Change::Batch(batch) => Vec::from_iter(&batch.findings),
+            _ => Vec::new(),
+        });
+        let evicts = |finding: &&Finding| matches!(finding, Finding::Unreachable(a) | Finding::Refuses(a) if !gone(world.node_at(a)));
+        self.add("nodes: healthy ones removed or demoted", findings.filter(evicts).count() as u64);
     }
 
     /// Adds a world's whole life.

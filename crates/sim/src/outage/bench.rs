@@ -177,10 +177,17 @@ impl Bench {
         self.now - start
     }
 
-    /// How long the links alone would need for that.
+    /// How long the links alone would need for that. Who has got a chunk may pass it on.
     pub fn links_allow(&self) -> Duration {
-        let copies = self.missing().into_iter().map(|(chunk, to)| (self.keepers(&chunk).collect(), to));
-        Bandwidth::HOME.least_time(&copies.collect::<Vec<_>>(), self.weight)
+        let mut copies = Vec::new();
+        for lacking in self.missing().chunk_by(|a, b| a.0 == b.0) {
+            let mut sources: Vec<_> = self.keepers(&lacking[0].0).collect();
+            for (_, holder) in lacking {
+                copies.push((sources.clone(), *holder));
+                sources.push(*holder);
+            }
+        }
+        Bandwidth::HOME.least_time(&copies, self.weight)
     }
 
     fn missing(&self) -> Vec<(Address, usize)> {

@@ -68,7 +68,8 @@ impl Outage {
             for home in dice.choose_multiple(homes.iter(), drop) {
                 *hits.entry(*home).or_default() += 1;
             }
-            let hits: Vec<_> = hits.iter().map(|(at, n)| (dice.fork(), sections[*at], *n)).collect();
+            let hits: Vec<_> =
+                hits.iter().map(|(at, n)| (dice.fork(), sections[*at], *n)).collect();
             let hit = |(dice, section, deaths)| self.hit(dice, section, deaths);
             let mut results: Vec<_> = hits.into_par_iter().map(hit).collect();
             results.sort_unstable_by_key(|result| result.time);
@@ -79,7 +80,10 @@ impl Outage {
             let floors = results.iter().map(|result| result.links_allow.as_secs());
             add("seconds that the links allow", floors.max().unwrap_or(0));
             add("sections hit", results.len() as u64);
-            add("sections over 180 s", results.iter().filter(|r| r.time > secs(180)).count() as u64);
+            add(
+                "sections over 180 s",
+                results.iter().filter(|r| r.time > secs(180)).count() as u64,
+            );
             add("chunks lost", results.iter().map(|result| result.lost as u64).sum());
         }
         tally
@@ -108,7 +112,11 @@ impl Outage {
             if dice.bool() { bench.join() } else { bench.kill(1) }
         }
         bench.kill(deaths);
-        Recovery { links_allow: bench.links_allow(), time: bench.await_five_copies(), lost: bench.lost() }
+        Recovery {
+            links_allow: bench.links_allow(),
+            time: bench.await_five_copies(),
+            lost: bench.lost(),
+        }
     }
 }
 
@@ -118,6 +126,6 @@ impl std::fmt::Display for Outage {
         let Self { nodes, gigabytes, spares, at_least, at_most, hours, chunk_mib } = self;
         write!(f, "--nodes {nodes} --gigabytes {gigabytes} --spares {spares} ")?;
         write!(f, "--at-least {at_least} --at-most {at_most} ")?;
- write!(f, "--hours {hours} --chunk-mib {chunk_mib}")
+        write!(f, "--hours {hours} --chunk-mib {chunk_mib}")
     }
 }

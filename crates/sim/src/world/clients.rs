@@ -140,6 +140,15 @@ impl World {
         operation.ended.as_ref().map(|(ended, _)| *ended - operation.began)
     }
 
+    /// The time within which so many thousandths of `ops` succeeded. A failure counts as three minutes.
+    pub fn percentile(&self, ops: &[Op], thousandths: usize) -> Duration {
+        let time = |op: &Op| self.latency(*op).filter(|_| self.succeeded(*op));
+        let mut times: Vec<_> =
+            ops.iter().map(|op| time(op).unwrap_or(LONGEST_OPERATION)).collect();
+        times.sort_unstable();
+        times.get(times.len() * thousandths / 1000).copied().unwrap_or_default()
+    }
+
     /// Whether the operation has ended without an error.
     pub fn succeeded(&self, op: Op) -> bool {
         use Outcome::{Located, Read, Written};

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use sectionstore_protocol::Time;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallError, DiskId, earliest};
 
 use super::{Event, World};
-use crate::host::{HostId, Input, Machine, Pace, Process};
+use crate::host::{HostId, Input, Machine, Output, Pace, Process};
 use crate::{Detail, secs};
 
 impl World {
@@ -15,15 +16,11 @@ impl World {
     }
 
     /// Starts a process, with a clock of its own.
-    pub(super) fn start(
-        &mut self,
-        id: HostId,
-        make: impl FnOnce(sectionstore_protocol::Time) -> Machine,
-    ) {
+    pub(super) fn start(&mut self, id: HostId, make: impl FnOnce(Time) -> Machine) {
         let clock_offset = self.up_to(secs(1_000_000));
         let process = Process::new(make(self.now + clock_offset), clock_offset);
         let (now, host) = (self.now, self.host_mut(id));
-        assert!(host.process.replace(process).is_none(), "{id:?} is running already");
+        assert!(host.process.replace(process.into()).is_none(), "{id:?} is running already");
         host.life += 1;
         host.last_trouble = now;
         self.drain(id);
@@ -31,12 +28,12 @@ impl World {
 
     /// Hands a running host something, now or when it next gets the processor.
     pub(super) fn input(&mut self, host: HostId, input: Input) {
-        let process = self.process(host);
-        if process.pace == Pace::Normal {
-            self.handle(host, input);
-        } else {
-            process.inbox.push_back(input);
+        match (self.process(host).pace, self.setup.beat) {
+            (Pace::Normal, None) => return self.handle(host, input),
+            (Pace::Normal, Some(beat)) => self.enlist(host, beat),
+            _ => {}
         }
+        self.process(host).inbox.push_back(input);
     }
 
     fn handle(&mut self, host: HostId, input: Input) {
@@ -46,36 +43,26 @@ impl World {
         self.drain(host);
     }
 
-    /// Takes all of a machine's output. The disk comes first, so that the checkers have seen
-    /// an entry before anything that follows from it.
     pub(super) fn drain(&mut self, host: HostId) {
-        while let Machine::Node(node) = &mut self.process(host).machine
-            && let Some((id, op)) = node.poll_disk()
-        {
-            self.start_disk(host, id, op);
-        }
-        while let Machine::Node(node) = &mut self.process(host).machine
-            && let Some(event) = node.poll_event()
-        {
-            self.watch_event(host, event);
-        }
-        while let Machine::Client(client) = &mut self.process(host).machine
-            && let Some((id, outcome)) = client.poll_done()
-        {
-            self.end_operation(host, id, outcome);
-        }
-        while let Some(op) = self.process(host).machine.poll_net() {
-            self.execute(host, op);
-        }
-        self.set_alarm(host);
+        let output = self.process(host).machine.output();
+        self.carry_out(host, output);
     }
 
-    /// Queues a wake-up, unless an earlier one is there already.
-    pub(super) fn set_alarm(&mut self, host: HostId) {
+    /// The disk comes first, so that the checkers have seen an entry before all that follows from it.
+    pub(super) fn carry_out(&mut self, host: HostId, output: Output) {
+        output.disk.into_iter().for_each(|(id, op)| self.start_disk(host, id, op));
+        output.events.into_iter().for_each(|event| self.watch_event(host, event));
+        output.done.into_iter().for_each(|(id, outcome)| self.end_operation(host, id, outcome));
+        output.net.into_iter().for_each(|op| self.execute(host, op));
+        self.set_alarm(host, output.timeout);
+    }
+
+    /// Queues a wake-up for the machine's `timeout` or a call's, unless an earlier one is there.
+    fn set_alarm(&mut self, host: HostId, timeout: Option<Time>) {
         let (now, life) = (self.now, self.host(host).life);
         let process = self.process(host);
         let call = process.deadlines.first().map(|(deadline, _)| *deadline);
-        let Some(due) = earliest([process.machine.poll_timeout(), call]) else { return };
+        let Some(due) = earliest([timeout, call]) else { return };
         let at = now + (due - (now + process.clock_offset));
         if process.wake.is_none_or(|wake| at < wake) {
             process.wake = Some(at);
@@ -86,29 +73,34 @@ impl World {
     pub(super) fn wake(&mut self, host: HostId) {
         let now = self.now;
         let process = self.process(host);
-        if process.wake.take_if(|wake| *wake == now).is_some() && process.pace == Pace::Normal {
-            self.fire_timers(host);
+        if process.wake.take_if(|wake| *wake == now).is_none() || process.pace != Pace::Normal {
+            return;
         }
+        let Some(beat) = self.setup.beat else { return self.fire_timers(host) };
+        self.enlist(host, beat);
+        self.expire_calls(host, Self::input);
     }
 
-    fn fire_timers(&mut self, host: HostId) {
-        /// A part may need a turn for each thing that is due, but never as many as this.
-        const MOST_TURNS: usize = 1000;
+    fn expire_calls(&mut self, host: HostId, tell: fn(&mut Self, HostId, Input)) {
         let now = self.now + self.process(host).clock_offset;
         while let Some(&(_, id)) = self.process(host).deadlines.first().filter(|d| d.0 <= now) {
             let pending = self.process(host).end_call(id).expect("a deadline has its call");
             self.abort_transfer(pending.transfer);
             if !pending.cancelled {
-                self.handle(host, Input::Result(id, Err(CallError::TimedOut)));
+                tell(self, host, Input::Result(id, Err(CallError::TimedOut)));
             }
         }
-        let mut turns = 0;
-        while self.process(host).machine.poll_timeout().is_some_and(|due| due <= now) {
+    }
+
+    fn fire_timers(&mut self, host: HostId) {
+        self.expire_calls(host, Self::handle);
+        let (now, mut turns) = (self.now + self.process(host).clock_offset, 0);
+        while now.reached(self.process(host).machine.poll_timeout()) {
             turns += 1;
-            assert!(turns < MOST_TURNS, "{host:?} has a timeout that never moves on");
+            assert!(turns < Machine::MOST_TURNS, "{host:?} has a timeout that never moves on");
             self.handle(host, Input::Timeout);
         }
-        self.set_alarm(host);
+        self.drain(host);
     }
 
     pub(super) fn set_pace(&mut self, id: HostId, pace: Pace) {

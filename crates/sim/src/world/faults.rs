@@ -163,7 +163,7 @@ impl World {
     pub fn jump_clock(&mut self, host: HostId, by: Duration) {
         self.tell(format_args!("{host:?}'s clock jumps by {by:?}"));
         self.process(host).clock_offset += by;
-        self.set_alarm(host);
+        self.drain(host);
     }
 
     /// Gives the node another socket. What is sent to the old one is lost, but connections last.

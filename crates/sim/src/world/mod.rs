@@ -3,6 +3,7 @@
 //! Time passes only in `run_for`, `run_until` and what is built on them. Everything else that a
 //! scenario does happens in an instant.
 
+mod beat;
 mod clients;
 mod drive;
 mod faults;
@@ -42,6 +43,8 @@ pub struct World {
     rng: fastrand::Rng,
     queue: Queue<Event>,
     events: u64,
+    /// Those that run in the next beat.
+    enlisted: Vec<HostId>,
     cast: Cast,
     grant: Grant,
     /// How many invites, node keys, chunks, requests and such have been numbered.
@@ -74,6 +77,7 @@ enum Event {
     Wake(HostId, u32),
     /// An overloaded host gets the processor.
     Burst(HostId, u32),
+    Beat,
     Disk(HostId, u32, DiskId),
     /// A call fails for want of anywhere to dial.
     Undialled(HostId, u32, CallId),
@@ -96,6 +100,7 @@ impl World {
             rng,
             queue: Queue::new(),
             events: 0,
+            enlisted: Vec::new(),
             grant: cast.grant(),
             issued: 0,
             hosts: Vec::new(),
@@ -216,6 +221,7 @@ impl World {
         match event {
             Event::Send(envelope) => self.send(envelope),
             Event::Arrive(envelope) => self.arrive(*envelope),
+            Event::Beat => self.beat(),
             Event::Carried(host) => self.finish_transfers(host),
             Event::Wake(host, life) if self.is_alive(host, life) => self.wake(host),
             Event::Burst(host, life) if self.is_alive(host, life) => self.burst(host),

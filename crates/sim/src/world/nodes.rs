@@ -247,6 +247,11 @@ impl World {
         &self.host(host).sent
     }
 
+    /// How many hosts it has heard from so lately that the transport would keep the connection.
+    pub fn peers_of(&self, host: HostId) -> usize {
+        self.host(host).process.as_ref().map_or(0, |process| process.peers(self.now))
+    }
+
     /// What all hosts have sent.
     pub fn traffic(&self) -> Traffic {
         let mut all = Traffic::default();

@@ -1,7 +1,7 @@
 //! Random runs. `sim sweep` runs many more.
 
 use sectionstore_sim::liar::NeverReady;
-use sectionstore_sim::{Batch, Churn, Detail, Load, Setup, Tally, World, chaos, millis, secs};
+use sectionstore_sim::{Batch, Detail, Load, Scale, Setup, Tally, World, chaos, millis, secs};
 
 /// Runs the seeds side by side, and demands that all pass.
 fn sweep(seeds: impl IntoIterator<Item = u32, IntoIter: Send>) -> Tally {
@@ -43,10 +43,13 @@ fn seeds_that_once_failed() {
 #[test]
 fn a_growing_network_under_churn_breaks_no_promise() {
     let (elders, split_at, merge_at) = (13, 20, 16);
-    let churn =
-        Churn { sections: 8, minutes: 1, joins: 4, operations: 4, elders, split_at, merge_at };
+    let scale =
+        Scale { nodes: 240, minutes: 1, joins: 4, storm: 3, reads: 20, elders, split_at, merge_at };
     // About every other seed has an overlap, so it goes on beyond three until one has.
-    let overlaps = |seed| churn.run(seed, Detail::Nothing).get("split: overlapping a handover");
+    let overlaps = |seed| {
+        let tally = scale.run(seed, Detail::Nothing);
+        tally.get("11 all of the churn: split: while a handover was due")
+    };
     assert!((0..3).map(overlaps).sum::<u64>() > 0 || (3..20).any(|seed| overlaps(seed) > 0));
 }
 
@@ -70,4 +73,20 @@ fn one_seed_gives_one_trace() {
     assert_eq!(trace(1), trace(1));
     assert_ne!(trace(1), trace(2));
     assert_eq!(sweep([3]), sweep([3]));
+}
+
+#[test]
+fn the_number_of_threads_does_not_change_the_trace() {
+    let trace = |threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        pool.install(|| {
+            let mut world = World::grown(Setup { beat: Some(millis(5)), ..Setup::new(1) }, 40);
+            let client = world.add_client();
+            let chunk = world.save(client, 20)[0];
+            world.kill(world.holders(&chunk)[0]);
+            world.settle();
+            world.trace_hash()
+        })
+    };
+    assert_eq!(trace(1), trace(3));
 }

@@ -1,0 +1,120 @@
+//! The whole story at full size: growth from one node, and then churn under reads and writes, with
+//! a zone lost on the way and a storm at the end.
+//!
+//! Each second a node goes. Half of those ask to, and half are killed, whether or not their section
+//! can spare another elder. The figures of one seed are meant to be read alone, and not summed.
+
+mod figures;
+mod run;
+
+use std::time::Duration;
+
+use run::Run;
+use sectionstore_protocol::{Params, Ticket};
+
+use crate::{Conditions, Detail, Setup, Tally, World, millis};
+
+/// Losing one of them is losing 5% of the nodes.
+const ZONES: u16 = 20;
+/// Long enough for hundreds of machines to have work in each, and short beside a round trip.
+const BEAT: Duration = millis(5);
+/// The seconds of the phases that do not depend on the length of the run.
+const SHORT_PHASE: u64 = 60;
+
+/// The size and pace of a run.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Scale {
+    /// Grow to this many nodes first.
+    #[arg(long, default_value_t = 25_000)]
+    pub nodes: usize,
+    /// Simulated minutes of churn. With none, only growth and idle nodes are measured.
+    #[arg(long, default_value_t = 30)]
+    pub minutes: u64,
+    /// Nodes that join each second, while one leaves.
+    #[arg(long, default_value_t = 1)]
+    pub joins: usize,
+    /// Nodes that are killed besides, in the last minute.
+    #[arg(long, default_value_t = 30)]
+    pub storm: usize,
+    /// Reads begun each second. There is a write for every twenty.
+    #[arg(long, default_value_t = 200)]
+    pub reads: usize,
+    /// Elders in a section.
+    #[arg(long, default_value_t = Params::default().elders)]
+    pub elders: u8,
+    /// The adults that each half needs for a split.
+    #[arg(long, default_value_t = Params::default().split_at)]
+    pub split_at: u16,
+    /// A section with fewer adults merges.
+    #[arg(long, default_value_t = Params::default().merge_at)]
+    pub merge_at: u16,
+}
+
+impl Scale {
+    /// Runs the seed. Panics if a promise is broken.
+    pub fn run(&self, seed: u32, detail: Detail) -> Tally {
+        // From inside the pool, the world's own thread takes its part of each beat.
+        rayon::scope(|_| self.run_here(seed, detail))
+    }
+
+    fn run_here(&self, seed: u32, detail: Detail) -> Tally {
+        // A message waits half a beat on average, which is taken off its way.
+        let conditions =
+            Conditions { delay: Conditions::HOME.delay - BEAT / 2, ..Conditions::HOME };
+        let setup =
+            Setup { seed, detail, conditions, zones: ZONES, beat: Some(BEAT), ..Setup::new(seed) };
+        let world = World::new(setup.sections(self.elders, self.split_at, self.merge_at));
+        let mut run = Run::new(*self, world);
+        run.grow();
+        run.stock();
+        run.idle();
+        if self.minutes > 0 {
+            self.churn(&mut run);
+        }
+        run.end()
+    }
+
+    fn churn(&self, run: &mut Run) {
+        let checkpoint = run.world.checkpoint().checkpoint;
+        let gateways = run.warm_gateways();
+        let old_map = run.world.client(gateways[0]).saved();
+        run.phase("calm", SHORT_PHASE, &gateways, |_, _| {});
+
+        let (start, whole) = (run.world.now(), self.minutes * 60);
+        let short = SHORT_PHASE.min(whole / 10);
+        let turn_over = |run: &mut Run, _| run.turn_over();
+        run.phase("churn", whole - 7 * short, &gateways, turn_over);
+        let newcomers = [
+            ("new gateway, from the genesis", Vec::new(), None),
+            ("new gateway, from an old checkpoint", checkpoint, None),
+            ("new gateway, with an old map", Vec::new(), Some(old_map)),
+        ];
+        for (name, checkpoint, map) in newcomers {
+            let ticket = Ticket { checkpoint, ..run.world.ticket() };
+            let gateway = run.world.add_client_with(&ticket, map);
+            run.phase(name, short, &[gateway], turn_over);
+        }
+        let mut zone = run.world.nodes();
+        zone.retain(|node| run.world.zone(*node) == Some(0));
+        zone.into_iter().for_each(|node| run.kill(node));
+        run.phase("zone lost", 3 * short, &gateways, turn_over);
+        run.phase("storm", short, &gateways, |run, second| {
+            run.turn_over();
+            let due = |second| self.storm as u64 * second / short;
+            for _ in due(second)..due(second + 1) {
+                let node = run.any_node();
+                run.kill(node);
+            }
+        });
+        run.settle(start);
+    }
+}
+
+/// As options on the command line.
+impl std::fmt::Display for Scale {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { nodes, minutes, joins, storm, reads, elders, split_at, merge_at } = self;
+        write!(f, "--nodes {nodes} --minutes {minutes} --joins {joins} --storm {storm} ")?;
+        write!(f, "--reads {reads} --elders {elders} --split-at {split_at} --merge-at {merge_at}")
+    }
+}
