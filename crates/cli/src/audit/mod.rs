@@ -5,7 +5,7 @@ mod fixity;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use sectionstore_client::audit::{self, Copies, Histories, Inventory, Scope, Shortfall};
+use sectionstore_client::audit::{self, Copies, Gap, Histories, Inventory, Scope, Shortfall};
 use sectionstore_client::{Client, Link};
 use sectionstore_protocol::Address;
 use serde_json::{Value, json};
@@ -101,17 +101,29 @@ fn judge(histories: &Histories, copies: Option<&Copies>, files: Option<&Report>)
 }
 
 fn histories_json(histories: &Histories) -> Value {
-    let Histories { sections, entries, handovers, splits, merges, fault } = histories;
+    let Histories { sections, entries, handovers, splits, merges, gaps, unreplayed, fault } =
+        histories;
+    let gap = |Gap { prefix, entry }: &Gap| json!({ "prefix": prefix.to_string(), "entry": entry.to_string() });
     json!({
         "sections": sections, "entries": entries, "handovers": handovers, "splits": splits,
         "merges": merges, "fault": fault.as_ref().map(ToString::to_string),
+        "gaps": Vec::from_iter(gaps.iter().map(gap)), "unreplayed": unreplayed,
     })
 }
 
 fn histories_text(histories: &Histories) -> String {
+    let verdict = match (&histories.fault, &histories.gaps[..]) {
+        (Some(_), _) => "NOT SOUND".into(),
+        (None, []) => "sound, with one chain for each address".into(),
+        (None, gaps) => format!(
+            "no fault found, but INCOMPLETE: {} before a merge, and later entries that are \
+             certified but could not be replayed: {}",
+            count(gaps.len(), "gap"),
+            histories.unreplayed
+        ),
+    };
     format!(
-        "Histories: {}\n  sections {}, entries {}, handovers {}, splits {}, merges {}\n",
-        histories.fault.as_ref().map_or("sound, with one chain for each address", |_| "NOT SOUND"),
+        "Histories: {verdict}\n  sections {}, entries {}, handovers {}, splits {}, merges {}\n",
         histories.sections,
         histories.entries,
         histories.handovers,

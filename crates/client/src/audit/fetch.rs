@@ -13,7 +13,7 @@ use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Prefix, PublicKey};
 use tokio::time::sleep;
 
-use super::{Fault, NODES_AT_ONCE, Nodes};
+use super::{NODES_AT_ONCE, Nodes};
 
 /// How long a member has before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -31,12 +31,13 @@ struct Wanted {
     ask_first: Option<PublicKey>,
 }
 
-/// Every ancestor of `heads` by its hash, those on sealed branches too.
+/// Every ancestor of `heads` by its hash, those on sealed branches too, as far back as any member
+/// gives them.
 pub(super) async fn entries(
     nodes: &impl Nodes,
     network: &Network,
     heads: &[Section],
-) -> Result<BTreeMap<Hash, Entry>, Fault> {
+) -> BTreeMap<Hash, Entry> {
     let (mut entries, mut asked) = (BTreeMap::new(), BTreeSet::from([network.id()]));
     let mut pages = FuturesUnordered::new();
     let mut wanted = Vec::from_iter(heads.iter().map(|head| last_of(head, None)));
@@ -46,8 +47,8 @@ pub(super) async fn entries(
                 pages.push(page(nodes, network, heads, want));
             }
         }
-        let Some(page) = pages.next().await else { return Ok(entries) };
-        let (source, page) = page?;
+        let Some(page) = pages.next().await else { return entries };
+        let Some((source, page)) = page else { continue };
         for entry in page {
             let (header, ask_first) = (entry.header(), Some(source));
             wanted.push(Wanted { hash: header.parent, prefix: header.authority.prefix, ask_first });
@@ -64,8 +65,8 @@ pub(super) async fn latest(
     nodes: &impl Nodes,
     network: &Network,
     section: &Section,
-) -> Result<Vec<Entry>, Fault> {
-    Ok(page(nodes, network, std::slice::from_ref(section), last_of(section, None)).await?.1)
+) -> Option<Vec<Entry>> {
+    Some(page(nodes, network, std::slice::from_ref(section), last_of(section, None)).await?.1)
 }
 
 fn last_of(section: &Section, ask_first: Option<PublicKey>) -> Wanted {
@@ -78,7 +79,7 @@ async fn page(
     network: &Network,
     heads: &[Section],
     want: Wanted,
-) -> Result<(PublicKey, Vec<Entry>), Fault> {
+) -> Option<(PublicKey, Vec<Entry>)> {
     let heirs = heads.iter().filter(|head| head.prefix().overlaps(want.prefix));
     let mut members: Vec<_> =
         heirs.flat_map(|head| head.members.values().map(move |member| (head, member))).collect();
@@ -94,13 +95,13 @@ async fn page(
         loop {
             answers.extend(unasked.next().map(|(section, member)| ask(section, member.key)));
             match tokio::time::timeout(HEAD_START, answers.next()).await {
-                Ok(Some(Some(page))) => return Ok(page),
+                Ok(Some(Some(page))) => return Some(page),
                 Ok(None) => break,
                 Ok(Some(None)) | Err(_) => {}
             }
         }
     }
-    Err(Fault::Withheld { prefix: want.prefix, entry: want.hash })
+    None
 }
 
 /// As much of `page` as is the certified chain that ends in `last`. Certificates are not hashed,

@@ -39,7 +39,7 @@ pub async fn history(client: &Client, section: &Section) -> Option<Vec<Entry>> {
     if section.generation == 0 {
         return Some(Vec::new());
     }
-    timeout(PATIENCE, fetch::latest(client, client.network(), section)).await.ok()?.ok()
+    timeout(PATIENCE, fetch::latest(client, client.network(), section)).await.ok()?
 }
 
 async fn ask(

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use copies::{Copies, Scope, Shortfall};
 pub use fixity::{Fixity, Inventory, Item};
-pub use replay::{Fault, Histories};
+pub use replay::{Fault, Gap, Histories};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
@@ -46,13 +46,12 @@ pub async fn copies(client: &Client, scope: &Scope) -> Result<Copies, Error> {
 
 /// `heads` are verified, and in the order of their prefixes.
 async fn check_histories(nodes: &impl Nodes, network: &Network, heads: &[Section]) -> Histories {
-    let unsound = |fault| Histories { sections: heads.len(), fault: Some(fault), ..<_>::default() };
     if !tiles(Prefix::ROOT, heads.iter().map(|head| head.prefix())) {
-        return unsound(Fault::Untiled);
+        return Histories { sections: heads.len(), fault: Some(Fault::Untiled), ..<_>::default() };
     }
     let (entries, witnessed) =
         futures_util::join!(fetch::entries(nodes, network, heads), fetch::witnessed(nodes, heads));
-    entries.map_or_else(unsound, |entries| replay::replay(network, heads, &entries, &witnessed))
+    replay::replay(network, heads, &entries, &witnessed)
 }
 
 /// The members, as an audit reaches them.

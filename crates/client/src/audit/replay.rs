@@ -3,8 +3,11 @@
 //! The replay starts from the genesis and keeps the sections that own the address space. Each
 //! entry must continue one of them, as an honest elder would have judged it, and replaces it.
 //! So the sections tile the space at every step, and each address has one chain.
+//!
+//! A side that dwindles before its merge can take its last entries with it. Such a [`Gap`] is no
+//! fault. What follows it on that side is certified and linked, but has no state to be judged by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sectionstore_protocol::history::{
@@ -25,8 +28,21 @@ pub struct Histories {
     pub splits: usize,
     /// Entries that absorbed a sealed section.
     pub merges: usize,
+    /// Entries from before a merge that no member gives.
+    pub gaps: Vec<Gap>,
+    /// Entries that follow a gap, and so could not be replayed. They are not among `entries`.
+    pub unreplayed: usize,
     /// The first thing found wrong.
     pub fault: Option<Fault>,
+}
+
+/// An entry that a later one names, and that no member gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// The section that it led to.
+    pub prefix: Prefix,
+    /// Its hash.
+    pub entry: Hash,
 }
 
 /// Why the histories cannot be called sound.
@@ -58,13 +74,15 @@ pub(super) fn replay(
         network,
         owners: [(Prefix::ROOT, Section::genesis(network))].into(),
         terms: BTreeMap::new(),
+        unjudged: BTreeSet::new(),
         found: Histories { sections: heads.len(), ..Histories::default() },
     };
     // An entry's generation is above that of all that it continues.
     let mut ordered = Vec::from_iter(entries.values());
     ordered.sort_by_key(|entry| entry.header().generation);
     let mut unknown = witnessed.iter().filter(|seen| !entries.contains_key(&seen.header.hash()));
-    let verdict = (ordered.into_iter().try_for_each(|entry| replay.apply(entry)))
+    let verdict = (replay.find_gaps(heads, entries))
+        .and_then(|()| ordered.into_iter().try_for_each(|entry| replay.apply(entry)))
         .and_then(|()| replay.ends_in(heads))
         .and_then(|()| unknown.try_for_each(|seen| replay.leaves_room_for(seen)));
     Histories { fault: verdict.err(), ..replay.found }
@@ -75,13 +93,56 @@ struct Replay<'a> {
     owners: BTreeMap<Prefix, Section>,
     /// For each authority that has signed, the generation up to which all its entries are known.
     terms: BTreeMap<Hash, Generation>,
+    /// The gaps, and the entries that follow from them.
+    unjudged: BTreeSet<Hash>,
     found: Histories,
 }
 
 impl Replay<'_> {
+    /// Notes the missing entries. Only a later merge of its section excuses one.
+    fn find_gaps(
+        &mut self,
+        heads: &[Section],
+        entries: &BTreeMap<Hash, Entry>,
+    ) -> Result<(), Fault> {
+        let last_of = |section: &Section| (section.head(), section.prefix(), section.generation);
+        let (mut named, mut merges) = (Vec::from_iter(heads.iter().map(last_of)), Vec::new());
+        for entry in entries.values() {
+            let header = entry.header();
+            named.push((
+                header.parent,
+                header.authority.prefix,
+                header.generation.saturating_sub(1),
+            ));
+            if let Change::Absorb { sealed, .. } = &*entry.change {
+                named.push(last_of(sealed));
+                merges
+                    .extend(header.outcomes.iter().map(|whole| (whole.prefix, header.generation)));
+            }
+        }
+        named.retain(|(hash, ..)| !entries.contains_key(hash) && *hash != self.network.id());
+        for (entry, prefix, generation) in named {
+            let merged = |&(whole, at): &(Prefix, _)| {
+                at > generation && whole != prefix && whole.contains(prefix)
+            };
+            if !merges.iter().any(merged) {
+                return Err(Fault::Withheld { prefix, entry });
+            }
+            if self.unjudged.insert(entry) {
+                self.found.gaps.push(Gap { prefix, entry });
+            }
+        }
+        Ok(())
+    }
+
     fn apply(&mut self, entry: &Entry) -> Result<(), Fault> {
         let header = entry.header();
         let prefix = header.authority.prefix;
+        if self.unjudged.contains(&header.parent) {
+            self.unjudged.insert(header.hash());
+            self.found.unreplayed += 1;
+            return Ok(());
+        }
         let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
         let next = (parent.check(self.network, &draft))
@@ -91,7 +152,11 @@ impl Replay<'_> {
             Change::Handover { .. } => self.found.handovers += 1,
             Change::Split { .. } => self.found.splits += 1,
             Change::Absorb { sealed, .. } => {
-                self.take(sealed.prefix(), sealed.head()).ok_or_else(|| fork(header))?;
+                if self.unjudged.contains(&sealed.head()) {
+                    self.owners.retain(|owned, _| !sealed.prefix().contains(*owned));
+                } else {
+                    self.take(sealed.prefix(), sealed.head()).ok_or_else(|| fork(header))?;
+                }
                 self.found.merges += 1;
             }
             Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } => {}
@@ -112,6 +177,9 @@ impl Replay<'_> {
     fn ends_in(&mut self, heads: &[Section]) -> Result<(), Fault> {
         heads.iter().try_for_each(|head| {
             let (prefix, entry) = (head.prefix(), head.head());
+            if self.unjudged.contains(&entry) {
+                return Ok(());
+            }
             let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);
             replayed.map(drop).ok_or(Fault::Fork { prefix, entry })
         })

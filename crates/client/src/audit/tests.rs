@@ -108,7 +108,7 @@ fn any_member(section: &Section) -> PublicKey {
 async fn a_sound_history_is_replayed_through_its_sealed_branch() {
     let (story, heads) = Story::eventful();
     let expected =
-        Histories { sections: 2, entries: 9, handovers: 1, splits: 2, merges: 1, fault: None };
+        Histories { sections: 2, entries: 9, handovers: 1, splits: 2, merges: 1, ..<_>::default() };
     assert_eq!(story.audit(&heads).await, expected);
 }
 
@@ -138,9 +138,23 @@ async fn each_entry_is_missed_if_nobody_has_it() {
     for index in 0..9 {
         let (mut story, heads) = Story::eventful();
         let hash = story.entries.remove(index).header().hash();
-        let fault = story.audit(&heads).await.fault;
-        assert!(matches!(fault, Some(Fault::Withheld { entry, .. }) if entry == hash), "{fault:?}");
+        let found = story.audit(&heads).await;
+        // The first split, both pledges and the seal lead to sides that have merged since.
+        let missed = match (found.fault, &found.gaps[..]) {
+            (None, [gap]) if (3..7).contains(&index) => gap.entry,
+            (Some(Fault::Withheld { entry, .. }), _) if !(3..7).contains(&index) => entry,
+            _ => panic!("without entry {index}: {found:?}"),
+        };
+        assert_eq!(missed, hash);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_in_an_absorbed_side_leaves_the_rest_to_be_replayed() {
+    let (mut story, heads) = Story::eventful();
+    story.entries.remove(5);
+    let found = story.audit(&heads).await;
+    assert_eq!((found.fault, found.gaps.len(), found.unreplayed, found.entries), (None, 1, 1, 7));
 }
 
 #[tokio::test(start_paused = true)]
