@@ -119,9 +119,6 @@ the five that we traced were of this kind. Nothing bounds it by 180 s, and **swe
 seemingly so: with no spares and a pretender among the holders, there were still only four true copies after 180 s. Also challenging the next member on the ring would
 nearly do so. That was not tried, as it doubles the chances of a false doubt on a starved machine.
 
-**Three or more stale nodes that were most of their old section** do not notice that they are stale, until somebody calls
-them with a later mark (by reading, not reproduced).
-
 **A newcomer whose disk stays full behind its back is never promoted**, and fetches in vain every 30 s.
 
 **A split waits only eight minutes for chunks to cross** (by reading, not reproduced). If no copy of one has by then, and
@@ -129,7 +126,7 @@ all of its keepers restart or are new, they deny it until one has.
 
 **A few entries can still end up on no running node**: 20 in all in `sim sweep --seed 5000 --seeds 900`, which counts them.
 In seed 5021 a side had dwindled to one member before its merge; the others were not traced. No promise depends on those
-entries, but an audit will find the hole.
+entries, and an audit reports the gap without failing.
 
 **If nearly a whole section asks to leave at the same moment, chunks can be lost.** A leaver waits only for neighbours that
 stay, and the section merges only once they have gone. **Sweep seed 1310232 at 675d213 broke promise 5** in such a case. All
@@ -138,16 +135,53 @@ The first restarted with the only running copy, but stayed at its old generation
 the chunk. This seed and 1001111439 pass at 3c7861d, but repair has not changed in between, so we take neither as fixed.
 **Seed 1472609 does the same at 3c7861d:** four leavers go within 3 s of the merge, and the one other keeper stays stale.
 
-**A merge can stall** (sweep seed 1001373830 at 3c7861d). After many leaves, /0 has one elder and has pledged. Its sibling has
-not pledged ten minutes after the faults. The cause was not traced.
-
-**A calm network refused a write** (sweep seeds 1001215531 at 675d213, and 5000383 at 3c7861d). Not traced.
-
 **A thousand nodes that restart at once on too little processor time do not calm down.** See "On real processes" below.
 
 **Reads fail in a long repair storm when nodes have upload limits.** See [performance.md](../docs/performance.md).
 
-**A node keeps every step that it has verified**, in memory and on disk, at about 2 KB each (by reading, not measured).
+**A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
+That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
+
+## Losing touch
+
+The tests are in `scenarios/stale.rs`, unless another is named. Each failed before its fix.
+
+**Two sides lost each other, and their merge stalled** (sweep seed 1001373830). /0 had dwindled to one member, which then
+restarted. It had stored three leads into /1, and called a dead one for ever, while /1 called only nodes that had left /0.
+Every node had known all of the other side at the split, but kept that only in memory. Now each route keeps six more in reserve, on disk. A first version spent
+every other try on them. Under heavy churn they were as dead as the lead, members were asked half as often, and
+`one_contact_reaches_every_section_after_every_first_node_has_gone` failed. Now they share the tries that the silent lead had.
+That is still a constant for each bit, and adds no call while the lead answers. Test:
+`two_sides_that_have_each_lost_all_of_their_leads_still_merge`. The same change brought back the node of
+`a_laptop_that_slept_for_hundreds_of_generations_rejoins_by_itself`, or the next one did: we made both at once.
+
+**A stale node with nobody to probe** (sweep seed 1472609). In the last state that it saw it was the only member, and the elders
+had left but still sat. Only members were on the ring, so nobody was ever silent, and it never asked outside. Now such elders
+are on the ring too. Test: `the_last_member_of_a_side_notices_that_the_side_has_merged_without_it`.
+
+**Stale nodes that were most of their section** kept each other content, as a node asked outside only if half of its watches
+were silent. Now one is enough, once it has missed 15 probes, since a working section would have removed it by then. In any
+stale state some member or elder is gone or ahead, and someone stale is before it on the ring. The price is a lookup every
+3 s by the watchers of a silent member while a section has no quorum. Test: `stale_nodes_that_were_most_of_their_section_catch_up`.
+
+**Two refusers blocked a small section's writes for good** (sweep seed 5000383). Both were holders of one chunk, in a section
+of exactly the merge size, and no demotion was allowed to cause a merge. That rule protected nothing, as a liar can cause
+the same merge by leaving. Now a demotion may take a section one under the merge size, and the root down to five adults. Test:
+`two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be`. Seed 1001215531 had the same symptom at 675d213.
+It no longer failed when we came to it, and was not traced.
+
+**A node kept the steps of every section that it had ever looked up.** A proof leads back to the parent at a split and to the
+0-child at an absorb, so only one chain for each bit of its prefix can ever be part of its own. It now keeps only those. Test:
+`a_node_keeps_only_the_steps_that_can_prove_its_own_section`.
+
+**A seal left with its elders** (by its pattern, sweep seeds 1000500028 and 1000500121: one entry lost at a merge). Elders
+that have left still decide the seal, and stopped as soon as it was absorbed. Members that had missed the push had only its
+state, and nobody asked those elders. Now they stay 15 s longer, and are asked. Test:
+`a_seal_outlives_elders_that_had_left_before_they_decided_it`.
+
+**One lost entry failed `audit` for ever.** A missing entry of a section that has merged since is now a *gap*: the audit replays
+all that does not follow from it, and says `INCOMPLETE`. Any other missing entry still fails it. Test:
+`a_gap_in_an_absorbed_side_leaves_the_rest_to_be_replayed`, in the audit's own tests.
 
 ## Found in review
 

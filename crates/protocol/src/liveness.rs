@@ -145,10 +145,12 @@ impl Liveness {
         self.watches.iter().all(|(key, w)| !w.waiting && self.answered.contains_key(key))
     }
 
-    /// Whether half of the watched members are suspected. Those that answer may be as far
-    /// behind as this node, if they were away together while the section moved on.
+    /// Whether half of the watched members are suspected, or one has been silent for so long that
+    /// it should have been removed. Those that answer may be as far behind as this node, however
+    /// many they are, if they were away together while the section moved on.
     pub fn is_stranded(&self) -> bool {
-        2 * self.suspects().count() >= self.watches.len().max(1)
+        let overdue = self.watches.values().any(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
+        overdue || 2 * self.suspects().count() >= self.watches.len().max(1)
     }
 
     /// Whether it has been stranded for so long that its section has probably moved on without it.
@@ -282,8 +284,10 @@ impl Liveness {
         let own = cx.key.public();
         let members = cx.section.members.iter().map(|(address, member)| (*address, member.key));
         let seats = cx.section.authority.seats.iter().map(|seat| (seat.address, seat.key));
+        // Elders that have left are on it too: their silence may be a last member's only warning.
+        let everyone: BTreeSet<_> = members.chain(seats.clone()).collect();
         let rings = [
-            (members.collect(), MEMBER_PERIOD, MOST_WATCHED),
+            (Vec::from_iter(everyone), MEMBER_PERIOD, MOST_WATCHED),
             (seats.collect(), ELDER_PERIOD, usize::MAX),
         ];
         let mut chosen = BTreeMap::new();

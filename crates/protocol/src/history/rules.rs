@@ -8,6 +8,7 @@ use super::{
     Generation, Header, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex, Section,
     State, Vacancy, Wish,
 };
+use crate::network::HOLDERS;
 use crate::{Address, Network, Params, Prefix, Signature};
 
 /// Why a change cannot follow a state.
@@ -241,10 +242,11 @@ impl State {
         address.ok_or(Invalid::NoSuchMember)
     }
 
-    /// How many adults must remain after a demotion: enough that demotions never cause a merge.
-    /// The root cannot merge, so there it is enough for every copy.
+    /// How many adults must remain after a demotion. The last one brings a merge, and with it room
+    /// for more, or two refusers could block a small section's writes for good. The root cannot
+    /// merge, so there it is enough to take writes.
     pub fn demotion_floor(&self, params: &Params) -> usize {
-        if self.prefix() == Prefix::ROOT { params.copies() } else { params.merge_at.into() }
+        if self.prefix() == Prefix::ROOT { HOLDERS } else { usize::from(params.merge_at) - 1 }
     }
 
     fn is_recent(&self, generation: Generation) -> bool {

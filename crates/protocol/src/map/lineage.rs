@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Correction;
 use crate::history::{Certified, Generation, Section, Slot};
 use crate::wire::MAX_CONTROL_BYTES;
-use crate::{Contact, Hash, codec};
+use crate::{Address, Contact, Hash, Prefix, codec};
 
 /// About 200 KiB with 13 elders, and within one message with the most that are allowed.
 pub(super) const STEPS_PER_CORRECTION: usize = 96;
@@ -16,6 +16,14 @@ pub(super) const STEPS_PER_CORRECTION: usize = 96;
 pub struct Lineage(BTreeMap<Hash, Arc<Certified>>);
 
 impl Lineage {
+    /// Whether `step` can ever be part of the proof of a section that covers `address`. A proof
+    /// leads back to the parent at a split and to the 0-child at an absorb. So those are the steps
+    /// of the address's own prefixes and their leftmost parts: at most one chain for each bit.
+    pub fn concerns(step: &Certified, address: &Address) -> bool {
+        let signers = step.header.authority.prefix;
+        (0..=signers.depth()).any(|depth| Prefix::of(address, depth).first() == signers.first())
+    }
+
     /// Keeps a step that the map has accepted.
     pub fn insert(&mut self, step: &Arc<Certified>) {
         for outcome in &step.header.outcomes {

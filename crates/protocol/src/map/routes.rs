@@ -15,6 +15,9 @@
 //! nodes that were asked, so a stranger cannot plant one, and a lying lead can pass on only its
 //! own route or one that has no live lead.
 //!
+//! Each route also has a *reserve* of a few more nodes, which costs no call while its lead answers.
+//! It is stored too, as a section that has dwindled has no other members to ask.
+//!
 //! A whole section can still lose a bucket, if every node that it knew there goes at once. The
 //! bucket's new nodes then still call *us*. So the node asks such a caller to prove a section in
 //! the bucket ([`Routes::lost`]), and takes leads from the proved members and not from the caller.
@@ -32,6 +35,8 @@ use crate::{Address, Prefix, Time};
 
 /// At 4% churn an hour, all three are dead together about once in a million lookups.
 const ROUTES_PER_BIT: usize = 3;
+/// With the leads, a bucket then has up to 21 nodes: as many as a section has when it merges.
+const RESERVE_PER_ROUTE: usize = 6;
 /// The time between checks. Each may cost both ends a new connection, or 0.06% of a core in all.
 const CHECK_EVERY: Duration = Duration::from_secs(15);
 /// Under heavy churn, each route is checked at least this often in a node's lifetime.
@@ -51,10 +56,26 @@ struct Route {
     closer: Option<Lead>,
     /// Another node of the bucket from the lead's last answer, asked first if the lead falls silent.
     heir: Option<Lead>,
+    /// More nodes of the bucket, the latest heard of first. Silence drops none: it may be a partition.
+    reserve: Vec<Lead>,
     /// Checks since the route last had a live lead.
     tries: u32,
     due: Time,
     call: Option<(CallId, Lead)>,
+}
+
+impl Route {
+    /// Puts those of `leads` that are in the bucket in the reserve, and says whether any is new.
+    fn remember(&mut self, leads: &[Lead]) -> bool {
+        let mut is_new = false;
+        for lead in leads.iter().filter(|lead| self.bucket.covers(&lead.address)) {
+            is_new |= !self.reserve.contains(lead);
+            self.reserve.retain(|old| old.address != lead.address);
+            self.reserve.insert(0, lead.clone());
+        }
+        self.reserve.truncate(RESERVE_PER_ROUTE);
+        is_new
+    }
 }
 
 /// The way from one node to every other section.
@@ -95,11 +116,13 @@ impl Routes {
 
     fn resize(&mut self, cx: &mut Context, count: usize, before: Option<&Section>) {
         self.routes.truncate(count);
-        let mut known = std::mem::take(&mut self.saved);
         let parted = before.into_iter().flat_map(|section| section.adults());
-        known.extend(parted.filter_map(|(address, m)| Lead::to(*address, &m.key, cx.book)));
+        let mut known: Vec<_> = parted.filter_map(|(a, m)| Lead::to(*a, &m.key, cx.book)).collect();
         self.rng.shuffle(&mut known);
-        for index in self.routes.len()..count {
+        // In the stored order, which has the leads before the reserves.
+        known.append(&mut self.saved);
+        let first_new = self.routes.len();
+        for index in first_new..count {
             let bit = (index / ROUTES_PER_BIT) as u8;
             let bucket = Prefix::of(&cx.address.flip(bit), bit + 1);
             let lead = known.extract_if(.., |lead| bucket.covers(&lead.address)).next();
@@ -109,8 +132,23 @@ impl Routes {
                 None => 2 * RETRY_AFTER * (index % ROUTES_PER_BIT) as u32,
             };
             let (aim, live, due) = (self.address_in(bucket), lead.is_some(), cx.now + pause);
-            let (closer, heir, call) = (None, None, None);
-            self.routes.push(Route { bucket, aim, lead, live, closer, heir, tries: 0, due, call });
+            let (closer, heir, reserve, call) = (None, None, Vec::new(), None);
+            self.routes.push(Route {
+                bucket,
+                aim,
+                lead,
+                live,
+                closer,
+                heir,
+                reserve,
+                tries: 0,
+                due,
+                call,
+            });
+        }
+        for route in &mut self.routes[first_new..] {
+            let rest = known.extract_if(.., |lead| route.bucket.covers(&lead.address));
+            route.reserve = rest.take(RESERVE_PER_ROUTE).collect();
         }
         self.save(cx);
     }
@@ -218,22 +256,25 @@ impl Routes {
         if route.heir.is_some() {
             return route.heir.take();
         }
+        let known: Vec<_> = route.lead.iter().chain(&route.reserve).collect();
+        let known = self.rng.choice(known).cloned();
         // Mostly a member. But they may all have lost the bucket, or it may have come back.
         let stranger = match self.rng.u8(..4) {
             _ if route.tries < 2 => None,
-            0 => route.lead.clone(),
+            0 => known.clone(),
             1 => self.rng.choice(&self.routes).and_then(|other| other.lead.clone()),
             _ => None,
         };
-        stranger.or_else(|| {
+        let member = || {
             let others = cx.section.adults().filter(|(address, _)| **address != cx.address);
             let others: Vec<_> = others.collect();
             let (address, member) = self.rng.choice(others)?;
             Lead::to(*address, &member.key, cx.book)
-        })
+        };
+        stranger.or_else(member).or(known)
     }
 
-    /// Says whether a lead has changed.
+    /// Says whether there is anything new to store.
     fn answered(&mut self, cx: &Context, index: usize, asked: Lead, mut leads: Vec<Lead>) -> bool {
         leads.retain(|lead| !cx.section.prefix().covers(&lead.address));
         leads.retain(|lead| self.routes.iter().all(|route| route.lead.as_ref() != Some(lead)));
@@ -249,6 +290,7 @@ impl Routes {
         let closer = |lead: &mut Lead| lead.address.distance(&aim) < asked.address.distance(&aim);
         route.closer = leads.extract_if(.., closer).next();
         route.heir = leads.first().filter(|lead| bucket.covers(&lead.address)).cloned();
+        changed |= route.remember(&leads);
 
         // A node that has just joined takes a member's leads on trust, and checks them in turn.
         let (turn, mut spare) = (self.turn(), leads.into_iter());
@@ -296,7 +338,9 @@ impl Routes {
 
     /// Nothing waits for the write: leads are only hints.
     fn save(&self, cx: &mut Context) {
-        let leads = self.routes.iter().filter_map(|route| route.lead.clone()).collect();
+        let reserves = self.routes.iter().flat_map(|route| &route.reserve);
+        let leads =
+            self.routes.iter().flat_map(|route| &route.lead).chain(reserves).cloned().collect();
         cx.out.disk(DiskOp::Append(vec![Record::Leads(leads)]));
     }
 }

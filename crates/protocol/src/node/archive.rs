@@ -48,6 +48,8 @@ pub struct Archive {
     gaps: BTreeSet<Hash>,
     /// The members of the sides that have been absorbed since there was last no gap.
     absorbed: BTreeSet<PublicKey>,
+    /// The elders of the last such side.
+    sealers: BTreeSet<PublicKey>,
     task: Task,
     page_bytes: u32,
     failures: u32,
@@ -57,8 +59,8 @@ pub struct Archive {
 impl Archive {
     pub fn new(gaps: BTreeSet<Hash>) -> Self {
         let task = Task::Waiting(Time::default());
-        let (absorbed, serving) = Default::default();
-        Self { gaps, absorbed, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving }
+        let (absorbed, sealers, serving) = Default::default();
+        Self { gaps, absorbed, sealers, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving }
     }
 
     /// Whether entries are missing that there is still hope of.
@@ -79,6 +81,7 @@ impl Archive {
     /// Notes the gap that an absorbed side makes, and says whether it is new.
     fn open_side(&mut self, sealed: &Section) -> bool {
         self.absorbed.extend(sealed.keys());
+        self.sealers = sealed.authority.seats.iter().map(|seat| seat.key).collect();
         self.failures = 0;
         self.gaps.insert(sealed.head())
     }
@@ -147,13 +150,16 @@ impl Archive {
     }
 
     /// An elder, to whom there may be a connection already. After a few failures anyone, as the
-    /// entries before a split are in other sections too. An absorbed side gets every other try.
+    /// entries before a split are in other sections too. An absorbed side gets every other try,
+    /// and half of those go to elders that had left it, as they may alone have its seal.
     fn source(&self, cx: &Context, routes: &Routes, rng: &mut fastrand::Rng) -> Option<Peer> {
-        let absorbed = &self.absorbed & &cx.section.keys();
+        let keys = cx.section.keys();
+        let (absorbed, parted) = (&self.absorbed & &keys, &self.sealers - &keys);
         let mut peers: Vec<_> = match self.failures {
+            tries if tries % 4 == 2 && !parted.is_empty() => parted,
             tries if tries % 2 == 0 && !absorbed.is_empty() => absorbed,
             0..FAILURES_AMONG_ELDERS => cx.section.authority.seats.iter().map(|s| s.key).collect(),
-            _ => cx.section.keys(),
+            _ => keys,
         }
         .into_iter()
         .map(|key| cx.book.peer(key))
@@ -200,6 +206,7 @@ impl Archive {
         }
         if self.gaps.is_empty() {
             self.absorbed.clear();
+            self.sealers.clear();
         }
         let records = page.into_iter().map(Record::Entry).chain([Record::Gaps(self.gaps.clone())]);
         cx.out.disk(DiskOp::Append(records.collect()));

@@ -95,9 +95,10 @@ impl Chain {
         self.navigator.map_mut().correct(&self.network, &correction).ok();
     }
 
-    /// The records of the steps that the map has accepted since the last call.
+    /// The records of the steps that the map has accepted since the last call, if worth keeping.
     pub fn take_steps(&mut self) -> Vec<Record> {
-        let steps = self.navigator.map_mut().take_steps();
+        let mut steps = self.navigator.map_mut().take_steps();
+        steps.retain(|step| Lineage::concerns(step, &self.address));
         steps.iter().for_each(|step| self.lineage.insert(step));
         steps.into_iter().map(Record::Step).collect()
     }

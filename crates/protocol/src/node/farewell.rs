@@ -3,6 +3,7 @@
 //! The first to decide that entry may be the only ones who have it, and if they stop, too few of
 //! the old elders may be left to decide it again. So the node shows its mark to its successors
 //! until a quorum of them has caught up. A seal has no successors, and is safe once it is absorbed.
+//! But the absorb carries only its header, so the node then stays a little, to be asked for the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +16,8 @@ use crate::{PublicKey, Time};
 /// Time for a successor to pull the entry after it has seen the mark.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time for each of the absorber's elders to ask two or three times for a seal.
+const AFTER_ABSORB: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 pub struct Farewell {
@@ -23,6 +26,7 @@ pub struct Farewell {
     informed: BTreeSet<PublicKey>,
     calls: BTreeMap<CallId, PublicKey>,
     next: Time,
+    stays_until: Time,
 }
 
 impl Farewell {
@@ -30,13 +34,13 @@ impl Farewell {
     pub fn owed(now: Time, section: &Section, key: &PublicKey) -> Option<Self> {
         section.certified.as_ref()?.header.authority.index_of(key)?;
         let (informed, calls) = Default::default();
-        Some(Self { generation: section.generation, informed, calls, next: now })
+        Some(Self { generation: section.generation, informed, calls, next: now, stays_until: now })
     }
 
     /// Whether the node may stop. A later entry shows that others have this one.
-    pub fn is_over(&self, section: &Section) -> bool {
+    pub fn is_over(&self, now: Time, section: &Section) -> bool {
         let known = !section.sealed && self.informed.len() >= section.authority.quorum();
-        known || section.generation > self.generation
+        (known || section.generation > self.generation) && self.stays_until <= now
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -52,6 +56,9 @@ impl Farewell {
             }
         }
         self.next = cx.now + ASK_EVERY;
+        if cx.section.sealed && cx.section.generation == self.generation {
+            self.stays_until = self.next + AFTER_ABSORB;
+        }
     }
 
     pub fn awaits(&self, id: CallId) -> bool {

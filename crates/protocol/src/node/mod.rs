@@ -523,6 +523,7 @@ impl Node {
             (Phase::Member(member), true) => Phase::Member(member),
             (_, true) => Phase::Member(Member::default()),
             (_, false) if section.banned.contains(address) => Phase::Out,
+            (Phase::Parting(farewell), false) => Phase::Parting(farewell),
             // One that was removed before it had handed its chunks over must join again for that.
             (_, false) if self.leaving && self.custody.may_leave() => {
                 Phase::after_leaving(now, &self.chain)
@@ -583,7 +584,7 @@ impl Node {
                 None => break,
             }
         }
-        if matches!(&self.phase, Phase::Parting(f) if f.is_over(&self.chain.section)) {
+        if matches!(&self.phase, Phase::Parting(f) if f.is_over(now, &self.chain.section)) {
             self.phase = Phase::Out;
         }
         if let Phase::Member(member) = &mut self.phase {

@@ -2,7 +2,8 @@
 
 use sectionstore_protocol::custody;
 use sectionstore_protocol::wire::{Call, Request};
-use sectionstore_sim::{Direction, Fate, Kind, Message, secs};
+use sectionstore_sim::liar::Refuser;
+use sectionstore_sim::{Direction, Fate, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -77,4 +78,27 @@ fn a_holder_that_was_deaf_for_a_moment_is_offered_its_chunks_again() {
     world.heal();
     assert!(world.missing_copy().is_some_and(|(_, lacking)| lacking == deaf));
     assert!(world.await_repair() < secs(30));
+}
+
+#[test]
+fn two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be() {
+    for sections in [1, 2] {
+        let mut world = World::new(Setup::new(1).sections(4, 8, 7));
+        fill(&mut world, prefix("0"), 6 + sections);
+        fill(&mut world, prefix("1"), 8 * (sections - 1));
+        world.calm_down();
+        let surplus = world.plain_adults(&world.sections()[0]).split_off(3);
+        see_off(&mut world, &surplus);
+        assert_eq!(world.sections().len(), sections);
+        let refusers = world.plain_adults(&world.sections()[0]).split_off(1);
+        refusers.iter().for_each(|node| world.corrupt(*node, Refuser));
+        let chunk = loop {
+            let chunk = world.new_chunk(64);
+            if refusers.iter().all(|node| world.holders(&chunk.0).contains(node)) {
+                break chunk;
+            }
+        };
+        let client = world.add_client();
+        assert!((0..3).any(|_| world.write(client, chunk.clone()).is_ok()));
+    }
 }

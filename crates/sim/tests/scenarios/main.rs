@@ -18,6 +18,7 @@ mod refusals;
 mod repair;
 mod replays;
 mod splits;
+mod stale;
 mod strays;
 mod stripes;
 mod sweeps;

@@ -1,0 +1,180 @@
+//! Nodes that have lost touch with their section, and sections that have lost touch with each other.
+
+use sectionstore_protocol::Prefix;
+use sectionstore_protocol::history::Change;
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::Notice;
+use sectionstore_sim::{HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+/// Two sections of nine, with four elders each, which merge under five.
+fn two_sections(seed: u32) -> World {
+    let mut setup = Setup::new(seed).sections(4, 9, 5);
+    setup.params.spares = 0;
+    let mut world = World::new(setup);
+    ["0", "1"].into_iter().for_each(|side| fill(&mut world, prefix(side), 9));
+    world.calm_down();
+    assert_eq!(world.sections().len(), 2);
+    world
+}
+
+/// Has new nodes under `side` take over from `old`, which leave one by one.
+fn replace(world: &mut World, side: Prefix, old: &[HostId]) {
+    for node in old {
+        let new = world.add_node_under(side);
+        world.run_until("it is an adult", secs(120), |w| w.is_adult(new));
+        see_off(world, &[*node]);
+    }
+}
+
+#[test]
+fn stale_nodes_that_were_most_of_their_section_catch_up() {
+    let mut world = World::grown(Setup::new(1).sections(4, 30, 7), 60);
+    fill(&mut world, prefix("0"), 30);
+    fill(&mut world, prefix("1"), 30);
+    world.calm_down();
+    let section = world.sections().remove(1);
+    let (elders, plain) = (world.elders(&section), world.plain_adults(&section));
+    // Each elder is then followed on the ring by enough of the stale to make it a minority.
+    plain.iter().for_each(|node| world.kill(*node));
+    (0..7).for_each(|_| _ = world.add_node_under(section.prefix()));
+    await_removal(&mut world, &plain);
+    replace(&mut world, section.prefix(), &elders);
+    world.calm_down();
+    // The ticket's peers are long gone, so only leads into the other section can help.
+    plain.iter().for_each(|node| world.restart(*node));
+    world.run_until("they are back", secs(120), |w| plain.iter().all(|node| w.is_member(*node)));
+}
+
+#[test]
+fn the_last_member_of_a_side_notices_that_the_side_has_merged_without_it() {
+    let mut world = two_sections(2);
+    let side = world.sections().remove(1);
+    let last = world.plain_adults(&side)[0];
+    // Its elders have left the section by the last entry that it sees, but still sit.
+    let stuck = world.drop_messages(move |e| {
+        matches!(notice(e), Some(Notice::Ready(_) | Notice::Merge)) || e.kind == Kind::Leads
+    });
+    let mut others = world.members(&side);
+    others.retain(|node| *node != last);
+    others.iter().for_each(|node| world.leave(*node));
+    let is_alone = |w: &World| w.node(last).unwrap().section().unwrap().members.len() == 1;
+    world.step_until("it is the only member", secs(120), is_alone);
+    world.kill(last);
+    world.unfilter(stuck);
+    await_removal(&mut world, &[last]);
+    others.iter().for_each(|node| world.kill(*node));
+    world.calm_down();
+    world.restart(last);
+    world.run_until("it is back", secs(60), |w| w.is_member(last));
+}
+
+#[test]
+fn a_laptop_that_slept_for_hundreds_of_generations_rejoins_by_itself() {
+    for restarts in [false, true] {
+        let mut world = two_sections(3);
+        let side = prefix("1");
+        let laptop = world.plain_adults(&world.sections()[1])[0];
+        let (mut old, before) = (world.nodes(), world.section_of(laptop).generation);
+        world.pause(laptop);
+        await_removal(&mut world, &[laptop]);
+        old.retain(|node| *node != laptop);
+        // Of all that it knew, one is where it was, and that is in the other section.
+        let stays = world.plain_adults(&world.sections()[0])[0];
+        for (index, node) in old.into_iter().filter(|node| *node != stays).enumerate() {
+            let side = Prefix::of(&world.address(node), 1);
+            if index % 3 == 0 { world.move_home(node) } else { replace(&mut world, side, &[node]) }
+        }
+        while world.section_of(laptop).generation < before + 200 {
+            let mut awake = nodes_under(&world, side);
+            awake.retain(|node| *node != laptop);
+            replace(&mut world, side, &awake[..1]);
+        }
+        ["10", "11"].into_iter().for_each(|half| fill(&mut world, prefix(half), 11));
+        world.run_until("it splits", secs(120), |w| w.section_of(laptop).prefix() != side);
+        world.jump_clock(laptop, secs(24 * 3600));
+        world.move_home(laptop);
+        if restarts {
+            world.restart(laptop)
+        } else {
+            world.resume(laptop)
+        }
+        world.run_until("it is an adult again", secs(180), |w| w.is_adult(laptop));
+    }
+}
+
+#[test]
+fn two_sides_that_have_each_lost_all_of_their_leads_still_merge() {
+    let mut world = two_sections(4);
+    let other = nodes_under(&world, prefix("1"));
+    let apart = world.drop_messages({
+        let other = other.clone();
+        move |e| other.contains(&e.from) != other.contains(&e.to)
+    });
+    while let [elder, _, ..] = nodes_under(&world, prefix("0"))[..] {
+        let victim = world.plain_adults(&world.sections()[0]).pop().unwrap_or(elder);
+        world.kill(victim);
+        await_removal(&mut world, &[victim]);
+    }
+    let last = nodes_under(&world, prefix("0"))[0];
+    // Its routes' leads, which are the first that it has stored, move, and so does the node itself.
+    let leads = world.disk(last).journal.leads.iter().take(3).map(|lead| lead.peer.key);
+    let ticket = world.disk(last).identity.invite.ticket.peers.iter().map(|peer| peer.key);
+    let known: Vec<_> = leads.chain(ticket).map(|key| world.host_with(&key)).collect();
+    for node in other.into_iter().filter(|node| known.contains(node)).chain([last]) {
+        world.move_home(node);
+    }
+    world.restart(last);
+    world.unfilter(apart);
+    world.run_until("the sides merge", secs(180), |w| w.sections().len() == 1);
+}
+
+#[test]
+fn a_node_keeps_only_the_steps_that_can_prove_its_own_section() {
+    let mut world = two_sections(5);
+    let (absorbers, side) = (nodes_under(&world, prefix("0")), world.sections().remove(1));
+    let elders = world.elders(&side);
+    replace(&mut world, side.prefix(), &elders);
+    let leavers = nodes_under(&world, side.prefix()).split_off(4);
+    see_off(&mut world, &leavers);
+    world.calm_down();
+    assert_eq!(world.sections().len(), 1);
+    for node in absorbers {
+        let steps = &world.disk(node).journal.steps;
+        assert!(steps.iter().all(|step| step.header.authority.prefix != side.prefix()));
+    }
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    assert_works(&mut world);
+}
+
+#[test]
+fn a_seal_outlives_elders_that_had_left_before_they_decided_it() {
+    let mut world = two_sections(6);
+    let side = world.sections().remove(1);
+    let elders = world.elders(&side);
+    // The seats do not change, and the members hear of each entry only through its state.
+    world.drop_messages(|e| matches!(notice(e), Some(Notice::Ready(_))));
+    world.drop_messages(|e| match notice(e) {
+        Some(Notice::Decided { entry, .. }) => matches!(*entry.change, Change::Seal { .. }),
+        _ => false,
+    });
+    let unmerged = world.drop_messages(|e| matches!(notice(e), Some(Notice::Merge)));
+    let mut leavers = [&elders[..], &world.plain_adults(&side)[..1]].concat();
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_until("they are let go", secs(60), |w| !leavers.iter().any(|n| w.is_member(*n)));
+    let slow = world.drop_messages(|e| e.kind == Kind::Entries);
+    world.unfilter(unmerged);
+    world.step_until("the sides merge", secs(60), |w| w.sections().len() == 1);
+    world.unfilter(slow);
+    while !leavers.is_empty() {
+        let has_left = |w: &World, node| w.standing(node) == Some(Standing::Left);
+        world.step_until("one has left", secs(60), |w| leavers.iter().any(|n| has_left(w, *n)));
+        let left: Vec<_> = leavers.extract_if(.., |node| has_left(&world, *node)).collect();
+        left.into_iter().for_each(|node| world.kill(node));
+    }
+    world.run_until("every node has the whole history", secs(300), |w| {
+        let mut entries = w.history().decisions().iter().map(|d| d.entry.header().hash());
+        entries.all(|hash| w.nodes().iter().all(|node| w.disk(*node).has_entry(&hash)))
+    });
+}
