@@ -60,9 +60,9 @@ pub fn alpn(network: &Network) -> Vec<u8> {
 /// Binds the socket.
 pub async fn bind(config: &Config) -> Result<Endpoint, BindError> {
     let listen = config.listen;
-    // Every handshake uses the first group. The library's first is P-384, which costs far more.
+    // Whatever their order, the library picks P-384 if it may, which costs far more.
     let mut crypto = Arc::unwrap_or_clone(iroh::tls::default_provider());
-    crypto.kx_groups.sort_by_key(|group| u16::from(group.name()) != X25519);
+    crypto.kx_groups.retain(|group| u16::from(group.name()) == X25519);
     let mut builder = Endpoint::builder(presets::Minimal)
         .crypto_provider(crypto.into())
         .secret_key(iroh::SecretKey::from_bytes(&config.key.clone().into()))
