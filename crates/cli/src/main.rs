@@ -17,12 +17,16 @@ mod transfer;
 mod words;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tokio::runtime;
 
 use crate::console::Console;
+
+/// Threads for the disk take turns, so with the usual ten seconds a trickle keeps a whole burst's.
+const IDLE_THREAD: Duration = Duration::from_secs(1);
 
 /// Keeps files on volunteers' machines, and gives readers exactly the bytes that were saved.
 #[derive(Parser)]
@@ -66,7 +70,11 @@ impl Command {
             Self::Put(_) | Self::Get(_) | Self::Gateway(_) | Self::Audit(_) => {
                 runtime::Builder::new_multi_thread()
             }
-            _ => runtime::Builder::new_current_thread(),
+            _ => {
+                let mut builder = runtime::Builder::new_current_thread();
+                builder.thread_keep_alive(IDLE_THREAD);
+                builder
+            }
         }
     }
 
