@@ -10,7 +10,7 @@ node, more than the whole idle budget of 0.3%, and would take 19 cores for 5,000
 
 These are by reasoning. The simulator's checker for "no healthy node is removed" and scenarios 35 and 36 test them.
 
-**A ring, and elders on suspicion.** Each member probes two successors every 3 s, and each elder two elders every second.
+**A ring, and elders on suspicion.** Each member probes two successors every 4 s, and each elder two elders every 2 s.
 SWIM's random targets were rejected: each would need a new QUIC connection (4 to 6 ms of CPU). Ring neighbours stay the
 same, and are the XOR neighbours that repair talks to anyway. Each silent successor brings in two more, up to eight, so a run of dead
 members is found in a logarithmic number of steps.
@@ -28,3 +28,19 @@ elder that suspects more than f seats starts all counts again. It could not have
 but not yet due, so that a neighbourhood leaves in one entry. At first verdicts on elders never waited. Scenario 36 then
 took five entries, one for each dead elder and one for the rest, and the handover came no sooner, as it needs all of them
 gone. Now they wait for other suspected elders, and for nobody else.
+
+## Probing less often
+
+The periods were 3 s and 1 s, each counted from the last answer, and an elder's tick had a phase of its own. So an idle elder
+woke nearly four times a second for its own timers, and took 0.29% of a core where an adult took 0.13%. Now the periods are
+4 s and 2 s, and probes and the tick keep to their multiples, so it wakes once a second for them. With
+`sim scale --nodes 1000 --minutes 3 --reads 20`, one seed, before and after:
+
+| | 3 s and 1 s | 4 s and 2 s |
+|---|---|---|
+| messages that an idle adult sends a minute; an elder | 106; 316 | 88; 197 |
+| seconds from an adult's death to its removal: median, most | 10.8, 15.2 | 10.6, 16.3 |
+| the same for an elder | 7.5, 11.6 | 7.5, 8.8 |
+
+It costs so little because two watch each member, and nearly all of the wait is the probes that follow the first miss, which
+are still a second apart. On paper a death is noticed a third of a second later on average, and one second at worst.

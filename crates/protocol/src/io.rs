@@ -20,6 +20,14 @@ impl Time {
     pub fn reached(self, deadline: Option<Self>) -> bool {
         deadline.is_some_and(|deadline| deadline <= self)
     }
+
+    /// The multiple of `period` that is about one period away. Routines that keep to these share
+    /// their wake-ups, which are much of what an idle node costs.
+    #[must_use]
+    pub fn next_round(self, period: Duration) -> Self {
+        let rounds = (self + period + period / 2).0.as_nanos() / period.as_nanos().max(1);
+        Self(Duration::from_nanos_u128(rounds * period.as_nanos()))
+    }
 }
 
 impl Add<Duration> for Time {

@@ -23,9 +23,10 @@ const WATCHED: usize = 2;
 /// that hears nobody is more likely starved than alone: dialling everyone would starve it further.
 const MOST_WATCHED: usize = 8;
 /// Between probes of a member that answers.
-const MEMBER_PERIOD: Duration = Duration::from_secs(3);
+const MEMBER_PERIOD: Duration = Duration::from_secs(4);
 /// The same for elders: the risk to the quorum grows steeply with the time that a dead one sits.
-const ELDER_PERIOD: Duration = Duration::from_secs(1);
+/// It divides the other period, so that an elder wakes once for both.
+const ELDER_PERIOD: Duration = Duration::from_secs(2);
 /// Between probes of a member that is silent.
 const RETRY: Duration = Duration::from_secs(1);
 /// A probe stays open this long, so that a slow answer still counts.
@@ -192,7 +193,7 @@ impl Liveness {
         let was_suspect = watch.is_suspect();
         match watch.period {
             Some(period) => {
-                let fresh = Watch::new(watch.address, cx.now + period);
+                let fresh = Watch::new(watch.address, cx.now.next_round(period));
                 *watch = Watch { period: Some(period), ..fresh };
             }
             None => drop(self.watches.remove(&key)),

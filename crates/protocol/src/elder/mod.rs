@@ -298,7 +298,7 @@ impl Elder {
             self.lookups = self.envoy.take_lookups(cx.now, cx.section);
         }
         if self.next_tick <= cx.now {
-            (self.fresh, self.next_tick, self.stirred) = (false, cx.now + TICK, true);
+            (self.fresh, self.next_tick, self.stirred) = (false, cx.now.next_round(TICK), true);
             self.count_delays(cx, liveness);
             if !self.findings.is_empty() {
                 self.report(cx);
