@@ -13,6 +13,9 @@ use sectionstore_protocol::Time;
 use super::{Event, World};
 use crate::host::{HostId, Pace};
 
+/// Fewer machines are not worth waking another thread for.
+const LEAST_TURNS: usize = 16;
+
 impl World {
     /// Gives the host a turn in the next beat.
     pub(super) fn enlist(&mut self, host: HostId, beat: Duration) {
@@ -30,7 +33,11 @@ impl World {
             Some((id, hosts[id.index()].process.take_if(|process| process.pace == Pace::Normal)?))
         };
         let mut turns: Vec<_> = self.enlisted.drain(..).filter_map(take).collect();
-        let outputs: Vec<_> = turns.par_iter_mut().map(|(_, process)| process.run(now)).collect();
+        let outputs: Vec<_> = turns
+            .par_iter_mut()
+            .with_min_len(LEAST_TURNS)
+            .map(|(_, process)| process.run(now))
+            .collect();
         let put_back = |(id, process): (HostId, _)| {
             hosts[id.index()].process = Some(process);
             id
