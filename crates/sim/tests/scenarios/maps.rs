@@ -30,6 +30,12 @@ fn split(world: &mut World) {
 fn many_sections(seed: u32) -> World {
     let mut world = World::grown(Setup::new(seed).sections(4, 8, 7), 30);
     (0..3).for_each(|_| _ = world.grow(world.nodes().len()));
+    // An unlucky draw of addresses splits less.
+    for _ in 0..4 {
+        if world.sections().len() < 16 {
+            world.grow(15);
+        }
+    }
     assert!(world.sections().len() >= 16);
     world
 }
