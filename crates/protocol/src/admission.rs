@@ -180,7 +180,7 @@ impl Grant {
 
     /// Whether this network's steward signed it.
     pub fn verify(&self, network: &Network) -> bool {
-        network.verify(&network.genesis().steward, &Granted(self.key.public()), &self.signature)
+        network.verify_steward(&Granted(self.key.public()), &self.signature)
     }
 
     /// Stamps the chunk at `address`.
@@ -207,7 +207,28 @@ pub struct Stamp {
 impl Stamp {
     /// Whether a publisher of this network stamped `address`.
     pub fn verify(&self, network: &Network, address: Address) -> bool {
-        network.verify(&network.genesis().steward, &Granted(self.publisher), &self.grant)
+        network.verify_steward(&Granted(self.publisher), &self.grant)
             && network.verify(&self.publisher, &Stamped(address), &self.signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::testing::Cast;
+
+    #[test]
+    fn a_grant_that_is_known_vouches_for_no_other() {
+        let (cast, address) = (Cast::new(Params::default()), Address([1; 32]));
+        let stamp = cast.grant().stamp(&cast.network, address);
+        let thief = Grant { key: [9; 32].into(), signature: stamp.grant };
+        let forged =
+            [thief.stamp(&cast.network, address), Stamp { grant: stamp.signature, ..stamp }];
+        for _ in 0..2 {
+            assert!(stamp.verify(&cast.network, address));
+            assert!(!stamp.verify(&cast.network, Address([2; 32])));
+            assert!(!forged.iter().any(|stamp| stamp.verify(&cast.network, address)));
+        }
     }
 }

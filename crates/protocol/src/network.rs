@@ -1,6 +1,7 @@
 //! What never changes in a network: its genesis and the parameters fixed there.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +110,8 @@ struct Inner {
     genesis: Genesis,
     id: Hash,
     scheme: &'static dyn Scheme,
+    /// What [`Network::verify_steward`] has found true. Only the steward can make it grow.
+    vouched: Mutex<BTreeSet<(Hash, Signature)>>,
 }
 
 impl Network {
@@ -120,7 +123,8 @@ impl Network {
     /// The same with other signatures, for simulations.
     pub fn with_scheme(genesis: Genesis, scheme: &'static dyn Scheme) -> Result<Self, BadParams> {
         genesis.params.check()?;
-        Ok(Self(Arc::new(Inner { id: Hash::of("genesis", &genesis), genesis, scheme })))
+        let id = Hash::of("genesis", &genesis);
+        Ok(Self(Arc::new(Inner { id, genesis, scheme, vouched: Mutex::default() })))
     }
 
     /// The hash of the genesis.
@@ -162,6 +166,19 @@ impl Network {
     pub fn verifier<S: Statement>(&self, statement: &S) -> impl Fn(&PublicKey, &Signature) -> bool {
         let (scheme, digest) = (self.0.scheme, self.digest(statement));
         move |key, signature| scheme.verify(key, &digest, signature)
+    }
+
+    /// [`Self::verify`] for the steward's few statements that come again and again, as a grant does
+    /// with every chunk. Each is checked only once.
+    pub(crate) fn verify_steward<S: Statement>(
+        &self,
+        statement: &S,
+        signature: &Signature,
+    ) -> bool {
+        let signed = (self.digest(statement), *signature);
+        let mut vouched = self.0.vouched.lock().expect("nothing panics under this lock");
+        vouched.contains(&signed)
+            || self.verify(&self.genesis().steward, statement, signature) && vouched.insert(signed)
     }
 
     fn digest<S: Statement>(&self, statement: &S) -> Hash {
