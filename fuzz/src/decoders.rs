@@ -186,7 +186,7 @@ fn files() -> Vec<Vec<u8>> {
     for count in [2, 40] {
         let entries = (0..count).map(|at| Entry { name: format!("{at:02}"), link: file.clone() });
         let mut top = Bytes::new();
-        let link = folder::build(entries.collect(), 1024, &mut |page| {
+        let link = folder::build(&Vec::from_iter(entries), 1024, &mut |page| {
             top = page;
             Ok(*address)
         });

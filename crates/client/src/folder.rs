@@ -2,13 +2,14 @@
 //!
 //! A folder's entries are sorted by name and packed into pages. If there are several, their first
 //! names are packed into index pages, and so on up to one page. So finding a name takes one chunk
-//! for each level, and a folder of any size is listed a page at a time.
+//! for each level, and a folder of any size is listed a page at a time. The names decide where pages
+//! end, so a folder that has gained a few files shares nearly all pages with its earlier self.
 //!
 //! Anyone may have written a page. It is accepted only if its names are safe, ascend strictly and
 //! lie where its parent says, and its sizes add up to what its parent says. So no name occurs
 //! twice, and a listing and a lookup always agree.
 
-use sectionstore_protocol::codec;
+use sectionstore_protocol::{Hash, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Size;
@@ -19,8 +20,8 @@ use crate::{Error, Flaw, FolderLink, Link};
 const MAX_NAME_BYTES: usize = 255;
 /// Folders within folders. Far beyond real archives, and it bounds the memory of a walk.
 pub(crate) const MAX_NESTING: u32 = 128;
-/// Index pages above a page. Even the longest names in the smallest chunks fit three to an index
-/// page, and so make 10^11 entries.
+/// Index pages above a page. Even the longest names in the smallest chunks come at least two to an
+/// index page, and so make over 10^7 entries.
 const MAX_LEVELS: u32 = 24;
 
 /// A file or folder within a folder.
@@ -119,34 +120,31 @@ fn outline(page: &Manifest) -> Vec<(&str, Size)> {
 
 /// Builds the tree of a folder from its entries, which are in the order of their names.
 pub(crate) fn build(
-    entries: Vec<Entry>,
+    entries: &[Entry],
     chunk_bytes: usize,
     emit: Emit,
 ) -> Result<FolderLink, Error> {
-    let mut row = pack(entries, Manifest::Entries, chunk_bytes, emit)?;
+    let mut row = pack(entries, |entry| &entry.name, Manifest::Entries, chunk_bytes, emit)?;
     while row.len() > 1 {
-        row = pack(row, Manifest::Index, chunk_bytes, emit)?;
+        row = pack(&row, |(first, _)| first, Manifest::Index, chunk_bytes, emit)?;
     }
     Ok(row[0].1)
 }
 
 /// Fills one page after another with `items`, and gives the first name and link of each. No items
 /// make one empty page.
-fn pack<T: Serialize>(
-    items: Vec<T>,
+fn pack<T: Clone + Serialize>(
+    mut items: &[T],
+    name: fn(&T) -> &String,
     into_page: fn(Vec<T>) -> Manifest,
     chunk_bytes: usize,
     emit: Emit,
 ) -> Result<Vec<(String, FolderLink)>, Error> {
-    let mut items = items.into_iter().peekable();
     let mut row = Vec::new();
-    while row.is_empty() || items.peek().is_some() {
-        let mut used = 0;
-        let mut fits = |item: &T| {
-            used += codec::encoded_len(item);
-            used <= Manifest::room(chunk_bytes)
-        };
-        let page = into_page(std::iter::from_fn(|| items.next_if(&mut fits)).collect());
+    while row.is_empty() || !items.is_empty() {
+        let (run, rest) = items.split_at(page_end(items, name, Manifest::room(chunk_bytes)));
+        let page = into_page(run.to_vec());
+        items = rest;
         let outline = outline(&page);
         let first = outline.first().map_or("", |(name, _)| name).to_owned();
         let size = Size::total(outline.iter().map(|(_, size)| *size));
@@ -154,4 +152,16 @@ fn pack<T: Serialize>(
         row.push((first, FolderLink { size, page: emit(page.encode())? }));
     }
     Ok(row)
+}
+
+/// How many of `items` go in the next page: all if they fit, or else at least half as many as fit,
+/// up to the name with the least hash. That name is likely to win again when others come or go.
+fn page_end<T: Serialize>(items: &[T], name: fn(&T) -> &String, room: usize) -> usize {
+    let mut used = 0;
+    let too_many = items.iter().position(|item| {
+        used += codec::encoded_len(item);
+        used > room
+    });
+    let rank = |end: &usize| Hash::of("page", name(&items[*end]));
+    too_many.and_then(|fit| (fit.div_ceil(2)..=fit).min_by_key(rank)).unwrap_or(items.len())
 }

@@ -77,8 +77,8 @@ impl Tree {
                 let entries = trees.into_iter().map(|(name, tree)| {
                     Ok(Entry { link: tree.cut(&path.join(&name), shape, emit)?, name })
                 });
-                let entries = entries.collect::<Result<_, Error>>()?;
-                folder::build(entries, shape.chunk_bytes, emit).map(Link::Folder)
+                let entries = entries.collect::<Result<Vec<_>, Error>>()?;
+                folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)
             }
         }
     }

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
 
@@ -43,20 +44,37 @@ async fn links_of_folders_keep_their_format() {
     let link = Memory::new(KIB).publisher().put(dir.path(), |_| {}).await.unwrap();
     assert_eq!(
         link.to_string(),
-        "link105i69aqhlul3d4iankc8phalkoa5njhrspihc3mhocq5bt4a6up8aem6uakh6tg"
+        "link105i69f125ucmv2bpkkag4ihvm00gm275vo3r9klpnslkd3bjmdedpohsnraikog"
     );
+}
+
+fn scan(number: u64) -> Entry {
+    let link = Link::File(FileLink { bytes: number + 1, top: vec![Address([1; 32])] });
+    Entry { name: format!("page-{number:06}.tiff"), link }
+}
+
+#[test]
+fn a_few_more_names_among_100_000_change_only_a_few_pages() {
+    let pages = |keep: fn(&u64) -> bool| {
+        let mut pages = BTreeSet::new();
+        let built =
+            folder::build(&Vec::from_iter((0..100_000).filter(keep).map(scan)), MIB, &mut |page| {
+                pages.insert(Address::of_chunk(&page));
+                Ok(Address::of_chunk(&page))
+            });
+        built.map(|_| pages).unwrap()
+    };
+    let (before, after) = (pages(|number| number % 20_000 != 7), pages(|_| true));
+    let changed = after.difference(&before).count();
+    assert!(changed <= 10 && after.len() > 150, "{changed} of {}", after.len());
 }
 
 #[tokio::test]
 async fn a_name_among_100_000_is_found_in_a_few_reads() {
     for (chunk_bytes, levels) in [(KIB, 5), (4 * MIB, 2)] {
         let memory = Memory::new(chunk_bytes);
-        let entry = |number: u64| Entry {
-            name: format!("page-{number:06}.tiff"),
-            link: Link::File(FileLink { bytes: number + 1, top: vec![Address([1; 32])] }),
-        };
-        let entries: Vec<_> = (0..100_000).map(entry).collect();
-        let folder = folder::build(entries.clone(), chunk_bytes, &mut |chunk| {
+        let entries: Vec<_> = (0..100_000).map(scan).collect();
+        let folder = folder::build(&entries, chunk_bytes, &mut |chunk| {
             assert!(chunk.len() <= chunk_bytes);
             Ok(hostile::store(&memory, chunk))
         });
