@@ -58,6 +58,8 @@ pub struct Stats {
     pub hedges: u64,
     /// Bytes of corrections, leads and checkpoints received.
     pub proof_bytes: u64,
+    /// Bytes of chunks sent to holders.
+    pub written_bytes: u64,
 }
 
 /// A client. After any other call, drain every `poll_*`.

@@ -20,8 +20,8 @@ use crate::map::{LookupError, Map, Navigator};
 use crate::wire::Request;
 use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
 
-/// The least time between two refreshes of one section that no operation waits for. It bounds
-/// what a busy section, or a node that lies about its generation, can cost.
+/// The usual least time between two refreshes of one section that no operation waits for. It
+/// bounds what a busy section, or a node that lies about its generation, can cost.
 const QUIET: Duration = Duration::from_secs(2);
 
 /// What moves an operation on.
@@ -56,7 +56,7 @@ pub(super) struct Shared {
     /// Who waits for a lookup.
     waiting: BTreeSet<(Address, OpId)>,
     inputs: VecDeque<(OpId, Input)>,
-    quiet_until: BTreeMap<Prefix, Time>,
+    nudged: BTreeMap<Prefix, Time>,
 }
 
 impl Shared {
@@ -76,7 +76,7 @@ impl Shared {
             callers: BTreeMap::new(),
             waiting: BTreeSet::new(),
             inputs: VecDeque::new(),
-            quiet_until: BTreeMap::new(),
+            nudged: BTreeMap::new(),
         }
     }
 
@@ -302,10 +302,14 @@ impl Cx<'_> {
 
     /// Looks the section up in the background, unless that has just been done.
     pub fn nudge(&mut self) {
+        self.nudge_every(QUIET);
+    }
+
+    /// The same, unless it has been done within `quiet`.
+    pub fn nudge_every(&mut self, quiet: Duration) {
         let (now, prefix) = (self.shared.now, self.map().anchor(&self.op.address).0);
-        let quiet_until = self.shared.quiet_until.entry(prefix).or_default();
-        if *quiet_until <= now {
-            *quiet_until = now + QUIET;
+        if self.shared.nudged.get(&prefix).is_none_or(|last| *last + quiet <= now) {
+            self.shared.nudged.insert(prefix, now);
             self.look_up();
         }
     }

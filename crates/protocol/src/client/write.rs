@@ -21,7 +21,7 @@ use crate::io::{CallId, CallResult};
 use crate::map::LookupError;
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::{Receipt, Refusal, Request, Response};
-use crate::{Address, Hash, PublicKey, Signature};
+use crate::{Address, Hash, PublicKey, Signature, Time};
 
 /// Outlasts the removal of dead holders, a handover or a merge.
 const MAX_TIME: Duration = Duration::from_secs(60);
@@ -31,6 +31,8 @@ const BRIEF: Duration = Duration::from_secs(3);
 const OFFLINE: Duration = Duration::from_secs(15);
 /// A write that has taken this long looks out for new holders.
 const SLOW: Duration = Duration::from_secs(1);
+/// How often it looks. With two holders dead, all of this is added to the time of their removal.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// For a new connection and a slow disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A transfer's share of a home uplink on which 20 chunks go to five holders each.
@@ -66,6 +68,7 @@ pub(super) struct Write {
     looking: bool,
     last_lookup: Result<(), LookupError>,
     tries: u32,
+    retry_at: Time,
 }
 
 impl Write {
@@ -82,6 +85,7 @@ impl Write {
             looking: false,
             last_lookup: Err(LookupError::NoAnswer),
             tries: 0,
+            retry_at: Time::default(),
         }
     }
 
@@ -114,7 +118,7 @@ impl Write {
         Ok(None)
     }
 
-    /// Gives up if it is time, or else allows everything that has failed one more try.
+    /// Gives up if it is time, or else, once the pause is over, allows all that has failed one more try.
     fn retry(&mut self, cx: &mut Cx) -> Result<(), WriteError> {
         if cx.age() >= SLOW {
             let obstacle = self.obstacle(cx);
@@ -126,15 +130,18 @@ impl Write {
             if cx.age() >= patience {
                 return Err(obstacle);
             }
-            cx.nudge();
+            cx.nudge_every(LOOK_EVERY);
         }
-        for holder in self.holders.values_mut().filter(|holder| **holder == Holder::Failed) {
-            *holder = Holder::Retry;
+        let now = cx.shared.now;
+        if self.retry_at <= now {
+            for holder in self.holders.values_mut().filter(|holder| **holder == Holder::Failed) {
+                *holder = Holder::Retry;
+            }
+            self.refreshed = false;
+            self.tries += 1;
+            self.retry_at = now + cx.backoff(self.tries);
         }
-        self.refreshed = false;
-        self.tries += 1;
-        let pause = cx.backoff(self.tries);
-        cx.wake_after(pause);
+        cx.wake_after(LOOK_EVERY.min(self.retry_at - now));
         Ok(())
     }
 
@@ -204,6 +211,7 @@ impl Write {
         let Receipt { address, nonce } = self.receipt;
         let chunk = (how == Holder::Sending).then(|| self.chunk.clone());
         let bytes = chunk.as_ref().map_or(0, |chunk| chunk.bytes.len() as u64);
+        cx.shared.stats.written_bytes += bytes;
         let timeout = CALL_TIMEOUT + Duration::from_secs(bytes) / BYTES_PER_SECOND;
         cx.call(key, Request::Write { address, nonce, chunk }, timeout);
         self.holders.insert(key, how);

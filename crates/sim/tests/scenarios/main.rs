@@ -23,3 +23,4 @@ mod strays;
 mod stripes;
 mod sweeps;
 mod words;
+mod writes;
