@@ -2,10 +2,12 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures_util::TryStreamExt;
+use indicatif::HumanDuration;
 use sectionstore_client::{Client, Link, Progress};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -14,6 +16,8 @@ use crate::console::{self, Console, note, program};
 use crate::words::{Access, Permission};
 
 const STANDARD_STREAM: &str = "-";
+/// A night's transfer writes a few thousand lines.
+const LOG_EVERY_SECONDS: u64 = 10;
 
 #[derive(clap::Args)]
 pub struct Put {
@@ -30,16 +34,19 @@ impl Put {
         let grant = self.permission.grant()?;
         let put = async |client: &Client| {
             let publisher = client.publisher(grant)?;
-            Ok(if self.path.as_os_str() == STANDARD_STREAM {
+            let link = if self.path.as_os_str() == STANDARD_STREAM {
                 publisher.put_stream(tokio::io::stdin()).await?
             } else {
                 publisher.put(&self.path, show("saving")).await?
-            })
+            };
+            Ok((link, client.stats().await?.written_bytes))
         };
-        let link = self.access.run(put).await?;
-        console.report(&json!({ "link": link.to_string(), "bytes": link.bytes() }), &link)?;
-        let size = ByteSize(link.bytes());
-        note(format_args!("Saved {size}. To fetch it: {} get LINK -o PATH", program()));
+        let (link, sent) = self.access.run(put).await?;
+        let json = json!({ "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent });
+        console.report(&json, &link)?;
+        let (size, sent) = (ByteSize(link.bytes()), ByteSize(sent));
+        note(format_args!("Saved {size}, and sent {sent} to the holders that lacked it."));
+        note(format_args!("To fetch it: {} get LINK -o PATH", program()));
         Ok(())
     }
 }
@@ -84,11 +91,21 @@ async fn print(client: &Client, link: &Link) -> Result<()> {
     Ok(())
 }
 
+/// Shows a bar on a terminal, and writes a line now and then to a log.
 fn show(doing: &'static str) -> impl Fn(Progress) {
     let template = "{msg} {wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
     let bar = console::progress(template).with_message(doing);
-    move |progress| {
-        bar.set_length(progress.total_bytes);
-        bar.set_position(progress.done_bytes);
+    let lines = AtomicU64::new(0);
+    move |Progress { done_bytes, total_bytes }| {
+        bar.set_length(total_bytes);
+        bar.set_position(done_bytes);
+        let due = bar.elapsed().as_secs() / LOG_EVERY_SECONDS;
+        if bar.is_hidden() && lines.swap(due, Relaxed) < due {
+            let [done, total, rate] = [done_bytes, total_bytes, bar.per_sec() as u64].map(ByteSize);
+            note(format_args!(
+                "{doing} {done} of {total}, {rate}/s, {:#} left",
+                HumanDuration(bar.eta())
+            ));
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
+use sectionstore_lab::map::HOLDERS;
 use sectionstore_lab::{Address, Content, Network, wait_for, wait_until};
 
 use crate::shell::Shell;
@@ -61,6 +62,26 @@ fn files_and_folders_of_every_shape_come_back() -> Result<()> {
     std::os::unix::fs::symlink("large", shell.path("scans/alias"))?;
     shell.refuses("put scans", "symbolic link");
     shell.refuses(&format!("get {link} -o file"), "in the way");
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_is_put_again_sends_only_its_new_files() -> Result<()> {
+    const LEN: u64 = 16 * 1024;
+    let network = start("--nodes 7 --elders 4");
+    let (shell, scans) = (Shell::of(&network), Content::series(1, 203, LEN));
+    fs::create_dir(shell.path("scans"))?;
+    let put = |numbers: std::ops::Range<usize>| -> Result<u64> {
+        numbers.clone().for_each(|n| shell.write(&format!("scans/{n}.tif"), scans[n].bytes()));
+        let report: serde_json::Value = serde_json::from_str(&shell.run("put scans --json")?)?;
+        assert_eq!(report["bytes"], numbers.end as u64 * LEN);
+        network.await_copies(&network.census()?.chunks(), HOLDERS)?;
+        report["sent_bytes"].as_u64().context("no sent_bytes")
+    };
+    assert!(put(0..200)? >= 4 * 200 * LEN);
+    // Three files and the folder's page, for each holder. A lost receipt may cost another copy.
+    assert!((4 * 3 * LEN..2 * 5 * 4 * LEN).contains(&put(200..203)?));
+    assert_eq!(put(203..203)?, 0);
     Ok(())
 }
 
