@@ -32,6 +32,9 @@ pub struct Loopback {
     /// That of the ingest. It needs seven times its bytes on the disk of the temporary folder
     #[arg(long, default_value_t = 60)]
     ingest_seconds: u64,
+    /// Offer the ingest at this many MB/s, instead of as fast as 16 writers can
+    #[arg(long)]
+    ingest_rate: Option<f64>,
     /// The records to read, in turn
     #[arg(long, default_value_t = 400)]
     records: usize,

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::reads::check;
 use super::subject::Subject;
-use super::{Loopback, rows, times_by_phase};
+use super::{Loopback, RECORD_BYTES, rows, times_by_phase};
 use crate::figures::{rounded, seconds};
 use crate::{Content, Load, Network, Workload};
 
@@ -26,7 +26,9 @@ const ADDED_FILES: usize = 10;
 
 impl Loopback {
     pub(super) fn ingest(&self, subject: &Subject) -> Result<Value> {
-        let mut load = writers(subject, &format!("--clients {WRITERS}"))?;
+        let rate =
+            self.ingest_rate.map(|rate| format!("--rate {}", rate * 1e6 / RECORD_BYTES as f64));
+        let mut load = writers(subject, &rate.unwrap_or(format!("--clients {WRITERS}")))?;
         let meter = subject.meter()?;
         for stretch in 0..STRETCHES {
             load.phase(&stretch.to_string());
@@ -37,6 +39,7 @@ impl Loopback {
         let failed: usize = rows.iter().map(|row| row.failures).sum();
         let mut figures = json!({
             "failed": failed,
+            "stretches_p99_ms": Vec::from_iter(rows.iter().map(|row| row.p99_ms.map(|ms| ms as u64))),
             "stretches_mb_s": Vec::from_iter(rows.iter().map(|row| row.megabytes_per_second as u64)),
         });
         meter.add_to(&mut figures, rows.iter().map(|row| row.requests).sum::<usize>() - failed)?;
