@@ -111,7 +111,8 @@ entry. Any other vote still counts.
 ## Open
 
 **An elder that is alone in a height repeats itself** every 5 s (sweep seed 2007505). By our reading that ends with the next
-entry or roll call, after about ten minutes at most, and holds nothing up.
+entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
+that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 **A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
 is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 148 s. Four of
@@ -167,8 +168,10 @@ stale state some member or elder is gone or ahead, and someone stale is before i
 **Two refusers blocked a small section's writes for good** (sweep seed 5000383). Both were holders of one chunk, in a section
 of exactly the merge size, and no demotion was allowed to cause a merge. That rule protected nothing, as a liar can cause
 the same merge by leaving. Now a demotion may take a section one under the merge size, and the root down to five adults. Test:
-`two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be`. Seed 1001215531 had the same symptom at 675d213.
-It no longer failed when we came to it, and was not traced.
+`two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be`.
+
+**The same symptom in seed 1001215531 at 675d213 was the sweep's own fault.** It declared calm while leavers had yet to go, and
+they then took a section under five adults before its merge. The sweep had since learnt to wait for them.
 
 **A node kept the steps of every section that it had ever looked up.** A proof leads back to the parent at a split and to the
 0-child at an absorb, so only one chain for each bit of its prefix can ever be part of its own. It now keeps only those. Test:

@@ -143,7 +143,7 @@ impl Network {
     }
 
     /// Checks that no node has crashed, that no two maps so far have disagreed about a generation,
-    /// and that `audit` passes with these `options`.
+    /// and that `audit` passes with these `options`, and finds every entry.
     pub fn audit(&self, options: &[&str]) -> Result<String> {
         let Dev { nodes, ticket, .. } = self.dev()?;
         let crashed = Vec::from_iter(nodes.iter().filter(|node| node.state == "failed"));
@@ -153,7 +153,9 @@ impl Network {
             .array_windows()
             .find(|[a, b]| (&a.prefix, a.generation) == (&b.prefix, b.generation));
         ensure!(fork.is_none(), "forked: {fork:?}");
-        self.run(&[&["audit", "--ticket", &ticket], options].concat())
+        let report = self.run(&[&["audit", "--ticket", &ticket], options].concat())?;
+        ensure!(!report.contains("INCOMPLETE"), "{report}");
+        Ok(report)
     }
 
     /// The nodes that have not been killed. They may be paused.
