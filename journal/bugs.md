@@ -125,8 +125,8 @@ nearly do so. That was not tried, as it doubles the chances of a false doubt on 
 **A split waits only eight minutes for chunks to cross** (by reading, not reproduced). If no copy of one has by then, and
 all of its keepers restart or are new, they deny it until one has.
 
-**A few entries can still end up on no running node**: 20 in all in `sim sweep --seed 5000 --seeds 900`, which counts them.
-In seed 5021 a side had dwindled to one member before its merge; the others were not traced. No promise depends on those
+**A few entries can still end up on no running node**: 8 in all in `sim sweep --seed 5000 --seeds 900` at c268130, which
+counts them, and 9 in 1,000 seeds of the harsher mix. Those were not traced. No promise depends on those
 entries, and an audit reports the gap without failing.
 
 **If nearly a whole section asks to leave at the same moment, chunks can be lost.** A leaver waits only for neighbours that
@@ -181,6 +181,11 @@ they then took a section under five adults before its merge. The sweep had since
 that have left still decide the seal, and stopped as soon as it was absorbed. Members that had missed the push had only its
 state, and nobody asked those elders. Now they stay 15 s longer, and are asked. Test:
 `a_seal_outlives_elders_that_had_left_before_they_decided_it`.
+
+**That fix stalled a section for good** (sweep seed 5160 at c268130, after 2,000 other seeds had passed). It kept a leaver's
+farewell from one entry to the next, where each entry that the leaver decides must begin a new one. Three elders stopped 50 ms
+after a handover that only they had. Now it is kept only for a seal. Test:
+`elders_that_were_let_go_before_their_handover_still_wait_for_their_successors`.
 
 **One lost entry failed `audit` for ever.** A missing entry of a section that has merged since is now a *gap*: the audit replays
 all that does not follow from it, and says `INCOMPLETE`. Any other missing entry still fails it. Test:

@@ -113,11 +113,11 @@ failed, and two more in batches that were cut short. None forked or gave a wrong
 | cause | seeds | |
 |---|---|---|
 | a handover waited for one who is never ready | 1000143, 2002561, 3003301, 3006345 | fixed |
-| the sweep's test for calm | 1200833, 1500087, 2007505, 2012574 | fixed |
+| the sweep's test for calm | 1200833, 1500087, 2007505, 2012574, 1001215531 | fixed |
 | promise 5: a side left without handing a chunk over | 1310232, 1472609 | **open** |
 | promise 5: a lying holder was found too late | 1001111439 | **open** |
 | a stalled merge: the sides had lost each other | 1001373830 | fixed |
-| a calm network took no write: two refusers, and no room to demote | 5000383; perhaps 1001215531, which was not traced | fixed |
+| a calm network took no write: two refusers, and no room to demote | 5000383 | fixed |
 
 The open seeds are not yet in `seeds_that_once_failed`; each belongs there with its fix.
 

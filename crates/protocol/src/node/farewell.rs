@@ -40,7 +40,12 @@ impl Farewell {
     /// Whether the node may stop. A later entry shows that others have this one.
     pub fn is_over(&self, now: Time, section: &Section) -> bool {
         let known = !section.sealed && self.informed.len() >= section.authority.quorum();
-        (known || section.generation > self.generation) && self.stays_until <= now
+        (known || section.generation > self.generation) && !self.lingers(now)
+    }
+
+    /// Whether it is staying for the sake of a seal.
+    pub fn lingers(&self, now: Time) -> bool {
+        now < self.stays_until
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -523,7 +523,7 @@ impl Node {
             (Phase::Member(member), true) => Phase::Member(member),
             (_, true) => Phase::Member(Member::default()),
             (_, false) if section.banned.contains(address) => Phase::Out,
-            (Phase::Parting(farewell), false) => Phase::Parting(farewell),
+            (Phase::Parting(farewell), false) if farewell.lingers(now) => Phase::Parting(farewell),
             // One that was removed before it had handed its chunks over must join again for that.
             (_, false) if self.leaving && self.custody.may_leave() => {
                 Phase::after_leaving(now, &self.chain)

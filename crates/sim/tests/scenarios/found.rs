@@ -1,7 +1,8 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
 use sectionstore_protocol::custody;
-use sectionstore_protocol::wire::{Call, Request};
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::{Call, Notice, Request};
 use sectionstore_sim::liar::Refuser;
 use sectionstore_sim::{Direction, Fate, Kind, Message, Setup, World, secs};
 
@@ -100,5 +101,25 @@ fn two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be()
         };
         let client = world.add_client();
         assert!((0..3).any(|_| world.write(client, chunk.clone()).is_ok()));
+    }
+}
+
+#[test]
+fn elders_that_were_let_go_before_their_handover_still_wait_for_their_successors() {
+    for entries_between in 0..3 {
+        let mut world = one_section(1, 4, 14);
+        let (old, mut others) = (elders(&world), adults(&world));
+        let unready = world.drop_messages(|e| matches!(notice(e), Some(Notice::Ready(_))));
+        old.iter().for_each(|node| world.leave(*node));
+        world.step_until("they are let go", secs(60), |w| !old.iter().any(|n| w.is_member(*n)));
+        others.drain(..entries_between).for_each(|node| see_off(&mut world, &[node]));
+        world.drop_messages(move |e| {
+            let tells = matches!(notice(e), Some(Notice::Decided { entry, .. }) if is_handover(&entry.change));
+            others.contains(&e.to) && (tells || e.kind == Kind::Map)
+        });
+        world.unfilter(unready);
+        world.step_until("they hand over", secs(60), |w| !old.iter().any(|n| w.is_elder(*n)));
+        world.run_for(secs(5));
+        assert!(old.iter().all(|node| world.standing(*node) != Some(Standing::Left)));
     }
 }
