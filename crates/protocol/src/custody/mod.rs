@@ -18,6 +18,7 @@
 //! | `serve` | reads, writes, proofs and fetches that others ask for |
 //! | `share`, `neighbours` | the rule for keeping, and who is usable |
 //! | `survey`, `watch`, `scrub` | what neighbours have; whether that is true; whether it is here |
+//! | `hearsay` | which of others' doubts are looked into |
 //! | `fetch`, `spread`, `sweep` | pulling; offering; the rule for deleting |
 //! | `bequest` | the rule for leaving |
 //! | `repair` | when each of those runs |
@@ -62,6 +63,7 @@
 mod bequest;
 mod catalog;
 mod fetch;
+mod hearsay;
 mod inquiry;
 mod mending;
 mod messages;
@@ -364,7 +366,7 @@ impl Custody {
     /// The failure detector's view of the few members that this node watches. It is a hint.
     pub fn set_unreachable(&mut self, cx: &mut Context, members: BTreeSet<Address>) {
         if let Some(repair) = &mut self.repair {
-            members.into_iter().for_each(|member| repair.suspect(cx, member));
+            members.into_iter().for_each(|member| repair.suspect(cx.now, member));
         }
         self.drive(cx);
     }

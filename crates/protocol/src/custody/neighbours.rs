@@ -17,8 +17,8 @@ use crate::{Address, Peer, Prefix, PublicKey, Time};
 /// and noticing that one has gone takes some seconds more.
 const RETURN_WAIT: Duration = Duration::from_secs(135);
 /// How long an adult that is no neighbour is kept in view after someone has doubted it.
-const DOUBT_LASTS: Duration = Duration::from_secs(90);
-/// A node's word makes this many others be looked at, at most.
+pub const DOUBT_LASTS: Duration = Duration::from_secs(90);
+/// The most doubts in one message.
 pub const MAX_DOUBTS: usize = 16;
 
 /// An adult that this node keeps in view.
@@ -147,15 +147,9 @@ impl Neighbours {
         self.check_reconciled();
     }
 
-    /// Takes a doubted adult into view. False if there is no need to look at it now.
+    /// Takes a doubted adult into view, if it still is an adult and there is room.
     pub fn doubt(&mut self, cx: &Context, address: Address) -> bool {
-        let Some(doubted) = self.admit(cx, address) else { return false };
-        let lately = doubted.doubted_at.is_some_and(|at| cx.now - at < DOUBT_LASTS / 8);
-        let news = doubted.is_sound() && !lately;
-        if news {
-            doubted.doubted_at = Some(cx.now);
-        }
-        news
+        self.admit(cx, address).map(|doubted| doubted.doubted_at = Some(cx.now)).is_some()
     }
 
     pub fn leave(&mut self) {

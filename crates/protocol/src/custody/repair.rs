@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Limits;
 use super::bequest::Bequest;
 use super::fetch::{Fetcher, Shortfall};
+use super::hearsay::Hearsay;
 use super::messages::Doubt;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
 use super::scrub::Scrubber;
@@ -27,6 +28,8 @@ const VISIT_EVERY: Duration = Duration::from_secs(20);
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
 /// time while surveys are running, so that copies are counted before the fewest are chosen.
 const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// A review may survey every neighbour. Each degree of strain puts this much time between two.
+const REVIEW_REST: Duration = Duration::from_secs(4);
 /// How long a newcomer waits for a neighbour that has not begun to answer.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 /// Nodes that return together are promoted one by one. For this long the first does not take it
@@ -55,9 +58,9 @@ pub struct Repair {
     nonces: Nonces,
     /// When the next routine visit is, and whom the last was to.
     visit: (Time, Option<Address>),
-    /// How many more of others' doubts are looked into before the next visit. Each look passes our
-    /// own doubts on, so without a limit an overloaded section talks itself to a standstill.
-    credulity: usize,
+    hearsay: Hearsay,
+    /// Until when news of a neighbour makes no review.
+    unhurried_until: Time,
     /// Since when the fetcher's plan has been out of date.
     stale_since: Option<Time>,
     /// Until when every neighbour's first answer is waited for.
@@ -84,7 +87,8 @@ impl Repair {
             spreader: Spreader::default(),
             visit: (cx.now + VISIT_EVERY * nonces.rng().u32(50..100) / 100, None),
             nonces,
-            credulity: MAX_DOUBTS,
+            hearsay: Hearsay::default(),
+            unhurried_until: cx.now,
             stale_since: None,
             patience: None,
             reunion: returned.then_some(cx.now + REUNION),
@@ -139,10 +143,16 @@ impl Repair {
 
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         let ask_all = self.neighbours.review(cx, &mut shelf.catalog);
+        self.unhurried_until = cx.now + REVIEW_REST * self.probes.strain;
+        self.hearsay.stir();
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
         self.fetcher.prune(cx, &self.neighbours);
         self.plan(cx, shelf);
+    }
+
+    fn review_at(&self) -> Option<Time> {
+        self.neighbours.review_at().map(|at| at.max(self.unhurried_until))
     }
 
     fn request_surveys(&mut self, now: Time, all: bool) {
@@ -187,21 +197,23 @@ impl Repair {
     }
 
     /// The failure detector cannot reach this member.
-    pub fn suspect(&mut self, cx: &Context, member: Address) {
-        if self.neighbours.doubt(cx, member) {
-            self.probes.request(cx.now, member);
+    pub fn suspect(&mut self, now: Time, member: Address) {
+        if self.neighbours.get(&member).is_some_and(|neighbour| neighbour.close) {
+            self.probes.request(now, member);
         }
     }
 
-    /// Looks into what another member has found.
-    pub fn handle_doubts(&mut self, cx: &mut Context, doubts: Vec<Doubt>) {
-        for Doubt { member, chunk } in doubts.into_iter().take(MAX_DOUBTS) {
-            if self.credulity > 0 && self.neighbours.doubt(cx, member) {
-                self.credulity -= 1;
-                self.probes.request(cx.now, member);
-                self.surveys.request(cx.now, member);
-                chunk.inspect(|chunk| self.challenges.doubt(cx, &self.neighbours, member, *chunk));
-            }
+    /// Takes note of what another member has found.
+    pub fn handle_doubts(&mut self, cx: &Context, doubts: Vec<Doubt>) {
+        doubts.into_iter().take(MAX_DOUBTS).for_each(|doubt| self.hearsay.hear(cx, doubt));
+    }
+
+    fn look_into_doubts(&mut self, cx: &mut Context) {
+        let doubts = self.hearsay.take_due(cx, &mut self.neighbours, self.probes.strain);
+        for Doubt { member, chunk } in doubts {
+            self.probes.request(cx.now, member);
+            self.surveys.request(cx.now, member);
+            chunk.inspect(|chunk| self.challenges.doubt(cx, &self.neighbours, member, *chunk));
         }
     }
 
@@ -333,11 +345,12 @@ impl Repair {
         }
         if self.visit.0 <= now {
             self.visit(cx, shelf);
-        } else if now.reached(self.neighbours.review_at()) {
+        } else if now.reached(self.review_at()) {
             self.review(cx, shelf);
         } else if now.reached(self.plan_at()) {
             self.plan(cx, shelf);
         }
+        self.look_into_doubts(cx);
         self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
         self.spreader.send_due(cx, &shelf.catalog, &self.neighbours);
@@ -357,7 +370,8 @@ impl Repair {
             self.reunion,
             self.bequest.as_ref().and_then(Bequest::poll_timeout),
             self.plan_at(),
-            self.neighbours.review_at(),
+            self.review_at(),
+            self.hearsay.poll_timeout(),
             self.surveys.poll_timeout(),
             self.probes.poll_timeout(),
             self.spreader.poll_timeout(),
@@ -375,7 +389,7 @@ impl Repair {
         let last = self.visit.1.as_ref().map(turn);
         let next = close.clone().map(|(a, _)| *a).min_by_key(|a| (Some(turn(a)) <= last, turn(a)));
         self.visit = (cx.now + VISIT_EVERY, next);
-        self.credulity = MAX_DOUBTS;
+        self.probes.strain = self.probes.strain.saturating_sub(1);
         if let Some(address) = next.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }

@@ -28,7 +28,7 @@ use crate::{Address, Prefix, Time};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node that misses many neighbours at once may itself be the slow one, and each that it gives up
 /// on makes it dial more. So it waits that long again for each three, up to so many times.
-const MOST_PATIENCE: usize = 6;
+const MOST_PATIENCE: u32 = 6;
 /// Missed probes that make a neighbour unreachable.
 const MISSES: u32 = 2;
 /// The wait after the nth missed probe is n times this, up to `LONGEST_PAUSES`.
@@ -75,29 +75,35 @@ enum Probe {
     Due(Time),
 }
 
-/// The neighbours that are being probed, each with its misses so far.
 #[derive(Debug, Default)]
-pub struct Probes(BTreeMap<Address, (Probe, u32)>);
+pub struct Probes {
+    /// The neighbours that are being probed, each with its misses so far.
+    open: BTreeMap<Address, (Probe, u32)>,
+    /// How often of late one that was given up on has answered. That shows this node, or the whole
+    /// network, to be slow, where a timer or a count of misses cannot tell slow from dead.
+    pub strain: u32,
+}
 
 impl Probes {
     pub fn request(&mut self, now: Time, neighbour: Address) {
-        self.0.entry(neighbour).or_insert((Probe::Due(now), 0));
+        self.open.entry(neighbour).or_insert((Probe::Due(now), 0));
     }
 
     /// The neighbour has been heard from.
     pub fn answered(&mut self, neighbours: &mut Neighbours, neighbour: Address) {
-        if self.0.remove(&neighbour).is_some() {
+        if let Some((_, misses)) = self.open.remove(&neighbour) {
+            self.strain = MOST_PATIENCE.min(self.strain + u32::from(misses >= MISSES));
             neighbours.note(&neighbour, |neighbour| neighbour.silent_since = None);
         }
     }
 
     pub fn callee(&self, id: CallId) -> Option<Address> {
         let waits = |probe: &Probe| matches!(probe, Probe::Sent(call) if *call == id);
-        self.0.iter().find(|(_, (probe, _))| waits(probe)).map(|(address, _)| *address)
+        self.open.iter().find(|(_, (probe, _))| waits(probe)).map(|(address, _)| *address)
     }
 
     pub fn missed(&mut self, now: Time, neighbours: &mut Neighbours, neighbour: Address) {
-        let Some((probe, misses)) = self.0.get_mut(&neighbour) else { return };
+        let Some((probe, misses)) = self.open.get_mut(&neighbour) else { return };
         *misses = LONGEST_PAUSES.min(*misses + 1);
         *probe = Probe::Due(now + PAUSE * *misses);
         if *misses == MISSES {
@@ -106,15 +112,16 @@ impl Probes {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.0
+        self.open
             .values()
             .filter_map(|(p, _)| if let Probe::Due(at) = p { Some(*at) } else { None })
             .min()
     }
 
     pub fn send_due(&mut self, cx: &mut Context, neighbours: &Neighbours) {
-        let timeout = PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.0.len() / 3) as u32;
-        self.0.retain(|address, (probe, _)| {
+        let timeout =
+            PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.strain + self.open.len() as u32 / 3);
+        self.open.retain(|address, (probe, _)| {
             let Some(neighbour) = neighbours.get(address) else { return false };
             if matches!(*probe, Probe::Due(at) if at <= cx.now) {
                 *probe = Probe::Sent(neighbour.call(cx, wire::Request::Ping, timeout));

@@ -19,6 +19,7 @@ mod repair;
 mod replays;
 mod splits;
 mod stale;
+mod starved;
 mod strays;
 mod stripes;
 mod sweeps;

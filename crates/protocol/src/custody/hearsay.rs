@@ -1,0 +1,96 @@
+//! Which of others' doubts a node looks into, and when.
+//!
+//! A doubt is only a reason to look for oneself, and a look costs a handshake. On a starved network
+//! handshakes make more doubts. So a node keeps what it hears at no cost, and looks only at those
+//! whom it would have to stand in for if all of it were true. Only a few looks at a time may be in
+//! vain, and fewer while the node is slow. One that bears the doubt out frees its turn at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::messages::Doubt;
+use super::neighbours::{DOUBT_LASTS, Neighbour, Neighbours};
+use super::share::companions;
+use crate::history::Role;
+use crate::io::Context;
+use crate::{Address, Time};
+
+/// Looks that have not borne their doubt out, in any such time. A chunk's other keepers fit in one.
+const LOOKS: (usize, Duration) = (6, Duration::from_secs(20));
+
+#[derive(Debug)]
+struct Rumour {
+    chunk: Option<Address>,
+    first: Time,
+    last: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Hearsay {
+    /// At most one for each adult.
+    rumours: BTreeMap<Address, Rumour>,
+    /// When each look that still takes up a turn began.
+    looks: BTreeMap<Address, Time>,
+    /// Whether something has happened that may make a look due.
+    stirred: bool,
+}
+
+impl Hearsay {
+    pub fn hear(&mut self, cx: &Context, Doubt { member, chunk }: Doubt) {
+        let is_adult = cx.section.members.get(&member).is_some_and(|m| m.role == Role::Adult);
+        if is_adult && member != cx.address {
+            let (first, last) = (cx.now, cx.now);
+            let rumour = self.rumours.entry(member).or_insert(Rumour { chunk, first, last });
+            (rumour.chunk, rumour.last) = (chunk.or(rumour.chunk), last);
+            self.stirred = true;
+        }
+    }
+
+    /// The neighbours have been reviewed.
+    pub fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    /// When a turn is next free, if a doubt may be waiting for it.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.looks.values().min().filter(|_| !self.rumours.is_empty()).map(|at| *at + LOOKS.1)
+    }
+
+    /// The doubts to look into now, the oldest first. Their members are taken into view.
+    pub fn take_due(&mut self, cx: &Context, all: &mut Neighbours, strain: u32) -> Vec<Doubt> {
+        if !std::mem::take(&mut self.stirred) && !cx.now.reached(self.poll_timeout()) {
+            return Vec::new();
+        }
+        let is_usable = |adult: &_| all.get(adult).is_none_or(Neighbour::takes_copies);
+        self.looks.retain(|member, at| cx.now - *at < LOOKS.1 && is_usable(member));
+        // Of one that is known to be full, only a failed challenge is news.
+        let is_sound = |adult: &_| all.get(adult).is_some_and(Neighbour::is_sound);
+        let is_news =
+            |adult: &_, r: &Rumour| is_usable(adult) || is_sound(adult) && r.chunk.is_some();
+        self.rumours.retain(|member, r| cx.now - r.last < DOUBT_LASTS && is_news(member, r));
+        if self.rumours.is_empty() {
+            return Vec::new();
+        }
+        let adults = cx.section.adults().map(|(adult, _)| (*adult, 0));
+        let trusted = adults.filter(|(a, _)| is_usable(a) && !self.rumours.contains_key(a));
+        let trusted: Vec<_> = trusted.collect();
+        // This node would be a keeper without the member, so it is at most the next after them.
+        let reach = cx.network.params().copies() + 1;
+        let matters = |member: &Address| {
+            let adults = [&trusted[..], &[(*member, 0)]].concat();
+            all.get(member).is_some_and(|neighbour| neighbour.close)
+                || companions(&cx.address, &adults, reach).contains(member)
+        };
+        let mut due: Vec<_> = self.rumours.iter().map(|(member, r)| (r.first, *member)).collect();
+        due.sort_unstable();
+        let turns = LOOKS.0.div_ceil(1 + strain as usize).saturating_sub(self.looks.len());
+        let is_due = |member: &_| !self.looks.contains_key(member) && matters(member);
+        let due: Vec<_> = due.into_iter().map(|r| r.1).filter(is_due).take(turns).collect();
+        let look = |member| {
+            let chunk = self.rumours.remove(&member)?.chunk;
+            self.looks.insert(member, cx.now);
+            all.doubt(cx, member).then_some(Doubt { member, chunk })
+        };
+        due.into_iter().filter_map(look).collect()
+    }
+}
