@@ -105,6 +105,12 @@ impl Liveness {
     /// For this long an answer shows that a member is there, and suspicions of it are ignored.
     const RECENT: Duration = Duration::from_secs(2);
 
+    /// The node has started as a member, and perhaps its whole section has. Then the first answers
+    /// wait for many handshakes, and suspecting anyone would add more. So it begins as if strained.
+    pub fn handle_restart(&mut self, now: Time) {
+        (self.strain, self.strained_at) = (MAX_STRAIN, now);
+    }
+
     /// Chooses whom to watch in the new section.
     pub fn handle_section(&mut self, cx: &mut Context) {
         let keys = cx.section.keys();

@@ -124,6 +124,8 @@ impl Node {
         node.routes.handle_section(&mut node.chain.cx(now), None);
         if !node.chain.section.knows(&node.chain.key()) {
             node.follower.hurry(now);
+        } else if node.chain.section.generation > 0 {
+            node.liveness.handle_restart(now);
         }
         node.settle(now);
         node

@@ -43,13 +43,14 @@ fn starve(world: &mut World, permille: u32) -> Duration {
     busy
 }
 
-#[test]
-fn a_section_that_restarts_on_too_little_processor_time_calms_down_without_a_full_mesh() {
+/// Restarts a whole section on that machine. Gives the time to calm, the peers that a node has
+/// talked with, and those of them that it has talked with about chunks.
+fn restart_starved(permille: u32) -> (Duration, usize, usize) {
     let mut world = one_section(0, 13, NODES);
     world.stock(1000, 64);
     let (start, sent) = (world.now(), world.record(|e| e.message.response().is_none()));
     world.nodes().into_iter().for_each(|node| world.restart(node));
-    let busy = starve(&mut world, 5);
+    let busy = starve(&mut world, permille);
 
     let sent = sent.take();
     let peers = |wanted: fn(Kind) -> bool| {
@@ -57,6 +58,18 @@ fn a_section_that_restarts_on_too_little_processor_time_calms_down_without_a_ful
     };
     let (all, custody) = (peers(|_| true), peers(|kind| kind == Kind::Custody));
     println!("calm after {busy:?}, with {all} peers for each node, {custody} of them about chunks");
-    assert!(busy < secs(170) && custody < NODES / 3);
     assert!(entries(&world, start, is_removal).is_empty());
+    (busy, all, custody)
+}
+
+#[test]
+fn a_section_that_restarts_on_little_processor_time_makes_no_mesh() {
+    let (_, peers, _) = restart_starved(12);
+    assert!(peers < NODES / 3);
+}
+
+#[test]
+fn doubts_do_not_spread_through_a_section_that_is_starved_for_minutes() {
+    let (busy, _, custody) = restart_starved(5);
+    assert!(busy < secs(170) && custody < NODES / 3);
 }
