@@ -114,34 +114,38 @@ entry. Any other vote still counts.
 entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
-**A holder that withholds bytes is found by chance.** It is challenged about once in 20 s, by whichever neighbour's turn it
-is, and a conviction takes up to 30 s more. Repair took over 60 s in about one sweep seed of 1,000, and at most 148 s. Four of
-the five that we traced were of this kind. Nothing bounds it by 180 s, and **sweep seed 1001111439 at 675d213 broke promise 5**,
-seemingly so: with no spares and a pretender among the holders, there were still only four true copies after 180 s. Also challenging the next member on the ring would
-nearly do so. That was not tried, as it doubles the chances of a false doubt on a starved machine.
-
-**A newcomer whose disk stays full behind its back is never promoted**, and fetches in vain every 30 s.
-
-**A split waits only eight minutes for chunks to cross** (by reading, not reproduced). If no copy of one has by then, and
-all of its keepers restart or are new, they deny it until one has.
+**"Not found" can still be wrong in two narrow races**, and a range that has lost four holders for good never says it again.
+See "Limits" in [not-found.md](not-found.md).
 
 **A few entries can still end up on no running node**: 8 in all in `sim sweep --seed 5000 --seeds 900` at c268130, which
 counts them, and 9 in 1,000 seeds of the harsher mix. Those were not traced. No promise depends on those
 entries, and an audit reports the gap without failing.
 
-**If nearly a whole section asks to leave at the same moment, chunks can be lost.** A leaver waits only for neighbours that
-stay, and the section merges only once they have gone. **Sweep seed 1310232 at 675d213 broke promise 5** in such a case. All
-of /10 asked to leave. One of its last two lost power, and the other left after the merge without having handed a chunk over.
-The first restarted with the only running copy, but stayed at its old generation, and 180 s after the faults no holder had
-the chunk. This seed and 1001111439 pass at 3c7861d, but repair has not changed in between, so we take neither as fixed.
-**Seed 1472609 does the same at 3c7861d:** four leavers go within 3 s of the merge, and the one other keeper stays stale.
-
-**A thousand nodes that restart at once on too little processor time do not calm down.** See "On real processes" below.
+**A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
+detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
 
 **Reads fail in a long repair storm when nodes have upload limits.** See [performance.md](../docs/performance.md).
 
 **A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
 That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
+
+## Leaving, lying and denying
+
+Each test failed before its fix.
+
+**Leavers took chunks with them** when nearly a whole section asked to leave (sweep seeds 1310232 at 675d213, and 1472609 at
+3c7861d). In the second, four went within a second of each other while reads of their chunks had been failing for half a minute.
+See [leaving.md](leaving.md).
+
+**A holder that withholds bytes was found by chance**, and nothing bounded that by 180 s. Sweep seed 1001111439 broke promise 5
+at 675d213, seemingly so. It passed by the time we came to it, and was not traced again. See [repair.md](repair.md).
+
+**A saved chunk was "not found"** once its holders had been away for 32 entries, and after a split that had given up on all of
+them. Both had been known by reading, and both were reproduced. See [not-found.md](not-found.md).
+
+**A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only
+displace a holder that works. Now it tries one chunk at a time, at pauses that grow to five minutes. Test:
+`a_newcomer_whose_disk_takes_nothing`.
 
 ## Losing touch
 
@@ -225,7 +229,7 @@ sealed side took no writes meanwhile. Every other look now goes to one of that s
 **The last members of a side left with its chunks** (sweep seed 5241: "not found" for a saved chunk). All who remained were
 leaving, so each had nobody to wait for, and their requests were granted just after the merge that brought others. A merge
 now voids those requests, and the handing over starts again. Test:
-`the_last_members_of_a_side_hand_their_chunks_to_the_other`.
+`a_side_that_leaves_at_once_merges_first`. That fix was too little, and [another](leaving.md) has replaced it.
 
 ## In the simulator
 
@@ -283,7 +287,7 @@ dials. A peer that is silent for half a second is dialled again in case it has r
 and both waits stretch with what its handshakes have lately taken (`net/dialler.rs`). In the same setting that gave 140
 dials for each node. **It was not enough.** The two networks still did not calm down in two minutes on 25 cores: doubts had
 made every section a full mesh of 90 connections a node, and a few healthy nodes were removed. When we stopped one network,
-the other was calm within half a minute. So a mass restart needs about 2% of a core for each node. Open.
+the other was calm within half a minute. So a mass restart needs about 2% of a core for each node. See [starved.md](starved.md) for what followed.
 
 **"Not found" for chunks whose holders were all cut off and removed** (the checker's seeds 5 and 8, and sweep seed 23123).
 See [not-found.md](not-found.md).

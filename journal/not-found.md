@@ -83,20 +83,38 @@ is worse than that. A partition alone put five holders on the minority's side, t
 successors, duly reconciled with neighbours who had never kept the range, said "not found" for chunks that were whole on
 five disks (seeds 5 and 8, 25 reads). A cache would have kept that 404.
 
-The state already lists the departures of the last 32 entries. So a keeper now denies nothing if, just before one of them,
-four of an address's five holders were nodes that have gone and are not back as adults (`State::may_have_lost`). It is a
-pure function, and needs no message. Its price is "unavailable" for some addresses that were never saved, for a while after
-four neighbours have gone. Remembering such ranges for ever was rejected without a trial: the state cannot tell four
-departures in one repair window from four in a year, so in the end no address would ever be "not found".
-Test: `a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them`.
+The first fix used the departures of the last 32 entries, which the state lists anyway: no denial where four of an address's five
+holders were among them. It was wrong in both directions. After 32 entries the chunk was denied again, and four ordinary deaths
+in turn, each long repaired, made a missing chunk "unavailable". The state cannot tell four departures in one repair window from
+four in a year, so it has to be told. Only the last of these was built.
+
+| option | |
+|---|---|
+| Elders keep an index of every saved address. | The cleanest answer, as a quorum confirms each write. But it puts a sync on the elders in every write, and megabytes in every handover. |
+| Nodes vouch for ranges, and inherit that from each other. | It needs a mark on disk and every departure since. A range that everyone has lost by accident has no way back. |
+| A repair window of three minutes. | It reads a clock, and on home links it is untrue. |
+| **A failed adult's place stays open until a quorum finds it mended.** | Chosen: `history/losses.rs` and `custody/mending.rs`. Where four holders are open at once, the state records a blind spot until they return. |
+
+The finding matters only when the next adult fails, so it travels in that removal, and costs no entry. Each elder asks about a dozen
+adults after each failure. Blind spots are kept apart from the vacancies that made them, or each later death nearby would be a
+fourth, and they would spread. A newcomer is not promoted while four of its neighbours are unheard, or it could hide that all of a
+chunk's holders are cut off. Tests: `a_chunk_whose_keepers_stay_away` and `a_missing_chunk_is_not_found_after_its_holders_have_died`.
+
+The split needed no clock after all, only a count. A chunk has four receipts, so passing over three old holders is always safe, and
+passing over four never is. The eight minutes remain as slack. Test: `s25_a_split_never_gives_up_on_all_the_old_holders`.
 
 ## Limits
 
 - While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
   deny nothing. Readers get "unavailable".
-- An old holder that has not got its strays to their holders eight minutes after a split fell due counts as failed, even if
-  it is honest: the new half may be full, say. If no copy at all has crossed, and all keepers then restart or are new, they
-  deny until one has. This is reasoning; no test shows it.
+- Four of the oldest adults can stop a split for good, by lying. So can a half that has no room for its strays, until it has.
 - One of the oldest adults can delay a split by those eight minutes, by lying, and again whenever more than f elders are
   new. Meanwhile each entry waits a second for the split.
-- A chunk that has lost every copy at once is denied once its holders have been gone for 32 entries, until a copy returns.
+- A blind spot lasts until its holders return with their keys, and are still keepers there. Otherwise missing chunks in it stay
+  "unavailable" for good, and its few hundred bytes stay in the state.
+- Only failures that the history shows are counted. Three removed holders and a fourth that lied or lost its files can still
+  end in "not found". Promise 1 allows that loss.
+- By reasoning, with no test: two newcomers that are promoted just after a write can push two of its four receipts out of the
+  holders. If all four are then removed before anyone has asked them, the state sees too few, and the chunk is denied. So it is
+  if a holder's return ends a blind spot and it fails again before anyone has heard it.
+

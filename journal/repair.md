@@ -70,7 +70,7 @@ have. So a node that starts with chunks also waits for the section's recent depa
 - **Surveys of many steps seldom ended under 5% loss** (seed 10). Each lost list cost 90 s and the whole pass. A small share
   is now listed in one step, with a timeout that fits its length.
 - **Polite leaves lost a chunk** (seed 119): all its keepers were let go in one entry. That is within promise 1, and still
-  absurd. A leaver now waits, for ten minutes at most, until four neighbours that stay have each of its chunks.
+  absurd. See [leaving.md](leaving.md).
 
 ## Holders that will not store
 
@@ -84,6 +84,20 @@ section that fills up demotes node after node, and each demotion fills the rest 
 and only while two thirds of the adults have room. Neither extreme was built. For writes to come back when nodes are
 added (`s31`), the last tenth of a disk takes no spare copies, and a newcomer whose share does not fit is promoted with
 what does.
+
+## Holders that withhold
+
+Each node challenged one neighbour every 20 s, in an order of its own. That is often enough on average and bounds nothing: repair
+took over 60 s in about one sweep seed of 1,000, and once over 180 s. Only the last of these was built.
+
+| option | |
+|---|---|
+| Go round all neighbours in a minute. | Nearly four times the handshakes, which are most of what an idle node costs (estimated). |
+| Challenge the next member on the ring. | The connection is open. But across a boundary of the tree the two share no chunk, nor any neighbour to tell. |
+| **The four nearest that share a chunk with a node challenge it every minute.** | Chosen. Three other liars cannot shield it, and the nearest are mostly ring neighbours anyway. |
+
+A challenge that a lost message cuts short is now repeated at the next visit. Test: `s32_every_holder_is_challenged_every_minute`.
+The bound is for a holder that withholds everything. One that withholds a few chunks is like rot, and is found by chance.
 
 ## Not tuned, and not solved
 

@@ -46,12 +46,12 @@ fn a_growing_network_under_churn_breaks_no_promise() {
     let (elders, split_at, merge_at) = (13, 20, 16);
     let scale =
         Scale { nodes: 240, minutes: 1, joins: 4, storm: 3, reads: 20, elders, split_at, merge_at };
-    // About every other seed has an overlap, so it goes on beyond three until one has.
+    // One seed has only a handful of splits, and may have no overlap among them.
     let overlaps = |seed| {
         let tally = scale.run(seed, Detail::Nothing);
         tally.get("11 all of the churn: split: while a handover was due")
     };
-    assert!((0..3).map(overlaps).sum::<u64>() > 0 || (3..20).any(|seed| overlaps(seed) > 0));
+    assert!((0..3).map(overlaps).sum::<u64>() > 0);
 }
 
 #[test]

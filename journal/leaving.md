@@ -1,0 +1,29 @@
+# When a node may leave
+
+**The problem.** A leaver waited until four neighbours that stay *claimed* each chunk in its share, or as many as there were,
+and for ten minutes at most. When a whole side left, there were none, so nobody waited. The same held for a leaver whose
+neighbours were silent, and one that was removed meanwhile simply stopped. Sweep seeds 1310232 and 1472609 ended with chunks
+on no holder. Demanding four copies is not enough by itself: a section merged only once its members had gone, so they would
+have waited for ever.
+
+Only the last of these was built. The rest is reasoning.
+
+| option | |
+|---|---|
+| Give the membership up at once, and hand over afterwards. | It needs no news of who stays, and covers removed leavers. But readers cannot find the chunks meanwhile, and the new holders could deny them. |
+| Record in the state who is leaving. | Merges and splits would be pure functions of it. It costs an entry for each leave, and another when a restart makes the node stay. |
+| **Stay a member until four who stay have proved each chunk, and tell the elders meanwhile.** | Chosen: `custody/bequest.rs` and `elder/leavers.rs`. They pledge to merge when too few stay, with evidence that merges had already. |
+
+Three things followed from it.
+
+- **A leaver gives members no proofs.** That orders leavers without a message: the later cannot count on the earlier. It also
+  stops a displaced copy from being deleted on the word of five holders that are about to go.
+- **The merged section must not split again**, although its leavers still make up the numbers. Elders hold back their finding
+  for a split while too few stay in a half, and for 20 s after a merge, in which the other side's leavers speak up.
+- **Under steady writes a leaver would never catch up.** So it refuses writes once the chunks that it began with are safe. Refusing
+  from the start would let two leavers block writes for as long as their handover takes.
+
+**The price.** Four proofs of a kilobyte for each chunk: about two minutes for 17 GB on a home link (estimated, not measured).
+If the others have no room, the node never goes. Its owner can still stop it, which counts as a failure like any other.
+
+The tests are in `scenarios/leaving.rs`. All three failed before.
