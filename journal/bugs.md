@@ -114,6 +114,10 @@ entry. Any other vote still counts.
 entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
+**A member whose every contact moved while it moved too is removed, and stays lost** (sweep seed 1007100123, when it was first
+run). That is the known limit of a node that has outlived its contacts. The sweep gives no fresh ticket to one that is still a
+member, so it declared calm, and then found a section of four that rightly refused writes.
+
 **"Not found" can still be wrong in two narrow races**, and a range that has lost four holders for good never says it again.
 See "Limits" in [not-found.md](not-found.md).
 
