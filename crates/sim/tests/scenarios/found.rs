@@ -108,17 +108,16 @@ fn two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be()
 fn elders_that_were_let_go_before_their_handover_still_wait_for_their_successors() {
     for entries_between in 0..3 {
         let mut world = one_section(1, 4, 14);
-        let (old, mut others) = (elders(&world), adults(&world));
+        let (mut old, mut others) = (elders(&world), adults(&world));
         let unready = world.drop_messages(|e| matches!(notice(e), Some(Notice::Ready(_))));
+        // Without it, no leaver hears from a quorum, and each farewell lasts until the next entry.
+        world.kill(old.remove(0));
         old.iter().for_each(|node| world.leave(*node));
         world.step_until("they are let go", secs(60), |w| !old.iter().any(|n| w.is_member(*n)));
         others.drain(..entries_between).for_each(|node| see_off(&mut world, &[node]));
-        world.drop_messages(move |e| {
-            let tells = matches!(notice(e), Some(Notice::Decided { entry, .. }) if is_handover(&entry.change));
-            others.contains(&e.to) && (tells || e.kind == Kind::Map)
-        });
         world.unfilter(unready);
         world.step_until("they hand over", secs(60), |w| !old.iter().any(|n| w.is_elder(*n)));
+        world.partition(&old, Direction::Both);
         world.run_for(secs(5));
         assert!(old.iter().all(|node| world.standing(*node) != Some(Standing::Left)));
     }
