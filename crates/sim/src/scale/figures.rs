@@ -7,18 +7,24 @@ use sectionstore_protocol::client::Stats;
 use sectionstore_protocol::history::{Change, Finding, Section};
 use sectionstore_protocol::{Address, Prefix, Time};
 
-use crate::{Count, HostId, Op, Tally, World, secs};
+use super::run::CHUNK_BYTES;
+use crate::{Count, HostId, Kind, Op, Tally, Traffic, World, secs};
 
 /// What each running node had sent at some moment, and whether it had a seat.
 pub struct Sent {
     at: Time,
+    all: Traffic,
     nodes: Vec<(HostId, bool, Count)>,
 }
 
 impl Sent {
     pub fn so_far(world: &World) -> Self {
         let sent = |node| (node, world.is_elder(node), world.sent_by(node).total());
-        Self { at: world.now(), nodes: world.nodes().into_iter().map(sent).collect() }
+        Self {
+            at: world.now(),
+            all: world.traffic(),
+            nodes: world.nodes().into_iter().map(sent).collect(),
+        }
     }
 
     /// The cost since then of the average adult and elder that still runs. Chunks are left out.
@@ -35,6 +41,8 @@ impl Sent {
             add("peers", (peers.clone().sum::<u64>() + count / 2) / count);
             add("peers, at most", peers.max().unwrap_or(0));
         }
+        let copied = world.traffic().since(&self.all).of(Kind::Custody).chunk_bytes;
+        tally.add("copies sent between nodes", copied / CHUNK_BYTES as u64);
         tally
     }
 }

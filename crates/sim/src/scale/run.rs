@@ -9,10 +9,8 @@ use super::figures::{self, Quorums, Readers, Sent};
 use super::{SHORT_PHASE, Scale};
 use crate::{HostId, Load, Op, Tally, World, secs};
 
-/// The chunks that are saved for each node. With holders and spares, it keeps seven times as many.
-const CHUNKS_EACH: usize = 2;
 /// A large chunk costs the simulator more, and the protocol nothing. `sim storm` has their weight.
-const CHUNK_BYTES: usize = 1024;
+pub const CHUNK_BYTES: usize = 1024;
 /// Writes a second while the network is stocked.
 const STOCKING: u32 = 2000;
 const GATEWAYS: usize = 8;
@@ -71,10 +69,10 @@ impl Run {
         self.report("growth", tally);
     }
 
-    /// Saves the chunks that will be read.
+    /// Saves a chunk for each node, which then keeps seven on average.
     pub fn stock(&mut self) {
         self.writer = self.world.add_client();
-        for _ in 0..CHUNKS_EACH * self.scale.nodes {
+        for _ in 0..self.scale.nodes {
             self.begin_write();
             self.world.run_for(secs(1) / STOCKING);
         }
