@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,6 +16,19 @@ use tracing_subscriber::EnvFilter;
 
 /// Often enough that a bar never looks stuck.
 const REDRAW: Duration = Duration::from_millis(100);
+
+/// What [`note`] logs under, which is shown whatever the filter.
+const NOTES: &str = "note";
+
+/// Then nothing else may go to standard error, or a line of it would not parse.
+static LOGS_JSON: AtomicBool = AtomicBool::new(false);
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
 
 /// Prints results in the form that the user asked for.
 #[derive(Clone, Copy)]
@@ -34,6 +49,9 @@ impl Console {
 
 /// Prints progress or advice.
 pub fn note(text: impl Display) {
+    if LOGS_JSON.load(Relaxed) {
+        return tracing::info!(target: NOTES, "{text}");
+    }
     // If standard error is gone, there is nowhere left to say so.
     writeln!(io::stderr(), "{text}").ok();
 }
@@ -47,7 +65,11 @@ pub fn failure(error: &anyhow::Error) -> ExitCode {
             line = format!("{line}: {cause}");
         }
     }
-    note(format_args!("error: {}", one_line(&line)));
+    if LOGS_JSON.load(Relaxed) {
+        tracing::error!(target: NOTES, "{line}");
+    } else {
+        note(format_args!("error: {}", one_line(&line)));
+    }
     ExitCode::FAILURE
 }
 
@@ -68,13 +90,18 @@ fn one_line(text: &str) -> String {
 }
 
 /// Sends logs to standard error, as `RUST_LOG` says or else as `filter` does.
-pub fn start_logging(filter: &str) {
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into()))
+pub fn start_logging(filter: &str, format: LogFormat) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into());
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter.add_directive(NOTES.parse().expect("a target is a directive")))
         .with_ansi(io::stderr().is_terminal())
         .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    LOGS_JSON.store(format == LogFormat::Json, Relaxed);
+    match format {
+        LogFormat::Text => logs.init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
 }
 
 /// A progress bar in indicatif's `template`. It shows only on a terminal, until it is dropped.

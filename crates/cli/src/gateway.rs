@@ -102,8 +102,8 @@ fn keep_giving_back() {
     }
 }
 
-/// Each reader takes a file descriptor, and the usual limit is 1,024 until a process asks.
-fn allow_many_connections() {
+/// Each connection takes a file descriptor, and the usual limit is 1,024 until a process asks.
+pub fn allow_many_connections() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         note(format_args!("warning: cannot raise the limit on open files: {error}"));

@@ -7,23 +7,28 @@ mod audit;
 mod console;
 mod dev;
 mod gateway;
+mod limits;
+mod metrics;
 mod node;
 mod params;
+mod relay;
 mod secret;
+mod settings;
 mod signals;
 mod status;
 mod steward;
 mod transfer;
 mod words;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tokio::runtime;
 
-use crate::console::Console;
+use crate::console::{Console, LogFormat};
 
 /// Threads for the disk take turns, so with the usual ten seconds a trickle keeps a whole burst's.
 const IDLE_THREAD: Duration = Duration::from_secs(1);
@@ -36,6 +41,14 @@ struct Cli {
     /// Print results as JSON
     #[arg(long, global = true, display_order = 100)]
     json: bool,
+    /// A TOML file with flags for node, gateway and relay, under [node] and so on
+    #[arg(long, global = true, display_order = 101, value_name = "FILE")]
+    #[arg(env = "SECTIONSTORE_CONFIG", hide_env_values = true)]
+    config: Option<PathBuf>,
+    /// How to write logs
+    #[arg(long, global = true, display_order = 102, value_name = "FORMAT", default_value = "text")]
+    #[arg(env = "SECTIONSTORE_LOG_FORMAT", hide_env_values = true)]
+    log_format: LogFormat,
     #[command(subcommand)]
     command: Command,
 }
@@ -55,19 +68,23 @@ enum Command {
     Get(transfer::Get),
     /// Serve the network's files over HTTP
     Gateway(gateway::Args),
+    /// Let nodes behind home routers find and reach each other
+    Relay(relay::Args),
     /// Show the verified map of all sections
     Status(status::Status),
     /// Save a snapshot of the map, and print a ticket that starts from it
     Checkpoint(status::Checkpoint),
     /// Check every section's history and count the copies of chunks
     Audit(audit::Args),
+    /// Print the script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
     /// A machine may run thousands of nodes, so only commands that move files get more threads.
     fn runtime(&self) -> runtime::Builder {
         match self {
-            Self::Put(_) | Self::Get(_) | Self::Gateway(_) | Self::Audit(_) => {
+            Self::Put(_) | Self::Get(_) | Self::Gateway(_) | Self::Relay(_) | Self::Audit(_) => {
                 runtime::Builder::new_multi_thread()
             }
             _ => {
@@ -79,9 +96,12 @@ impl Command {
     }
 
     /// Commands that end by themselves say all that matters in their result or their error.
+    /// iroh's socket calls it an error when we stop without waiting for every peer.
     fn log_filter(&self) -> &'static str {
         match self {
-            Self::Node(_) | Self::Gateway(_) => "error,sectionstore=info",
+            Self::Node(_) | Self::Gateway(_) | Self::Relay(_) => {
+                "error,iroh::socket=off,sectionstore=info"
+            }
             _ => "off",
         }
     }
@@ -90,19 +110,26 @@ impl Command {
         match self {
             Self::Dev(args) => args.run(console).await,
             Self::Steward(command) => command.run(console),
-            Self::Node(args) => args.run().await,
+            Self::Node(args) => args.run(console).await,
             Self::Put(args) => args.run(console).await,
             Self::Get(args) => args.run(console).await,
             Self::Gateway(args) => args.run(console).await,
+            Self::Relay(args) => args.run(console).await,
             Self::Status(args) => args.run(console).await,
             Self::Checkpoint(args) => args.run(console).await,
             Self::Audit(args) => args.run(console).await,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "sectionstore", &mut script);
+                let script = String::from_utf8(script)?;
+                console.report(&script, &script)
+            }
         }
     }
 }
 
-fn run(Cli { json, command }: Cli) -> Result<()> {
-    console::start_logging(command.log_filter());
+fn run(Cli { json, log_format, command, .. }: Cli) -> Result<()> {
+    console::start_logging(command.log_filter(), log_format);
     let runtime = command.runtime().enable_all().build()?;
     let result = runtime.block_on(command.run(Console { json }));
     // After an interruption, a thread may still be blocked on a file that nobody will use.
@@ -111,7 +138,11 @@ fn run(Cli { json, command }: Cli) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    match Cli::try_parse() {
+    let parsed = match settings::apply(Cli::command()) {
+        Ok(cli) => cli.try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches)),
+        Err(error) => return console::failure(&error),
+    };
+    match parsed {
         Ok(cli) => run(cli).map_or_else(|error| console::failure(&error), |()| ExitCode::SUCCESS),
         Err(error) => console::misuse(&error),
     }

@@ -50,9 +50,13 @@ pub fn runs_on(id: u32, dir: &Path) -> bool {
     let Some(process) = system.process(id) else { return false };
     let real = |path: PathBuf| path.canonicalize().unwrap_or(path);
     let (cwd, dir) = (process.cwd().unwrap_or(Path::new("/")), real(dir.to_owned()));
-    process.cmd().array_windows().any(|[before, word]| {
-        let inline = word.as_bytes().strip_prefix(b"--dir=").map(OsStr::from_bytes);
-        let named = inline.or((before == "--dir" || before == "--map-dir").then_some(word));
-        named.is_some_and(|named| real(cwd.join(named)) == dir)
-    })
+    // The folder may have come from a file or the environment, but a node holds its lock open.
+    let open = std::fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+    let mut open = open.filter_map(|file| file.path().read_link().ok());
+    open.any(|file| file == dir.join("lock"))
+        || process.cmd().array_windows().any(|[before, word]| {
+            let inline = word.as_bytes().strip_prefix(b"--dir=").map(OsStr::from_bytes);
+            let named = inline.or((before == "--dir" || before == "--map-dir").then_some(word));
+            named.is_some_and(|named| real(cwd.join(named)) == dir)
+        })
 }

@@ -44,8 +44,8 @@ impl Status {
     async fn show(&self, client: &Client, console: Console) -> Result<()> {
         let shown = async {
             if self.fresh_ticket {
-                let peers = client.ticket().await?.peers;
-                let ticket = Ticket { peers, ..self.access.ticket()? }.to_string();
+                let Ticket { peers, relays, .. } = client.ticket().await?;
+                let ticket = Ticket { peers, relays, ..self.access.ticket()? }.to_string();
                 return console.report(&json!({ "ticket": ticket }), &ticket);
             }
             self.show_map(client, console).await

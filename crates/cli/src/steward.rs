@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
+use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Network, Params, Peer, Reach, SecretKey, Ticket, Zone, codec,
 };
@@ -59,7 +60,7 @@ impl Steward {
         let reach = Arc::new(Reach { sockets: vec![founder.socket], relay: None });
         let peers = vec![Peer { key: node_key.public(), reach }];
         let network = Network::new(genesis.clone())?;
-        let ticket = Ticket { genesis, peers, checkpoint: Vec::new() };
+        let ticket = Ticket { genesis, peers, checkpoint: Vec::new(), relays: None };
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 
         secret::create_dir(dir)?;
@@ -112,6 +113,8 @@ pub enum Command {
     Invite(Invites),
     /// Print a grant, which lets a publisher write
     Grant(Folder),
+    /// Name all of the network's relays, and print a ticket that spreads the news
+    Relays(NameRelays),
 }
 
 #[derive(clap::Args)]
@@ -153,11 +156,42 @@ pub struct Invites {
     ticket: Option<String>,
 }
 
+#[derive(clap::Args)]
+pub struct NameRelays {
+    #[command(flatten)]
+    folder: Folder,
+    /// The word that each relay prints when it starts, or a file that holds it
+    #[arg(value_name = "RELAY", required_unless_present = "none")]
+    relays: Vec<String>,
+    /// Use no relays any more
+    #[arg(long, conflicts_with = "relays")]
+    none: bool,
+}
+
+impl NameRelays {
+    fn run(self, console: Console) -> Result<()> {
+        let Steward { key, network, mut ticket } = Steward::open(&self.folder.dir)?;
+        let list = self.relays.iter().map(|given| words::parse("relay", given));
+        let last = ticket.relays.as_ref();
+        ticket.relays = Some(Relays::issue(&network, &key, last, list.collect::<Result<_>>()?)?);
+        let ticket = ticket.to_string();
+        secret::replace(&self.folder.dir.join(TICKET_FILE), &ticket)?;
+        console.report(&json!({ "ticket": ticket }), &ticket)?;
+        note(format_args!(
+            "New invites name these relays. Running nodes hear of them once this ticket is used:\n  \
+             {} status --ticket TICKET",
+            program()
+        ));
+        Ok(())
+    }
+}
+
 impl Command {
     pub fn run(self, console: Console) -> Result<()> {
         match self {
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
+            Self::Relays(relays) => relays.run(console),
             Self::Grant(Folder { dir }) => {
                 let grant = Steward::open(&dir)?.grant()?.to_string();
                 console.report(&json!({ "grant": grant }), &grant)?;
@@ -214,11 +248,15 @@ impl Invites {
     fn run(self, console: Console) -> Result<()> {
         let mut steward = Steward::open(&self.folder.dir)?;
         if let Some(given) = &self.ticket {
-            let ticket: Ticket = words::parse("ticket", given)?;
+            let mut ticket: Ticket = words::parse("ticket", given)?;
             ensure!(
                 ticket.genesis == steward.ticket.genesis,
                 "this ticket is another network's: give one of this steward's network"
             );
+            // The next list of relays must outbid every one that was ever signed.
+            let own = steward.ticket.relays;
+            let later = ticket.relays.filter(|r| r.replaces(own.as_ref(), &steward.network));
+            ticket.relays = later.or(own);
             secret::replace(&self.folder.dir.join(TICKET_FILE), &ticket.to_string())?;
             steward.ticket = ticket;
         }

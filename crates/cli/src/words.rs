@@ -39,7 +39,7 @@ pub fn text(kind: &str, given: &str) -> Result<String> {
     let mut content = String::new();
     let read = File::open(path).and_then(|f| f.take(MAX_FILE_BYTES).read_to_string(&mut content));
     read.with_context(|| format!("cannot read the {kind} from {given}"))?;
-    if kind != "ticket"
+    if !matches!(kind, "ticket" | "relay")
         && let Err(exposed) = secret::ensure_private(path)
     {
         note(format_args!("warning: {exposed}"));

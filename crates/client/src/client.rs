@@ -57,7 +57,8 @@ impl Client {
         let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
         let loaded = map_file.clone();
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
-        let config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
+        let mut config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
+        config.relays.extend(ticket.relays.clone());
         let transport = Transport::bind(config).await.map_err(cannot_start)?;
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let (commands, queue) = mpsc::unbounded_channel();
@@ -180,7 +181,15 @@ impl Client {
             .collect();
         let count = adults.len().min(TICKET_PEERS);
         let peers = (0..count).map(|i| adults[i * adults.len() / count].clone()).collect();
-        Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: Vec::new() })
+        let (done, relays) = oneshot::channel();
+        self.send(|driver| answer(done, driver.transport.relays()))?;
+        let relays = relays.await.map_err(|_| Error::Closed)?;
+        Ok(Ticket {
+            genesis: self.network.genesis().clone(),
+            peers,
+            checkpoint: Vec::new(),
+            relays,
+        })
     }
 
     /// Saves the map of today in the network, and gives a fresh ticket that starts from it.

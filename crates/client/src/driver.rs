@@ -32,7 +32,7 @@ pub(crate) enum Work {
 
 pub(crate) struct Driver {
     pub machine: Machine,
-    transport: Transport,
+    pub transport: Transport,
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
     calls: HashMap<CallId, oneshot::Sender<CallResult>>,

@@ -93,7 +93,7 @@ impl Section {
         store.unwrap().chunks.put(address, &Chunk { stamp, bytes: RECORD.into() }).unwrap();
 
         let limits = Default::default();
-        let config = Config { dir, invite: None, listen: None, advertise: vec![], limits };
+        let config = Config { dir, limits, ..Config::default() };
         let (stop, stopping) = oneshot::channel();
         let running = run(config, pending(), async { stopping.await.unwrap_or_default() });
         self.nodes.push((stop, tokio::spawn(async { running.await.unwrap() })));

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::{Network, Peer, SecretKey};
 
 /// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
@@ -27,6 +28,10 @@ pub struct Config {
     pub role: Role,
     /// The socket to bind. `[::]` means IPv4 as well. From loopback, only loopback is dialled.
     pub listen: SocketAddr,
+    /// The network's lists of relays that we have seen. The latest that is authentic counts.
+    pub relays: Vec<Relays>,
+    /// Whether to ask the home's router to forward the port, by UPnP, PCP or NAT-PMP.
+    pub map_port: bool,
     /// Bytes sent each second, or no limit.
     pub upload: Option<u64>,
     /// Bytes received each second, or no limit.
@@ -39,7 +44,17 @@ impl Config {
     /// A node without limits.
     pub fn node(network: Network, key: SecretKey, listen: SocketAddr) -> Self {
         let handshakes = HANDSHAKES_PER_ENDPOINT;
-        Self { network, key, role: Role::Node, listen, upload: None, download: None, handshakes }
+        Self {
+            network,
+            key,
+            role: Role::Node,
+            listen,
+            relays: Vec::new(),
+            map_port: false,
+            upload: None,
+            download: None,
+            handshakes,
+        }
     }
 
     /// A client without limits, which listens where it can reach `peers`.

@@ -9,7 +9,8 @@ use iroh::endpoint::{BindOpts, NetReportConfig, PortmapperConfig, QuicTransportC
 use iroh::{Endpoint, RelayMode};
 use sectionstore_protocol::{Network, wire};
 
-use crate::{Config, Role, congestion};
+use crate::relays::Known;
+use crate::{Config, Role, congestion, pin};
 
 /// Calls that one peer may have open. Enough for a gateway to keep a node's disk busy.
 pub const CALL_STREAMS: u32 = 128;
@@ -57,18 +58,27 @@ pub fn alpn(network: &Network) -> Vec<u8> {
     format!("sectionstore/{}/{}", wire::VERSION, network.id()).into_bytes()
 }
 
-/// Binds the socket.
-pub async fn bind(config: &Config) -> Result<Endpoint, BindError> {
-    let listen = config.listen;
-    // Whatever their order, the library picks P-384 if it may, which costs far more.
+/// Whatever their order, the library picks P-384 if it may, which costs far more.
+pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     let mut crypto = Arc::unwrap_or_clone(iroh::tls::default_provider());
     crypto.kx_groups.retain(|group| u16::from(group.name()) == X25519);
+    crypto.into()
+}
+
+/// Binds the socket.
+pub async fn bind(config: &Config, relays: &Known) -> Result<Endpoint, BindError> {
+    let listen = config.listen;
+    // Where UDP is blocked, only these probes find a relay.
+    let mut probes = NetReportConfig::minimal();
+    probes.https_probes = true;
+    let mapping = if config.map_port { Default::default() } else { PortmapperConfig::Disabled };
     let mut builder = Endpoint::builder(presets::Minimal)
-        .crypto_provider(crypto.into())
+        .crypto_provider(crypto())
         .secret_key(iroh::SecretKey::from_bytes(&config.key.clone().into()))
-        .relay_mode(RelayMode::Disabled)
-        .net_report_config(NetReportConfig::minimal())
-        .portmapper_config(PortmapperConfig::Disabled)
+        .relay_mode(RelayMode::Custom(relays.first_home()))
+        .ca_tls_config(pin::to(relays))
+        .net_report_config(probes)
+        .portmapper_config(mapping)
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
         .transport_config(quic(config))
         .clear_ip_transports();

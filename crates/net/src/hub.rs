@@ -1,37 +1,34 @@
-//! What all of a transport's tasks share, and how connections begin and end.
+//! What all of a transport's tasks share, and how connections are kept and ended.
 //!
 //! The members of a node's section are kept apart from everyone else: they have their own room
 //! and their own queue to the machine, and their connections are never evicted. So strangers,
 //! however many, can only crowd out strangers; and among those, the greediest source goes first.
 
 use std::collections::{BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use iroh::endpoint::{Connection, IncomingAddr};
-use iroh::{Endpoint, EndpointAddr, EndpointId, TransportAddr};
-use sectionstore_protocol::io::Source;
-use sectionstore_protocol::{PublicKey, Reach, wire};
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep, sleep_until, timeout};
+use iroh::Endpoint;
+use iroh::endpoint::Connection;
+use sectionstore_protocol::{PublicKey, wire};
+use tokio::sync::mpsc;
+use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use tracing::debug;
 
 use crate::dialler::Dialler;
-use crate::door::{Door, Verdict, most_expendable};
+use crate::door::most_expendable;
 use crate::fault::Fault;
 use crate::inbound::{self, Delivery};
 use crate::link::{Line, Link};
 use crate::pacer::Pacer;
+use crate::relays::{self, Known};
 use crate::room::Room;
-use crate::socket::{Bound, Socket};
-use crate::{Config, Role, Stats, endpoint};
+use crate::socket::Socket;
+use crate::sources::Sources;
+use crate::{Config, Role, Stats, handshake};
 
-/// Handshakes that others may have under way. Beyond half, they must prove their address first.
-const MAX_HANDSHAKES: usize = 128;
-/// Those under way get this long to finish before the endpoint is replaced.
-const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
 /// Connections that strangers may have dialled. At 100 KiB each, this is 50 MiB.
 pub const MAX_STRANGERS: usize = 512;
 /// Those of them that may have a wide window, which only writers need. Full, these are 32 MiB.
@@ -84,7 +81,9 @@ pub struct Hub {
     pub notes: TaskTracker,
     /// The bytes are only those of closed connections.
     pub counted: Mutex<Stats>,
-    config: Config,
+    pub config: Config,
+    pub relays: Known,
+    pub sources: Sources,
     member_keys: Mutex<BTreeSet<PublicKey>>,
     members: Crowd,
     strangers: Crowd,
@@ -92,7 +91,7 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(config: Config, endpoint: Endpoint) -> (Arc<Self>, Queues) {
+    pub fn new(config: Config, endpoint: Endpoint, relays: Known) -> (Arc<Self>, Queues) {
         let max_message_bytes = wire::max_message_bytes(config.network.params());
         let crowd = |messages: usize| {
             let (queue, receiver) = mpsc::channel(QUEUE_LEN);
@@ -112,11 +111,14 @@ impl Hub {
             member_keys: Mutex::default(),
             counted: Mutex::default(),
             config,
+            sources: Sources::new(relays.clone()),
+            relays,
             members: members.0,
             strangers: strangers.0,
             links: Mutex::default(),
         });
-        hub.spawn(hub.clone().listen());
+        hub.spawn(handshake::listen(hub.clone()));
+        hub.spawn(relays::follow(hub.clone()));
         (hub, Queues { members: members.1, strangers: strangers.1 })
     }
 
@@ -173,83 +175,18 @@ impl Hub {
         for line in self.lines() {
             stats.add_traffic(&line.connection);
             stats.connections += 1;
+            stats.relayed += u64::from(line.is_relayed());
         }
         stats
     }
 
-    /// Tries to give the link of `key` a new line.
-    pub async fn dial(self: &Arc<Self>, key: PublicKey, reach: &Reach) {
-        let local = self.config.listen.ip().is_loopback();
-        let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
-        let Ok(id) = EndpointId::from_bytes(&key.0) else {
-            return debug!(peer = ?key, "not dialling a key that nobody can have");
-        };
-        let address = EndpointAddr::from_parts(id, sockets.copied().map(TransportAddr::Ip));
-        lock(&self.counted).dials += 1;
-        let alpn = endpoint::alpn(&self.config.network);
-        loop {
-            let Bound { endpoint, retired } = self.socket.bound().await;
-            let handshake = self.dialler.run(endpoint.connect(address.clone(), &alpn));
-            let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
-            return match outcome {
-                Some(Ok(connection)) => self.adopt(connection, retired),
-                Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
-                None => debug!(peer = ?key, "a dial got no answer"),
-            };
-        }
-    }
-
-    async fn listen(self: Arc<Self>) {
-        let mut door = Door::new();
-        while self.accept(self.socket.bound().await, &mut door).await.is_some() {
-            sleep(LAST_HANDSHAKES).await;
-            self.socket.replace(&self.config).await;
-        }
-    }
-
-    /// Begins as many handshakes as one endpoint may. None if it is closed first.
-    async fn accept(self: &Arc<Self>, bound: Bound, door: &mut Door) -> Option<()> {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        let mut begun = 0;
-        while begun < self.config.handshakes {
-            let incoming = bound.endpoint.accept().await?;
-            let ip = match incoming.remote_addr() {
-                IncomingAddr::Ip(socket) => Some(socket.ip()),
-                _ => None,
-            };
-            let is_proved = incoming.remote_addr_validated();
-            let verdict = if !is_proved && handshakes.available_permits() < MAX_HANDSHAKES / 2 {
-                Verdict::Retry
-            } else if ip == Some(self.config.listen.ip()) {
-                // A local network's nodes all have this one address.
-                Verdict::Admit
-            } else {
-                door.knock(Source::of(ip), is_proved)
-            };
-            if verdict == Verdict::Retry {
-                incoming.retry().unwrap_or_else(|error| error.into_incoming().ignore());
-            } else if verdict == Verdict::Admit
-                && let Ok(permit) = handshakes.clone().try_acquire_owned()
-            {
-                begun += 1;
-                let (hub, retired) = (self.clone(), bound.retired.clone());
-                self.spawn(retired.clone().run_until_cancelled_owned(async move {
-                    match timeout(hub.dialler.patience(), incoming).await {
-                        Ok(Ok(connection)) => hub.adopt(connection, retired),
-                        Ok(Err(error)) => debug!("a peer's handshake failed: {error:#}"),
-                        Err(_) => debug!("a peer's handshake stalled"),
-                    }
-                    drop(permit);
-                }));
-            } else {
-                incoming.ignore();
-            }
-        }
-        Some(())
-    }
-
     /// Serves a new connection until it closes, and closes it once it is unused.
-    fn adopt(self: &Arc<Self>, connection: Connection, retired: CancellationToken) {
+    pub fn adopt(
+        self: &Arc<Self>,
+        connection: Connection,
+        retired: CancellationToken,
+        relayed_from: Option<IpAddr>,
+    ) {
         let link = self.link(PublicKey(*connection.remote_id().as_bytes()));
         let dialled = connection.side().is_client();
         let linger = match (dialled, self.config.role) {
@@ -258,14 +195,18 @@ impl Hub {
             (false, _) => ACCEPTED_LINGER,
         };
         let preferred = dialled == (self.key < link.key);
-        let line = Arc::new(Line::new(connection, retired, preferred, &self.lines()));
+        let line = Arc::new(Line::new(connection, retired, preferred, relayed_from, &self.lines()));
         if self.config.role == Role::Node && (dialled || self.is_member(&link.key)) {
             line.widen();
         }
         if !dialled {
+            lock(&self.counted).accepted += 1;
             self.make_way();
         }
         link.add(line.clone());
+        if dialled && self.relays.latest().is_some() {
+            relays::swap(self, link.key);
+        }
         let hub = self.clone();
         self.spawn(async move {
             let unused = async {
@@ -299,6 +240,13 @@ impl Hub {
         lines.retain(|line| !self.is_member(&line.origin.key));
         lines.retain(|line| line.connection.side().is_server() && line.is_open());
         lines
+    }
+
+    /// The connected peers that are known to take calls.
+    pub fn nodes(&self) -> BTreeSet<PublicKey> {
+        let mut lines = self.lines();
+        lines.retain(|line| line.connection.side().is_client() || self.is_member(&line.origin.key));
+        lines.iter().map(|line| line.origin.key).collect()
     }
 
     fn lines(&self) -> Vec<Arc<Line>> {

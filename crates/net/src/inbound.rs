@@ -6,7 +6,7 @@ use std::time::Duration;
 use iroh::endpoint::{RecvStream, SendStream};
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Origin;
-use sectionstore_protocol::wire::{Call, Note, Priority, Reply};
+use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request, Response};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -154,7 +154,20 @@ impl Caller {
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
         }
-        let answer = self.deliver(room, |room| Delivery::request(self.line.0.origin, call, room));
+        let mut origin = self.line.0.origin;
+        match (&call.request, self.line.0.relay) {
+            (Request::Relays(theirs), _) => {
+                self.hub.relays.learn(theirs.clone());
+                let response = Response::Relays(self.hub.relays.latest());
+                return Ok(Frame::new(header.priority, Reply { mark: call.known, response }));
+            }
+            // A zone is recorded for good, and the line may be from before the node was removed.
+            (Request::Join(_), Some(relay)) => {
+                origin.ip = self.hub.sources.ask(relay, origin.key).await.or(origin.ip);
+            }
+            _ => {}
+        }
+        let answer = self.deliver(room, |room| Delivery::request(origin, call, room));
         Ok(Frame::new(header.priority, answer.await?.await.map_err(|_| Fault::Abandoned)?))
     }
 

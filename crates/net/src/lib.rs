@@ -1,5 +1,5 @@
 //! The transport: it carries the [`NetOp`](sectionstore_protocol::io::NetOp)s of a node or a
-//! client over QUIC. No other crate knows of iroh.
+//! client over QUIC. No other crate knows of iroh, but for the relay.
 //!
 //! A driver gives a [`Transport`] every operation that its state machine wants done, and gives
 //! the machine everything [`Incoming`].
@@ -13,8 +13,9 @@
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
 //!   answered with `Refusal::Busy`, and never reaches the machine.
 //! - Strangers share their part by source address, so a flood mostly crowds out itself.
-//! - Packets go only to peers: to the sockets in their `Reach`, and to those that they name once
-//!   connected. No public service is contacted.
+//! - Packets go only to peers: to the sockets in their `Reach`, to those that they name once
+//!   connected, and to the relays that the network names. No public service is contacted.
+//! - A connection that begins at a relay becomes direct if a hole can be punched.
 
 mod config;
 mod congestion;
@@ -23,13 +24,17 @@ mod door;
 mod endpoint;
 mod fault;
 mod frame;
+mod handshake;
 mod hub;
 mod inbound;
 mod link;
 mod outbound;
 mod pacer;
+mod pin;
+mod relays;
 mod room;
 mod socket;
+mod sources;
 mod stats;
 mod stream;
 mod transport;

@@ -5,8 +5,10 @@
 //! when it stops, so a restarted peer cannot tell us that our connection is dead. So whoever
 //! sends and hears nothing dials again, and closes the old connection if the new one works while
 //! the old stays silent. A peer that is only slow loses nothing by that.
+//!
+//! In a network with relays, a silent connection is also closed if the new dial is silent too.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
@@ -17,12 +19,13 @@ use iroh::endpoint::{Connection, PathId};
 use sectionstore_protocol::io::Origin;
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
 use crate::fault::Fault;
 use crate::hub::{Hub, lock};
+use crate::{handshake, relays};
 
 /// Two connections made within this time are taken to have crossed.
 const CROSSING: Duration = Duration::from_secs(2);
@@ -46,6 +49,8 @@ pub struct Line {
     pub connection: Connection,
     /// Where its packets come from, unless they are relayed.
     pub remote: Option<SocketAddr>,
+    /// The relay that it began at, if it did.
+    pub relay: Option<SocketAddrV4>,
     pub origin: Origin,
     /// Shared by all lines of its source.
     pub turn: Arc<Turn>,
@@ -64,26 +69,33 @@ pub struct InUse(pub Arc<Line>);
 
 impl Line {
     /// `preferred` must be the same at both ends, and differ between crossed connections.
+    /// `relayed_from` is where a relay says that the peer is.
     pub fn new(
         connection: Connection,
         retired: CancellationToken,
         preferred: bool,
+        relayed_from: Option<IpAddr>,
         others: &[Arc<Self>],
     ) -> Self {
         let remote = connection.paths().iter().find_map(|path| match path.remote_addr() {
             TransportAddr::Ip(socket) => Some(*socket),
             _ => None,
         });
+        let relay = connection.paths().iter().find_map(|path| match path.remote_addr() {
+            TransportAddr::Relay(url) if remote.is_none() => relays::socket(url),
+            _ => None,
+        });
         let now = Instant::now();
         let rank = if preferred { now + CROSSING } else { now };
         let key = PublicKey(*connection.remote_id().as_bytes());
-        let origin = Origin { key, ip: remote.map(|at| at.ip()) };
+        let origin = Origin { key, ip: remote.map(|at| at.ip()).or(relayed_from) };
         let fellow = others.iter().find(|other| other.origin.source() == origin.source());
         let turn = fellow.map_or_else(Arc::default, |fellow| fellow.turn.clone());
         let (wide, usage) = (AtomicBool::new(false), Mutex::new((0, now)));
         Self {
             connection,
             remote,
+            relay,
             origin,
             turn,
             retired,
@@ -138,6 +150,11 @@ impl Line {
 
     pub fn is_open(&self) -> bool {
         self.connection.close_reason().is_none()
+    }
+
+    /// Whether its packets go through a relay at the moment.
+    pub fn is_relayed(&self) -> bool {
+        self.connection.paths().iter().any(|path| path.is_selected() && path.is_relay())
     }
 
     /// How many packets have arrived.
@@ -227,14 +244,22 @@ impl Link {
     ) {
         let rtt = line.connection.rtt(PathId::ZERO).unwrap_or_default();
         loop {
-            sleep(SILENCE + 3 * rtt.max(2 * hub.dialler.usual())).await;
+            let silence = SILENCE + 3 * rtt.max(2 * hub.dialler.usual());
+            sleep(silence).await;
             if line.heard() != heard {
                 return;
             }
             // While a connection is open, iroh sends a new dial only along its path.
             let moved = !reach.sockets.is_empty()
                 && line.remote.is_some_and(|remote| !reach.sockets.contains(&remote));
-            if moved || self.line_other_than(Some(line), hub, reach).await.is_ok() {
+            let redialled = self.line_other_than(Some(line), hub, reach);
+            let gives_up = match (moved, hub.relays.list().is_empty()) {
+                (true, _) => true,
+                (false, true) => redialled.await.is_ok(),
+                // It may be the path that has died, while a relay has another.
+                (false, false) => !matches!(timeout(silence, redialled).await, Ok(Err(_))),
+            };
+            if gives_up {
                 if line.heard() == heard {
                     line.close("silent");
                 }
@@ -252,7 +277,7 @@ impl Link {
         let best = || self.state.borrow().best(except).ok_or(Fault::Unreachable);
         // Another's dial may have been about to fail, so it does not count as our try.
         for _ in 0..2 {
-            if best().is_ok() || reach.sockets.is_empty() {
+            if best().is_ok() || reach.is_empty() {
                 break;
             }
             let ours = self.dial(hub, reach);
@@ -275,7 +300,7 @@ impl Link {
         if starts {
             let (link, dialler, reach) = (self.clone(), hub.clone(), reach.clone());
             hub.spawn(async move {
-                dialler.dial(link.key, &reach).await;
+                handshake::dial(&dialler, link.key, &reach).await;
                 link.state.send_modify(|state| state.dialling.retain(|other| *other != reach));
             });
         }

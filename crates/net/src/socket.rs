@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
+use crate::relays::Known;
 use crate::{Config, endpoint};
 
 /// Time for goodbyes to leave, and between tries to bind. Nothing waits for a peer's answer.
@@ -62,10 +63,10 @@ impl Socket {
     }
 
     /// Ends only when there is a new endpoint: a node without one is of no use.
-    pub async fn replace(&self, config: &Config) {
+    pub async fn replace(&self, config: &Config, relays: &Known) {
         let Some(old) = self.bound.send_replace(None) else { return };
         let sockets = old.endpoint.bound_sockets().len();
-        warn!("starting the QUIC endpoint afresh; it will complain that it was not closed");
+        warn!("starting the QUIC endpoint afresh");
         old.retired.cancel();
         sleep(PAUSE).await;
         // Closing it would wait for its peers, and a stranger could draw that out.
@@ -74,7 +75,7 @@ impl Socket {
         let config = Config { listen, ..config.clone() };
         for tries in 0.. {
             sleep(PAUSE * PATIENT_TRIES.min(tries + 1)).await;
-            match endpoint::bind(&config).await {
+            match endpoint::bind(&config, relays).await {
                 Ok(new) if new.bound_sockets().len() < sockets && tries < PATIENT_TRIES => {
                     new.close().await;
                 }

@@ -17,6 +17,10 @@ pub struct Stats {
     pub messages_received: Tally,
     /// Connections that are open now.
     pub connections: u64,
+    /// Those of them whose packets go through a relay.
+    pub relayed: u64,
+    /// Connections that others have made to us.
+    pub accepted: u64,
     /// Dials begun.
     pub dials: u64,
     /// Calls made.

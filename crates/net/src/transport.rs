@@ -1,13 +1,14 @@
 //! What a driver holds.
 
 use std::collections::{BTreeSet, HashMap};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Origin, RequestId};
+use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::wire::{Call, Note};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
@@ -15,6 +16,7 @@ use tracing::debug;
 
 use crate::hub::{Hub, Queues, lock};
 use crate::inbound::{Asker, Delivery};
+use crate::relays::{self, Known};
 use crate::{BindError, Config, Stats, endpoint, outbound};
 
 /// How long last notes, and then goodbyes, wait for peers that may be dead.
@@ -43,8 +45,9 @@ pub struct Transport {
 impl Transport {
     /// Binds the socket.
     pub async fn bind(config: Config) -> Result<Self, BindError> {
-        let endpoint = endpoint::bind(&config).await?;
-        let (hub, queues) = Hub::new(config, endpoint);
+        let relays = Known::new(&config);
+        let endpoint = endpoint::bind(&config, &relays).await?;
+        let (hub, queues) = Hub::new(config, endpoint, relays);
         Ok(Self {
             hub,
             queues,
@@ -68,6 +71,16 @@ impl Transport {
         } else {
             bound
         }
+    }
+
+    /// The relay at which we can be dialled at the moment.
+    pub fn relay(&self) -> Option<SocketAddrV4> {
+        relays::home(&self.hub.socket.endpoint()?)
+    }
+
+    /// The latest list of the network's relays that we have seen.
+    pub fn relays(&self) -> Option<Relays> {
+        self.hub.relays.latest()
     }
 
     /// Names the members of the node's section, whom no stranger can then crowd out.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use sectionstore_protocol::{Invite, custody};
 
 /// How to run a node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Config {
     /// Its folder.
     pub dir: PathBuf,
@@ -19,6 +19,8 @@ pub struct Config {
     /// Where others are told to dial it, with port 0 for the one that it listens on. If there are
     /// none, they are told the addresses of its interfaces.
     pub advertise: Vec<SocketAddr>,
+    /// Whether it asks the home's router to forward its port.
+    pub map_port: bool,
     /// What it may use.
     pub limits: custody::Limits,
 }

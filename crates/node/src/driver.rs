@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use sectionstore_net::{BindError, Incoming, Transport, listen_near};
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::node::{Boot, Event, Node, Standing};
-use sectionstore_protocol::{Reach, Time, custody};
+use sectionstore_protocol::node::{Boot, Event, Health, Node, Standing};
+use sectionstore_protocol::{Address, Reach, Time, custody};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -16,9 +16,9 @@ use tracing::{error, info, warn};
 
 use crate::Config;
 use crate::disk::Disk;
-use crate::memory;
 use crate::status::{self, Status};
 use crate::tap::{Honest, Tap};
+use crate::{memory, relays};
 
 /// How often the counters and the interfaces are looked at.
 const REFRESH: Duration = Duration::from_secs(2);
@@ -76,6 +76,7 @@ pub async fn run_tapped<T: Tap>(
 
 struct Driver<T> {
     node: Node,
+    address: Address,
     tap: T,
     transport: Transport,
     disk: Disk,
@@ -101,15 +102,23 @@ impl<T: Tap> Driver<T> {
 
         let Store { network, identity, .. } = store;
         let address = identity.invite.invitation().address(&network);
-        let sockets = sockets(&transport, &config.advertise);
-        info!(%address, ?sockets, chunks = chunks.len(), "starting");
+        let reach = reach(&transport, &config.advertise);
+        info!(%address, sockets = ?reach.sockets, chunks = chunks.len(), "starting");
         let status = Status {
             pid: std::process::id(),
             address: address.to_string(),
             key: identity.key.public().to_string(),
-            sockets: sockets.clone(),
+            sockets: reach.sockets.clone(),
+            relay: reach.relay,
+            relays: transport.relays(),
+            seconds_up: 0,
+            capacity: config.limits.capacity,
+            health: Default::default(),
+            leaving: false,
+            owed: None,
             standing: Standing::Starting,
             prefix: String::new(),
+            zone: None,
             generation: 0,
             refusal: None,
             rivals: None,
@@ -118,11 +127,11 @@ impl<T: Tap> Driver<T> {
         };
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the system has entropy");
-        let (limits, reach) = (config.limits, Reach { sockets, relay: None });
-        let boot = Boot { network, identity, journal, chunks, limits, reach, seed };
+        let boot = Boot { network, identity, journal, chunks, limits: config.limits, reach, seed };
         let mut driver = Self {
             tap: tap(&boot),
             node: Node::new(Time::default(), boot),
+            address,
             transport,
             disk: Disk::new(store.journal, store.chunks),
             status: watch::Sender::new(status),
@@ -171,6 +180,7 @@ impl<T: Tap> Driver<T> {
                     info!("asking to leave");
                     leaving = true;
                     self.node.leave(self.now());
+                    self.report(|status| status.leaving = true);
                 }
                 () = &mut stop => return Ok(()),
             }
@@ -231,7 +241,10 @@ impl<T: Tap> Driver<T> {
         let (members, elders) = (section.members.len(), section.authority.seats.len());
         info!(prefix, generation, hash = %section.head(), members, elders, "accepted");
         self.transport.set_members(section.keys());
-        self.report(|status| (status.prefix, status.generation) = (prefix, generation));
+        let zone = section.members.get(&self.address).map(|member| member.zone.to_string());
+        self.report(|status| {
+            (status.prefix, status.generation, status.zone) = (prefix, generation, zone);
+        });
     }
 
     fn refresh(&mut self, sweep: bool) {
@@ -242,17 +255,29 @@ impl<T: Tap> Driver<T> {
                 "nobody answers: check the connection, or get an invite with a newer ticket",
             );
         }
-        let sockets = sockets(&self.transport, &self.advertise);
-        if !sockets.is_empty() && sockets != self.status.borrow().sockets {
-            info!(?sockets, "the node has moved");
-            self.node.handle_reach(self.now(), Reach { sockets: sockets.clone(), relay: None });
-            self.report(|status| status.sockets = sockets);
+        self.follow_reach();
+        let health = self.node.health();
+        if health != self.status.borrow().health {
+            let Health { is_stranded, lacks_quorum } = health;
+            warn!(is_stranded, lacks_quorum, "the node's health has changed");
+            self.report(|status| status.health = health);
         }
         if sweep {
             memory::give_back();
         }
-        if sweep || self.node.custody() != self.status.borrow().custody {
+        let differs = |s: &Status| s.leaving || s.custody != self.node.custody();
+        if sweep || differs(&self.status.borrow()) {
             self.report(|_| {});
+        }
+    }
+
+    fn follow_reach(&mut self) {
+        let reach = reach(&self.transport, &self.advertise);
+        let differs = |s: &Status| s.sockets != reach.sockets || s.relay != reach.relay;
+        if !reach.is_empty() && differs(&self.status.borrow()) {
+            info!(sockets = ?reach.sockets, relay = ?reach.relay, "the node has moved");
+            self.node.handle_reach(self.now(), reach.clone());
+            self.report(|status| (status.sockets, status.relay) = (reach.sockets, reach.relay));
         }
     }
 
@@ -260,6 +285,8 @@ impl<T: Tap> Driver<T> {
     fn report(&mut self, change: impl FnOnce(&mut Status)) {
         self.status.send_modify(|status| {
             (status.custody, status.net) = (self.node.custody(), self.transport.stats());
+            (status.owed, status.relays) = (self.node.owed(), self.transport.relays());
+            status.seconds_up = self.epoch.elapsed().as_secs();
             change(status);
         });
     }
@@ -278,10 +305,13 @@ async fn bind(
     remembered: Option<u16>,
 ) -> Result<Transport, BindError> {
     let listen = config.listen.unwrap_or_else(|| listen_near(&store.identity.invite.ticket.peers));
+    let known = [store.identity.invite.ticket.relays.clone(), relays::load(&config.dir)];
     let at = |port| {
         let mut listen = listen;
         listen.set_port(port);
         Transport::bind(sectionstore_net::Config {
+            relays: known.iter().flatten().cloned().collect(),
+            map_port: config.map_port,
             upload: config.limits.upload,
             download: config.limits.download,
             ..sectionstore_net::Config::node(
@@ -301,11 +331,11 @@ async fn bind(
 }
 
 /// Where others should dial the node.
-fn sockets(transport: &Transport, advertise: &[SocketAddr]) -> Vec<SocketAddr> {
+fn reach(transport: &Transport, advertise: &[SocketAddr]) -> Reach {
     let mut sockets = if advertise.is_empty() { transport.sockets() } else { advertise.to_vec() };
     sockets.truncate(MAX_SOCKETS);
     for socket in sockets.iter_mut().filter(|socket| socket.port() == 0) {
         socket.set_port(transport.port());
     }
-    sockets
+    Reach { sockets, relay: transport.relay() }
 }

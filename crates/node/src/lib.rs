@@ -8,6 +8,7 @@ mod config;
 mod disk;
 mod driver;
 mod memory;
+mod relays;
 mod status;
 mod tap;
 

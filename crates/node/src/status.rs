@@ -2,16 +2,20 @@
 
 use std::fs;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use sectionstore_net::Stats;
 use sectionstore_protocol::custody;
-use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::node::{Health, Standing};
+use sectionstore_protocol::relays::Relays;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::warn;
+
+use crate::relays;
 
 const FILE: &str = "status.json";
 
@@ -26,10 +30,26 @@ pub struct Status {
     pub key: String,
     /// Where others are told to dial it.
     pub sockets: Vec<SocketAddr>,
+    /// The relay at which it can be dialled.
+    pub relay: Option<SocketAddrV4>,
+    /// The network's relays, as far as it knows.
+    pub relays: Option<Relays>,
+    /// How long it has run, without the time that its machine has slept.
+    pub seconds_up: u64,
+    /// The most bytes of chunks that it may store.
+    pub capacity: Option<u64>,
+    /// Whether it hears from those that it needs.
+    pub health: Health,
+    /// Whether it has been asked to leave.
+    pub leaving: bool,
+    /// While it is handing over: the chunks that others have yet to take.
+    pub owed: Option<u64>,
     /// Its place in its section.
     pub standing: Standing,
     /// The prefix of its section; empty for the root.
     pub prefix: String,
+    /// The zone that it was admitted in, while it is a member.
+    pub zone: Option<String>,
     /// The generation that it has reached.
     pub generation: u64,
     /// Why it has not been admitted, while it is no member.
@@ -48,6 +68,11 @@ impl Status {
         Ok(serde_json::from_slice(&fs::read(dir.join(FILE))?)?)
     }
 
+    /// How long ago it was written.
+    pub fn age(dir: &Path) -> io::Result<Duration> {
+        Ok(fs::metadata(dir.join(FILE))?.modified()?.elapsed().unwrap_or_default())
+    }
+
     /// Replaces the file atomically. It is not synced, as a restart writes it anew.
     fn write(&self, dir: &Path) -> io::Result<()> {
         let temporary = dir.join("tmp").join(FILE);
@@ -56,13 +81,21 @@ impl Status {
     }
 }
 
-/// Keeps the file up to date until the sender is dropped. A slow disk skips versions.
+/// Keeps the file, and that of the relays, up to date until the sender is dropped. A slow disk skips versions.
 pub(crate) async fn publish(dir: PathBuf, mut status: watch::Receiver<Status>) {
-    let mut failing = false;
+    let (mut failing, mut saved) = (false, None);
     loop {
         let (dir, latest) = (dir.clone(), status.borrow_and_update().clone());
-        let written = spawn_blocking(move || latest.write(&dir)).await;
-        let error = written.unwrap_or_else(|error| Err(error.into())).err();
+        let relays = latest.relays.clone();
+        let unsaved = relays.clone().filter(|_| relays != saved);
+        let written = spawn_blocking(move || {
+            latest.write(&dir)?;
+            unsaved.map_or(Ok(()), |relays| relays::save(&dir, &relays))
+        });
+        let error = written.await.unwrap_or_else(|error| Err(error.into())).err();
+        if error.is_none() {
+            saved = relays;
+        }
         if let Some(error) = error.as_ref().filter(|_| !failing) {
             warn!("cannot write {FILE}: {error}");
         }

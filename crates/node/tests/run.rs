@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 const PATIENCE: Duration = Duration::from_secs(60);
 
 fn config(dir: &Path, invite: Option<Invite>) -> Config {
-    Config { dir: dir.into(), invite, listen: None, advertise: vec![], limits: Default::default() }
+    Config { dir: dir.into(), invite, ..Config::default() }
 }
 
 struct Running {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::word;
 use crate::crypto::Statement;
+use crate::relays::Relays;
 use crate::{Address, Genesis, Hash, Network, Peer, PublicKey, SecretKey, Signature};
 
 /// All that a reader needs to reach a network and verify what it says. Not secret.
@@ -18,6 +19,8 @@ pub struct Ticket {
     pub peers: Vec<Peer>,
     /// The chunks, in order, of a checkpoint to start from. Empty to start from the genesis.
     pub checkpoint: Vec<Address>,
+    /// The network's relays when the ticket was made, if it had named any.
+    pub relays: Option<Relays>,
 }
 word!(Ticket, "ticket");
 

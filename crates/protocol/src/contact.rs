@@ -1,7 +1,7 @@
 //! How to reach a node. Home addresses change, so this lives outside the history.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,15 @@ use crate::{Network, PublicKey, SecretKey, Signature, codec};
 pub struct Reach {
     /// Its sockets.
     pub sockets: Vec<SocketAddr>,
-    /// The URL of its relay.
-    pub relay: Option<String>,
+    /// The relay that it stays connected to, which is one of the network's.
+    pub relay: Option<SocketAddrV4>,
+}
+
+impl Reach {
+    /// Whether it names no place to dial.
+    pub fn is_empty(&self) -> bool {
+        self.sockets.is_empty() && self.relay.is_none()
+    }
 }
 
 /// Whom to dial, and where. The transport checks the key, so a wrong reach only costs time.

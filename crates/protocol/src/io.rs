@@ -69,7 +69,7 @@ pub struct DiskId(pub u64);
 pub struct Origin {
     /// Authenticated by the transport.
     pub key: PublicKey,
-    /// Where its packets come from, unless they are relayed.
+    /// Where its packets come from. If they are relayed, that is the relay's word, or not known.
     pub ip: Option<IpAddr>,
 }
 
@@ -81,7 +81,7 @@ impl Origin {
 }
 
 /// What one party can be taken to control: an IPv4 address, or an IPv6 /48. Keys cost nothing and
-/// these do, so strangers share a node by source. All who are relayed are one source.
+/// these do, so strangers share a node by source. All whose address is not known are one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source(Option<IpAddr>);
 

@@ -23,6 +23,7 @@ mod liveness;
 pub mod map;
 pub mod network;
 pub mod node;
+pub mod relays;
 pub mod testing;
 pub mod wire;
 

@@ -55,7 +55,12 @@ impl Cast {
 
     /// A ticket that names no peers.
     pub fn ticket(&self) -> Ticket {
-        Ticket { genesis: self.network.genesis().clone(), peers: vec![], checkpoint: vec![] }
+        Ticket {
+            genesis: self.network.genesis().clone(),
+            peers: vec![],
+            checkpoint: vec![],
+            relays: None,
+        }
     }
 
     /// The invite of node `number`.

@@ -17,10 +17,11 @@ use crate::history::{
     Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
 };
 use crate::map::{Correction, Lead};
+use crate::relays::Relays;
 use crate::{Address, Contact, Hash, Params, Signature, Zone, custody, elder};
 
 /// Parties with different versions refuse each other.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The largest encoded message that carries no chunk.
 pub const MAX_CONTROL_BYTES: usize = 512 * 1024;
@@ -106,6 +107,8 @@ pub enum Request {
     Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
     /// Repair, and counting copies. Gives [`Response::Custody`].
     Custody(custody::Request),
+    /// The caller's list of relays. The transport gives its own, in [`Response::Relays`].
+    Relays(Option<Relays>),
 }
 
 impl Request {
@@ -113,6 +116,7 @@ impl Request {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Ping | Self::Recall | Self::Confirm { .. } | Self::Join(_) => Priority::Agreement,
+            Self::Relays(_) => Priority::Agreement,
             Self::Map { .. } | Self::Split(_) | Self::Leads(_) | Self::Contacts(_) => {
                 Priority::Reader
             }
@@ -153,6 +157,7 @@ pub enum Response {
     Receipt(Signature),
     Custody(custody::Response),
     Refused(Refusal),
+    Relays(Option<Relays>),
 }
 
 /// Why a node will not do what was asked.

@@ -107,7 +107,7 @@ impl From<&Request> for Kind {
             Request::Map { .. } => Self::Map,
             Request::Leads(_) => Self::Leads,
             Request::Entries { .. } | Request::Split(_) => Self::Entries,
-            Request::Contacts(_) => Self::Contacts,
+            Request::Contacts(_) | Request::Relays(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
             Request::Recall => Self::Recall,
             Request::Confirm { .. } => Self::Confirm,

@@ -13,8 +13,8 @@ pub enum StoreError {
     InUse(PathBuf),
     #[error("{0} belongs to another network: choose another folder")]
     OtherNetwork(PathBuf),
-    #[error("{0} has a newer format: upgrade sectionstore")]
-    NewerFormat(PathBuf),
+    #[error("{0} has another release's format: run that release, or upgrade sectionstore")]
+    OtherFormat(PathBuf),
     #[error("{0} holds no node yet: give it an invite, with --invite")]
     NoInvite(PathBuf),
     #[error("{0} was set up with a different invite: leave out --invite, or choose another folder")]

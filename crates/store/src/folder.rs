@@ -12,7 +12,7 @@ use sectionstore_protocol::{Hash, Invite, Network};
 use crate::{Chunks, JournalFile, StoreError, files};
 
 /// Covers the layout, the journal's tables and the encoding of all that is in them.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// An open folder. No other node can open it while either of its parts is alive.
 #[derive(Debug)]
@@ -156,7 +156,7 @@ fn read_format(dir: &Path) -> Result<Option<Hash>, StoreError> {
     let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
     let version = field("sectionstore ").and_then(|version| version.parse::<u32>().ok());
     match (version, field("network ").and_then(|id| id.parse().ok())) {
-        (Some(version), _) if version > VERSION => Err(StoreError::NewerFormat(dir.into())),
+        (Some(version), _) if version != VERSION => Err(StoreError::OtherFormat(dir.into())),
         (Some(VERSION), Some(id)) => Ok(Some(id)),
         _ => Err(StoreError::Damaged(path, "it names no version and network".into())),
     }

@@ -103,8 +103,8 @@ fn a_wrong_invite_is_refused_and_changes_nothing() {
 fn a_newer_format_is_refused() {
     let (dir, store) = fresh();
     drop(store);
-    fs::write(dir.path().join("format"), "sectionstore 2\nsomething new\n").unwrap();
-    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::NewerFormat(_))));
+    fs::write(dir.path().join("format"), "sectionstore 1000\nsomething new\n").unwrap();
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::OtherFormat(_))));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use sectionstore_protocol::node::Standing;
 use serde::{Deserialize, Serialize};
 
 use crate::console::{program, quoted};
-use crate::node::Limits;
+use crate::limits::Limits;
 use crate::secret;
 
 /// The folder of a local network. Its path is absolute.

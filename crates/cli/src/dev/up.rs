@@ -15,7 +15,7 @@ use super::control::{self, Request};
 use super::roster::{Home, Roster, Settings, last_words, typed};
 use super::{POLL, Place, advice, process, ready, sample};
 use crate::console::{Console, count, note};
-use crate::node::Limits;
+use crate::limits::Limits;
 use crate::signals::{self, Interrupts};
 use crate::steward::{Founder, Steward};
 use crate::{params, secret};

@@ -73,7 +73,6 @@ impl Shell {
     }
 
     /// The same for a line of [`Self::bash`].
-    #[allow(dead_code, reason = "only the system suite uses it")]
     pub fn script(&self, line: &str) -> Result<String> {
         printed(self.bash(line))
     }
@@ -128,9 +127,18 @@ impl Job {
         })
     }
 
+    /// How often it has printed `text`.
+    pub fn count(&self, text: &str) -> usize {
+        fs::read_to_string(&self.log).unwrap().matches(text).count()
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
     /// Sends it `signal`, and waits for its end.
     pub fn end(mut self, signal: Signal) -> Result<ExitStatus> {
-        kill_process(Pid::from_child(&self.child), signal)?;
+        self.signal(signal)?;
         Ok(self.child.wait()?)
     }
 }

@@ -7,9 +7,12 @@
 mod alerts;
 mod browser;
 mod guide;
+mod internet;
 mod mirrors;
+mod nat;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]
 mod shell;
+mod village;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sectionstore");

@@ -35,7 +35,7 @@ use directory::Directory;
 use farewell::Farewell;
 use follower::Follower;
 use member::Member;
-pub use outside::{Boot, Event, Standing};
+pub use outside::{Boot, Event, Health, Standing};
 
 use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
@@ -191,6 +191,7 @@ impl Node {
                 self.custody.handle_request(&mut chain.cx(now), id, from, request);
                 return None;
             }
+            Request::Relays(_) => Response::Relays(None),
             Request::Join(_) | Request::Recall | Request::Confirm { .. } => {
                 return self.serve_as_elder(now, id, from, request);
             }
@@ -440,6 +441,19 @@ impl Node {
     /// What the node stores and has moved.
     pub fn custody(&self) -> custody::Stats {
         self.custody.stats()
+    }
+
+    /// Whether it hears from those that it needs.
+    pub fn health(&self) -> Health {
+        let authority = &self.chain.section.authority;
+        let silent = self.liveness.suspects().filter(|(_, key)| authority.index_of(key).is_some());
+        let lacks_quorum = silent.count() > authority.tolerated();
+        Health { is_stranded: self.liveness.is_stranded(), lacks_quorum }
+    }
+
+    /// While it is handing over before it leaves: the chunks that others have yet to take.
+    pub fn owed(&self) -> Option<u64> {
+        (self.leaving && !self.custody.may_leave()).then(|| self.custody.owed())
     }
 
     fn notice_mark(&mut self, now: Time, from: PublicKey, mark: Mark) {

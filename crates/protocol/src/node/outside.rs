@@ -46,6 +46,15 @@ pub enum Standing {
     Banned,
 }
 
+/// What a node makes of the silence around it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Half of the members that it watches do not answer.
+    pub is_stranded: bool,
+    /// So many elders do not answer that the rest are no quorum. Only elders watch enough to tell.
+    pub lacks_quorum: bool,
+}
+
 /// What a node's owner may want to know.
 #[derive(Clone, Debug)]
 pub enum Event {

@@ -1,0 +1,76 @@
+//! Sizes and rates, as people write them.
+
+use anyhow::{Result, anyhow, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// What a node may use, in bytes and in bytes each second.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "Limits of a node (none by default)")]
+pub struct Limits {
+    /// The most disk for chunks, such as 500GB or 2TiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub capacity: Option<u64>,
+    /// The most to send each second, such as 2MB or 20Mbit
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    pub upload_limit: Option<u64>,
+    /// The most to receive each second, such as 10MB or 100Mbit
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    pub download_limit: Option<u64>,
+}
+
+impl Limits {
+    /// These limits, and `other`'s where these have none.
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            capacity: self.capacity.or(other.capacity),
+            upload_limit: self.upload_limit.or(other.upload_limit),
+            download_limit: self.download_limit.or(other.download_limit),
+        }
+    }
+
+    /// The flags that give a node these limits.
+    pub fn flags(self) -> impl Iterator<Item = String> {
+        let named = [
+            ("capacity", self.capacity),
+            ("upload-limit", self.upload_limit),
+            ("download-limit", self.download_limit),
+        ];
+        named.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?)))
+    }
+}
+
+fn size(text: &str) -> Result<u64> {
+    let size: ByteSize =
+        text.parse().map_err(|_| anyhow!("give a number and a unit, as in 5MB"))?;
+    Ok(size.as_u64())
+}
+
+/// Links are sold in bits and files are measured in bytes, so both are taken.
+pub fn rate(text: &str) -> Result<u64> {
+    let amount = text.trim_end_matches("/s");
+    let bytes = match ["bit", "bps", "b"].iter().find_map(|bits| amount.strip_suffix(bits)) {
+        Some(bits) => size(bits)? / 8,
+        None => size(amount)?,
+    };
+    ensure!(bytes > 0, "a node cannot work without traffic: leave the flag out for no limit");
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_come_in_bits_or_bytes() {
+        for text in
+            ["2500000", "2.5MB", "2.5 MB/s", "2.5M", "20Mbit", "20Mbit/s", "20Mbps", "20Mb/s"]
+        {
+            assert_eq!(rate(text).unwrap(), 2_500_000, "{text}");
+        }
+        assert_eq!(rate("1MiB").unwrap(), 1 << 20);
+        for text in ["", "0", "fast", "-1", "5 furlongs"] {
+            assert!(rate(text).is_err(), "{text}");
+        }
+    }
+}

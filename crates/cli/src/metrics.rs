@@ -1,0 +1,66 @@
+//! Serves a node's or a relay's figures to Prometheus, if its owner asks for that.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::task::spawn_blocking;
+use tracing::info;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(clap::Args)]
+#[group(id = "Metrics")]
+pub struct Args {
+    /// Serve Prometheus metrics at http://IP:PORT/metrics, to anyone who can reach that
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+/// The figures of one moment.
+pub struct Page(Registry);
+
+impl Page {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        self.0.register(name, help, ConstGauge::new(value.into()));
+    }
+
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+}
+
+impl Args {
+    /// Serves in the background what `describe` writes for each request. It may block.
+    pub async fn serve(
+        &self,
+        describe: impl Fn(&mut Page) -> io::Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let Some(socket) = self.metrics else { return Ok(()) };
+        let listener = TcpListener::bind(socket).await.with_context(|| {
+            format!("cannot serve metrics at {socket} (choose another place with --metrics)")
+        })?;
+        info!("metrics are at http://{}/metrics", listener.local_addr()?);
+        let render = Arc::new(move || {
+            let (mut page, mut text) = (Page(Registry::with_prefix("sectionstore")), String::new());
+            describe(&mut page)?;
+            encode(&mut text, &page.0).map_err(io::Error::other).map(|()| text)
+        });
+        let answer = async move || {
+            let text = spawn_blocking(move || render()).await.expect("it does not panic");
+            text.map(|text| ([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+                .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
+        };
+        let routes = axum::Router::new().route("/metrics", get(answer));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        Ok(())
+    }
+}

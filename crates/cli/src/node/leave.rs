@@ -1,0 +1,54 @@
+//! `node leave`: sends the node SIGUSR1, and shows how far it has got.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use sectionstore_node::Status;
+use sectionstore_protocol::node::Standing;
+use tokio::time::{Duration, Instant, sleep};
+
+use super::start_command;
+use crate::console::{count, note};
+use crate::signals;
+
+/// The last step takes a second or two, unless the section has no quorum.
+const LAST_STEP: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub async fn leave(dir: &Path) -> Result<()> {
+    let start = start_command(dir);
+    // The status outlives its process, whose id may by now be another's.
+    let runs = |status: &Status| signals::runs_on(status.pid, dir);
+    let status = Status::read(dir).ok().filter(runs).with_context(|| {
+        format!("no node runs in {}: check --dir, or start it with `{start}`", dir.display())
+    })?;
+    signals::send(status.pid, Signal::USR1)?;
+
+    let (mut shown, mut since) = (String::new(), Instant::now());
+    while runs(&status) {
+        let latest = Status::read(dir)?;
+        if latest.leaving && step(&latest) != shown {
+            (shown, since) = (step(&latest), Instant::now());
+            note(format_args!("Leaving: {shown}"));
+        }
+        ensure!(
+            latest.owed.is_some() || since.elapsed() < LAST_STEP,
+            "the section does not answer: the node keeps asking, and stops once it has left"
+        );
+        sleep(LOOK_EVERY).await;
+    }
+    let left = Status::read(dir)?.standing == Standing::Left;
+    ensure!(left, "the node stopped before it had left: its section will find it missing");
+    note(format_args!("The node has left. Its folder is as it was. To rejoin:\n  {start}"));
+    Ok(())
+}
+
+/// What a leaving node waits for.
+pub fn step(status: &Status) -> String {
+    match status.owed {
+        Some(0) => "asking the neighbours what they have".into(),
+        Some(owed) => format!("handing over, {} to go", count(owed as usize, "chunk")),
+        None => "the chunks are handed over, and the elders are asked to let the node go".into(),
+    }
+}

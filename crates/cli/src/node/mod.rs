@@ -1,0 +1,92 @@
+//! The volunteer's commands.
+//!
+//! Ctrl-C and SIGTERM only stop a node, as a reboot is no reason to give up its place. Leaving is
+//! asked for with `node leave`, which sends the node SIGUSR1.
+
+mod leave;
+mod metrics;
+mod status;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use sectionstore_node::{Config, Status};
+use sectionstore_protocol::custody;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::console::{Console, program, quoted};
+use crate::limits::Limits;
+use crate::signals::Interrupts;
+use crate::words;
+
+#[derive(clap::Args)]
+#[command(subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// The node's folder, which holds its key, its history and its chunks
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
+    /// Your invite, or a file that holds it. It is needed only the first time
+    #[arg(long, env = "SECTIONSTORE_INVITE", hide_env_values = true)]
+    invite: Option<String>,
+    /// The UDP socket to listen on [default: all interfaces, at the same port as last time]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where others can reach this node, such as a port that the router forwards
+    #[arg(long, value_name = "IP:PORT")]
+    advertise: Vec<SocketAddr>,
+    /// Ask the router to forward the port (UPnP, PCP or NAT-PMP), for more direct connections
+    #[arg(long)]
+    map_port: bool,
+    #[command(flatten)]
+    metrics: crate::metrics::Args,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Say whether the node is healthy, what it stores and has served, and what to do if it is not
+    Status(Folder),
+    /// Have a running node hand its chunks over, give up its place, and stop
+    Leave(Folder),
+}
+
+#[derive(clap::Args)]
+struct Folder {
+    /// The node's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        match &self.command {
+            Some(Command::Status(Folder { dir })) => return status::show(dir, console),
+            Some(Command::Leave(Folder { dir })) => return leave::leave(dir).await,
+            None => {}
+        }
+        let Limits { capacity, upload_limit: upload, download_limit: download } = self.limits;
+        let config = Config {
+            dir: self.dir.expect("clap requires it"),
+            invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,
+            listen: self.listen,
+            advertise: self.advertise,
+            map_port: self.map_port,
+            limits: custody::Limits { capacity, upload, download },
+        };
+        let dir = config.dir.clone();
+        self.metrics
+            .serve(move |page| Status::read(&dir).map(|s| metrics::describe(&s, page)))
+            .await?;
+        let (mut leaves, mut stops) = (signal(SignalKind::user_defined1())?, Interrupts::catch()?);
+        let leave = async { leaves.recv().await.unwrap_or_default() };
+        Ok(sectionstore_node::run(config, leave, stops.next()).await?)
+    }
+}
+
+fn start_command(dir: &Path) -> String {
+    format!("{} node --dir {}", program(), quoted(dir))
+}

@@ -1,0 +1,197 @@
+//! `node status`: how a node is, in words that its volunteer can act on.
+
+use std::fmt::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use indicatif::HumanDuration;
+use sectionstore_node::Status;
+use sectionstore_protocol::node::Standing;
+use serde::Serialize;
+
+use super::start_command;
+use crate::console::{Console, count};
+use crate::signals;
+
+/// A running node writes its status every ten seconds.
+const STALE: Duration = Duration::from_secs(60);
+/// By then a node has found a relay, and an adult has been dialled by someone, if that can be done.
+const SETTLED_SECONDS: u64 = 30;
+/// With less free than this, the largest chunks and the history no longer fit.
+const FULL_BYTES: u64 = 16 << 20;
+
+/// What is known of a node from outside its process.
+#[derive(Serialize)]
+struct Report {
+    healthy: bool,
+    running: bool,
+    reachable: bool,
+    problems: Vec<Problem>,
+    #[serde(flatten)]
+    status: Status,
+}
+
+#[derive(Serialize)]
+struct Problem {
+    what: String,
+    advice: String,
+}
+
+fn problem(what: impl Into<String>, advice: impl Into<String>) -> Problem {
+    Problem { what: what.into(), advice: advice.into() }
+}
+
+pub fn show(dir: &Path, console: Console) -> Result<()> {
+    let status = Status::read(dir).with_context(|| {
+        format!("no node has run in {}: check --dir, or start one with an invite", dir.display())
+    })?;
+    let running = signals::runs_on(status.pid, dir);
+    let problems = if !running {
+        vec![stopped(&status, dir)]
+    } else if Status::age(dir).is_ok_and(|age| age > STALE) {
+        let what = "The node has not reported for a minute, so these figures are old.";
+        vec![problem(what, "Check that its disk works and has room, and restart it.")]
+    } else {
+        let disk = rustix::fs::statvfs(dir).context("cannot look at the disk")?;
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        [of_history(&status), of_place(&status), of_reach(&status), of_disk(&status, free)]
+            .into_iter()
+            .flatten()
+            .collect()
+    };
+    let reachable = running && is_reachable(&status) && !status.health.is_stranded;
+    let report = Report { healthy: problems.is_empty(), running, reachable, problems, status };
+    console.report(&report, report.text()?)?;
+    ensure!(report.healthy, "the node needs attention");
+    Ok(())
+}
+
+fn stopped(status: &Status, dir: &Path) -> Problem {
+    let start = start_command(dir);
+    match status.standing {
+        Standing::Left => problem("The node has left the network.", format!("To rejoin: {start}")),
+        Standing::Banned => problem(
+            "The node is banned for voting both ways. That happens when a folder runs twice.",
+            "Ask the steward for a new invite, and use it with a new folder.",
+        ),
+        _ => problem("The node is not running.", format!("Start it with: {start}")),
+    }
+}
+
+fn of_history(status: &Status) -> Option<Problem> {
+    let what = format!("The node has seen two histories: {}.", status.rivals.as_ref()?);
+    Some(problem(what, "Tell the steward at once, and keep this folder as it is."))
+}
+
+fn of_place(status: &Status) -> Option<Problem> {
+    if let Some(refusal) = &status.refusal {
+        let advice = "It keeps trying. If this lasts, show this to the steward.";
+        Some(problem(format!("The node is not admitted: {refusal}."), advice))
+    } else if status.health.is_stranded {
+        let advice = "Check this machine's internet connection. The node rejoins by itself.";
+        Some(problem("The node's neighbours do not answer.", advice))
+    } else if status.health.lacks_quorum {
+        let what = "Too many of the section's elders are silent, so it takes no writes.";
+        Some(problem(what, "Keep the node running. If this lasts an hour, tell the steward."))
+    } else {
+        None
+    }
+}
+
+fn is_reachable(status: &Status) -> bool {
+    status.relay.is_some() || status.net.accepted > 0
+}
+
+fn of_reach(status: &Status) -> Option<Problem> {
+    let relays = status.relays.iter().flat_map(|relays| &relays.list);
+    let relays = Vec::from_iter(relays.map(|relay| relay.socket.to_string())).join(", ");
+    if status.seconds_up < SETTLED_SECONDS || status.relay.is_some() {
+        None
+    } else if !relays.is_empty() {
+        let advice =
+            format!("Let it connect to {relays}. If nothing blocks that, tell the steward.");
+        Some(problem("No relay answers, so readers may not reach the node.", advice))
+    } else if !is_reachable(status) && status.net.dials > 0 {
+        let port = status.sockets.first().map_or(0, |socket| socket.port());
+        let advice = format!(
+            "If it is behind a router, forward UDP port {port} and name it with --advertise, \
+             or ask the steward for a relay."
+        );
+        Some(problem("Nobody has been able to dial the node.", advice))
+    } else {
+        None
+    }
+}
+
+fn of_disk(status: &Status, free: u64) -> Option<Problem> {
+    let left = status.capacity.map(|most| most.saturating_sub(status.custody.bytes));
+    if free < FULL_BYTES {
+        Some(problem("The disk is full.", "Free some space, or set a lower --capacity."))
+    } else if status.standing == Standing::Newcomer
+        && status.custody.wanted > 0
+        && left.is_some_and(|left| left < FULL_BYTES)
+    {
+        Some(problem("The node's share does not fit.", "Start it with a higher --capacity."))
+    } else if status.custody.damaged > 0 {
+        let what = format!("{} went bad on disk.", count(status.custody.damaged as usize, "chunk"));
+        Some(problem(what, "They are fetched again. If the number grows, replace the disk."))
+    } else {
+        None
+    }
+}
+
+impl Report {
+    fn text(&self) -> Result<String> {
+        let Status { custody, net, .. } = &self.status;
+        let size = |bytes| ByteSize(bytes).display().si();
+        let mut text = String::from(if self.healthy { "The node is healthy.\n" } else { "" });
+        for Problem { what, advice } in &self.problems {
+            writeln!(text, "{what}\n  {advice}")?;
+        }
+        writeln!(text)?;
+        if self.running {
+            writeln!(text, "Role:       {}", self.role())?;
+            writeln!(text, "Reachable:  {}", self.reach())?;
+        }
+        let (chunks, stored) = (count(custody.chunks as usize, "chunk"), size(custody.bytes));
+        let most = self.status.capacity.map(|most| format!(" of the {} allowed", size(most)));
+        writeln!(text, "Stores:     {chunks}, {stored}{}", most.unwrap_or_default())?;
+        let (served, up) = (size(net.messages_sent.reader), self.status.seconds_up);
+        let up = HumanDuration(Duration::from_secs(up));
+        writeln!(text, "Served:     {served} to readers, in the {up} since it started")?;
+        let (sent, received) = (size(net.bytes_sent), size(net.bytes_received));
+        writeln!(text, "Traffic:    {sent} sent and {received} received in all")?;
+        Ok(text)
+    }
+
+    fn role(&self) -> String {
+        let Status { standing, custody, leaving, .. } = &self.status;
+        match standing {
+            _ if *leaving => format!("leaving: {}", super::leave::step(&self.status)),
+            Standing::Starting => "starting, and catching up with its section".into(),
+            Standing::Joining => "asking to be admitted".into(),
+            Standing::Newcomer => {
+                format!(
+                    "a newcomer, with {} still to fetch",
+                    count(custody.wanted as usize, "chunk")
+                )
+            }
+            Standing::Adult => "an adult: it stores chunks and serves them".into(),
+            Standing::Elder => "an elder: it stores chunks, serves them and votes".into(),
+            Standing::Left | Standing::Banned => "stopping".into(),
+        }
+    }
+
+    fn reach(&self) -> String {
+        let Status { relay, net, .. } = &self.status;
+        let how = match relay {
+            _ if !self.reachable => return "not at the moment".into(),
+            Some(relay) => format!("with the help of the relay at {relay}"),
+            None => "directly".into(),
+        };
+        let direct = net.connections - net.relayed;
+        format!("yes, {how}; connections: {direct} direct, {} relayed", net.relayed)
+    }
+}

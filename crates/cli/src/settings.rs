@@ -1,0 +1,91 @@
+//! Lets every flag of `node`, `gateway` and `relay` come from the environment or a TOML file too.
+//!
+//! A flag wins over the environment, and that over the file. `node --upload-limit` is
+//! `SECTIONSTORE_NODE_UPLOAD_LIMIT`, and `upload-limit` under `[node]`. Flags that had a variable
+//! already, such as `--ticket`, keep it. The file's values become clap's defaults, so they are
+//! checked like any others.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::{Arg, Command};
+use toml::{Table, Value};
+
+use crate::console::note;
+use crate::secret;
+
+/// The commands that run for long.
+const SERVICES: [&str; 3] = ["node", "gateway", "relay"];
+const SECRETS: [&str; 3] = ["invite", "grant", "token"];
+
+/// `cli` with the variables, and with the values of the file that `--config` names.
+pub fn apply(mut cli: Command) -> Result<Command> {
+    let mut file = path(&cli).map(|path| read(&path)).transpose()?.unwrap_or_default();
+    for service in SERVICES {
+        let table = match file.remove(service) {
+            Some(Value::Table(table)) => table,
+            Some(_) => bail!("the settings of `{service}` go under the line [{service}]"),
+            None => Table::new(),
+        };
+        let command = cli.find_subcommand(service).expect("there is such a command");
+        check(command, &table).with_context(|| format!("under [{service}]"))?;
+        cli = cli.mut_subcommand(service, |command| fill(command, service, &table));
+    }
+    check(&cli, &file).context("above the first [table]")?;
+    Ok(cli.mut_args(|arg| default(arg, &file)))
+}
+
+/// Looks for `--config` alone. Whatever else is wrong is said once the file has had its say.
+fn path(cli: &Command) -> Option<PathBuf> {
+    let lenient = cli.clone().ignore_errors(true).try_get_matches().ok()?;
+    lenient.get_one("config").cloned()
+}
+
+fn read(path: &Path) -> Result<Table> {
+    let text = std::fs::read_to_string(path);
+    let text = text.with_context(|| format!("cannot read the settings in {}", path.display()))?;
+    // The parser's own report would quote the line, which may hold a secret.
+    let file: Table = text.parse().map_err(|error: toml::de::Error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let line = before.matches('\n').count() + 1;
+        anyhow!("line {line} of {} is no TOML: {}", path.display(), error.message())
+    })?;
+    let mut keys = file.values().filter_map(Value::as_table).flat_map(Table::keys);
+    if keys.any(|key| SECRETS.contains(&key.as_str()))
+        && let Err(exposed) = secret::ensure_private(path)
+    {
+        note(format_args!("warning: {exposed}"));
+    }
+    Ok(file)
+}
+
+/// A misspelt limit must not be ignored.
+fn check(command: &Command, table: &Table) -> Result<()> {
+    let known = Vec::from_iter(command.get_arguments().filter_map(Arg::get_long));
+    for key in table.keys() {
+        ensure!(known.contains(&&**key), "no setting is called `{key}`: use {}", known.join(", "));
+    }
+    Ok(())
+}
+
+/// `node status` and `node leave` take their folder from the node's settings.
+fn fill(command: Command, service: &str, table: &Table) -> Command {
+    let command = command.mut_subcommands(|inner| fill(inner, service, table));
+    command.mut_args(|arg| match (arg.get_long(), arg.get_env()) {
+        (Some(long), None) => {
+            let name = format!("SECTIONSTORE_{service}_{long}").to_uppercase().replace('-', "_");
+            default(arg.env(name).hide_env_values(true), table)
+        }
+        _ => default(arg, table),
+    })
+}
+
+fn default(arg: Arg, table: &Table) -> Arg {
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let values = match arg.get_long().and_then(|long| table.get(long)) {
+        Some(Value::Array(values)) => values.iter().map(text).collect(),
+        Some(value) => vec![text(value)],
+        None => return arg,
+    };
+    arg.required(false).default_values(values).hide_default_value(true)
+}

@@ -1,0 +1,171 @@
+//! A small internet of network namespaces, with homes behind real NAT. No packet can leave it.
+//!
+//! Public machines and the homes' routers hang on one bridge, each in a /16 of its own. A router
+//! masquerades with nftables, and lets in only answers, as real ones do.
+
+use std::io::Read;
+use std::net::Ipv4Addr;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use anyhow::Result;
+
+use crate::shell::{Job, Shell, printed};
+
+/// How a router picks the public port for a packet.
+#[derive(Clone, Copy, Debug)]
+pub enum Nat {
+    /// It keeps the private one, so holes can be punched.
+    Preserving,
+    /// It draws one for each destination, so two such homes can meet only at a relay.
+    Random,
+}
+
+/// It lasts while the process that holds it can read from ours.
+struct Namespace(Child);
+
+impl Namespace {
+    fn new() -> Result<Self> {
+        let mut holder = Command::new("unshare");
+        holder.args(["--net", "sh", "-c", "ip link set lo up && echo && exec cat"]);
+        let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        holder.stdout.take().unwrap().read_exact(&mut [0])?;
+        Ok(Self(holder))
+    }
+
+    /// `command`, but in here.
+    fn enter(&self, command: &Command) -> Command {
+        let mut entered = Command::new("nsenter");
+        entered.args(["--net", "--target", &self.0.id().to_string()]);
+        entered.arg(command.get_program()).args(command.get_args()).stdin(Stdio::null());
+        entered
+            .env_clear()
+            .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        entered.current_dir(command.get_current_dir().unwrap_or("/".as_ref()));
+        entered
+    }
+
+    fn set(&self, script: &str) -> Result<()> {
+        printed(self.enter(&Shell::new().bash(script))).map(drop)
+    }
+
+    /// Joins its new interface `own` to the new `theirs` of `other`.
+    fn wire(&self, own: &str, other: &Self, theirs: &str) -> Result<()> {
+        self.set(&format!(
+            "ip link add name {own} type veth peer name {theirs} netns {}",
+            other.0.id()
+        ))
+    }
+
+    fn number(&self, device: &str, address: &str, route: &str) -> Result<()> {
+        self.set(&format!(
+            "ip -4 addr flush dev {device}; ip addr add {address} dev {device}
+             ip link set {device} up; ip route replace default {route} dev {device}"
+        ))
+    }
+}
+
+impl Drop for Namespace {
+    fn drop(&mut self) {
+        self.0.wait().unwrap();
+    }
+}
+
+pub struct Internet {
+    bridge: Namespace,
+    issued: AtomicU8,
+}
+
+/// A machine with a user at its terminal.
+pub struct Machine {
+    pub shell: Shell,
+    /// Where others see its packets come from.
+    pub ip: Ipv4Addr,
+    host: Namespace,
+    router: Option<Namespace>,
+}
+
+impl Internet {
+    pub fn new() -> Result<Self> {
+        let bridge = Namespace::new()?;
+        bridge.set("ip link add name net type bridge; ip link set net up")?;
+        Ok(Self { bridge, issued: AtomicU8::new(1) })
+    }
+
+    /// One that everyone can dial.
+    pub fn server(&self) -> Result<Machine> {
+        let (host, ip) = self.attach()?;
+        Ok(Machine { shell: Shell::new(), ip, host, router: None })
+    }
+
+    /// One behind a router that forwards no port. All homes use the same private address.
+    pub fn home(&self, nat: Nat) -> Result<Machine> {
+        let ((router, ip), host) = (self.attach()?, Namespace::new()?);
+        router.wire("lan", &host, "eth")?;
+        let ports = match nat {
+            Nat::Preserving => "",
+            Nat::Random => "fully-random",
+        };
+        router.set(&format!(
+            "ip addr add 192.168.1.1/24 dev lan; ip link set lan up
+             echo 1 > /proc/sys/net/ipv4/ip_forward
+             nft 'table ip home {{
+               chain out {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
+               chain own {{ type filter hook input priority 0; iifname wan drop; }}
+               chain pass {{ type filter hook forward priority 0; iifname wan ct state != established drop; }}
+             }}'"
+        ))?;
+        host.number("eth", "192.168.1.2/24", "via 192.168.1.1")?;
+        Ok(Machine { shell: Shell::new(), ip, host, router: Some(router) })
+    }
+
+    /// The provider gives the home another address. The machine in it is told nothing.
+    pub fn renumber(&self, home: &mut Machine) -> Result<()> {
+        home.ip = self.fresh_ip();
+        home.edge().number("wan", &format!("{}/8", home.ip), "")
+    }
+
+    /// The same, and the machine has another private address, as in someone else's home.
+    pub fn carry_away(&self, laptop: &mut Machine) -> Result<()> {
+        laptop.host.number("eth", "192.168.1.3/24", "via 192.168.1.1")?;
+        self.renumber(laptop)
+    }
+
+    fn attach(&self) -> Result<(Namespace, Ipv4Addr)> {
+        let (namespace, ip) = (Namespace::new()?, self.fresh_ip());
+        namespace.wire("wan", &self.bridge, &format!("to{ip}"))?;
+        self.bridge.set(&format!("ip link set to{ip} master net up"))?;
+        namespace.number("wan", &format!("{ip}/8"), "")?;
+        Ok((namespace, ip))
+    }
+
+    /// The addresses that are set aside for examples count as too few zones.
+    fn fresh_ip(&self) -> Ipv4Addr {
+        Ipv4Addr::new(11, self.issued.fetch_add(1, Ordering::Relaxed), 0, 1)
+    }
+}
+
+impl Machine {
+    /// What a line of bash prints, if it succeeds.
+    pub fn run(&self, line: &str) -> Result<String> {
+        printed(self.command(line))
+    }
+
+    /// Runs a line of bash in the background, with all its output in the file `log`.
+    pub fn spawn(&self, line: &str, log: &str) -> Job {
+        self.shell.start(self.command(line), log)
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        self.host.enter(&self.shell.bash(line))
+    }
+
+    /// From now on it drops every packet without a word, as when its power has failed.
+    pub fn unplug(&self) -> Result<()> {
+        self.edge().set("ip link set wan down")
+    }
+
+    fn edge(&self) -> &Namespace {
+        self.router.as_ref().unwrap_or(&self.host)
+    }
+}

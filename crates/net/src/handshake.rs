@@ -1,0 +1,173 @@
+//! How connections begin: our own dials, and those of others.
+
+use std::future::pending;
+use std::net::{IpAddr, SocketAddrV4};
+use std::sync::Arc;
+use std::time::Duration;
+
+use iroh::endpoint::{Incoming, IncomingAddr};
+use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use sectionstore_protocol::io::Source;
+use sectionstore_protocol::{PublicKey, Reach};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tracing::debug;
+
+use crate::door::{Door, Verdict};
+use crate::hub::{Hub, lock};
+use crate::socket::Bound;
+use crate::{endpoint, relays};
+
+/// Handshakes that others may have under way. Beyond half, they must prove their address first.
+const MAX_HANDSHAKES: usize = 128;
+/// Those under way get this long to finish before the endpoint is replaced.
+const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
+/// A dial that takes this much longer than usual tries every relay. That is not done at once, as
+/// each relay that a connection knows of costs it keep-alives.
+const AT_HOME_ONLY: Duration = Duration::from_millis(400);
+
+/// Tries to give the link of `key` a new line.
+pub async fn dial(hub: &Arc<Hub>, key: PublicKey, reach: &Reach) {
+    let local = hub.config.listen.ip().is_loopback();
+    let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
+    let Ok(id) = EndpointId::from_bytes(&key.0) else {
+        return debug!(peer = ?key, "not dialling a key that nobody can have");
+    };
+    let named = Vec::from_iter(hub.relays.list().iter().map(|relay| relay.socket));
+    let home = reach.relay.filter(|home| named.contains(home));
+    if home != reach.relay
+        && let Some(node) = hub.nodes().first()
+    {
+        relays::swap(hub, *node);
+    }
+    let at = |relays: &[SocketAddrV4]| {
+        let relays = relays.iter().map(|relay| TransportAddr::Relay(hub.relays.url(*relay)));
+        EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
+    };
+    lock(&hub.counted).dials += 1;
+    let alpn = endpoint::alpn(&hub.config.network);
+    loop {
+        let Bound { endpoint, retired } = hub.socket.bound().await;
+        let everywhere = async {
+            if named == home.as_slice() {
+                return pending().await;
+            }
+            sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
+            endpoint.connect(at(&named), &alpn).await
+        };
+        let handshake = hub.dialler.run(async {
+            tokio::select! {
+                connected = endpoint.connect(at(home.as_slice()), &alpn) => connected,
+                connected = everywhere => connected,
+            }
+        });
+        let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
+        return match outcome {
+            Some(Ok(connection)) => hub.adopt(connection, retired, None),
+            Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
+            None => debug!(peer = ?key, "a dial got no answer"),
+        };
+    }
+}
+
+/// Takes others' dials until the transport is closed.
+pub async fn listen(hub: Arc<Hub>) {
+    let mut door = Door::new();
+    while accept(&hub, hub.socket.bound().await, &mut door).await.is_some() {
+        sleep(LAST_HANDSHAKES).await;
+        hub.socket.replace(&hub.config, &hub.relays).await;
+    }
+}
+
+/// Begins as many handshakes as one endpoint may. None if it is closed first.
+async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let mut begun = 0;
+    while begun < hub.config.handshakes {
+        let incoming = bound.endpoint.accept().await?;
+        let caller = Caller::of(&incoming, hub);
+        let verdict = caller.knock(hub, door, handshakes.available_permits() < MAX_HANDSHAKES / 2);
+        if verdict == Verdict::Retry {
+            caller.challenge(hub, incoming);
+        } else if verdict == Verdict::Admit
+            && let Ok(permit) = handshakes.clone().try_acquire_owned()
+        {
+            begun += 1;
+            let (host, retired) = (hub.clone(), bound.retired.clone());
+            hub.spawn(retired.clone().run_until_cancelled_owned(async move {
+                let handshake = timeout(host.dialler.patience(), incoming);
+                match tokio::join!(handshake, caller.relayed_from(&host)) {
+                    (Ok(Ok(connection)), from) => host.adopt(connection, retired, from),
+                    (Ok(Err(error)), _) => debug!("a peer's handshake failed: {error:#}"),
+                    (Err(_), _) => debug!("a peer's handshake stalled"),
+                }
+                drop(permit);
+            }));
+        } else {
+            incoming.ignore();
+        }
+    }
+    Some(())
+}
+
+/// Who has sent a first packet. A relay vouches for the key of those who come through it.
+#[derive(Clone, Copy)]
+enum Caller {
+    Direct { ip: Option<IpAddr>, is_proved: bool },
+    RelayedMember,
+    RelayedStranger { relay: SocketAddrV4, key: PublicKey },
+}
+
+impl Caller {
+    fn of(incoming: &Incoming, hub: &Hub) -> Self {
+        let unknown = Self::Direct { ip: None, is_proved: incoming.remote_addr_validated() };
+        match incoming.remote_addr() {
+            IncomingAddr::Ip(socket) => {
+                Self::Direct { ip: Some(socket.ip()), is_proved: incoming.remote_addr_validated() }
+            }
+            IncomingAddr::Relay { url, endpoint_id } => match PublicKey(*endpoint_id.as_bytes()) {
+                key if hub.is_member(&key) => Self::RelayedMember,
+                key => relays::socket(&url)
+                    .map_or(unknown, |relay| Self::RelayedStranger { relay, key }),
+            },
+            _ => unknown,
+        }
+    }
+
+    fn knock(self, hub: &Hub, door: &mut Door, is_crowded: bool) -> Verdict {
+        let (ip, is_proved) = match self {
+            Self::Direct { ip, is_proved } => (ip, is_proved),
+            Self::RelayedMember => return Verdict::Admit,
+            Self::RelayedStranger { key, .. } => {
+                let ip = hub.sources.known(&key);
+                (ip, ip.is_some())
+            }
+        };
+        if !is_proved && is_crowded {
+            Verdict::Retry
+        } else if ip == Some(hub.config.listen.ip()) {
+            // A local network's nodes all have this one address.
+            Verdict::Admit
+        } else {
+            door.knock(Source::of(ip), is_proved)
+        }
+    }
+
+    /// Gets proof of its address, in time for its next packet.
+    fn challenge(self, hub: &Arc<Hub>, incoming: Incoming) {
+        let Self::RelayedStranger { key, .. } = self else {
+            return incoming.retry().unwrap_or_else(|error| error.into_incoming().ignore());
+        };
+        incoming.ignore();
+        if !hub.sources.was_asked(&key) {
+            let asker = hub.clone();
+            hub.spawn(async move { self.relayed_from(&asker).await });
+        }
+    }
+
+    /// Members are not counted by source, so no relay is asked about them.
+    async fn relayed_from(self, hub: &Hub) -> Option<IpAddr> {
+        let Self::RelayedStranger { relay, key } = self else { return None };
+        hub.sources.ask(relay, key).await
+    }
+}

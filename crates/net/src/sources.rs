@@ -1,0 +1,92 @@
+//! Where a relayed peer really is. The relay sees that, so the node asks it.
+//!
+//! Otherwise all relayed peers would be one source, which any one of them could use up, and all
+//! who join through a relay would be in one zone.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddrV4};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use sectionstore_protocol::PublicKey;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+use tracing::debug;
+
+use crate::hub::lock;
+use crate::relays::Known;
+use crate::{endpoint, pin};
+
+/// Covers a new TLS connection on a poor link, and leaves a handshake time to finish.
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Questions come in bursts, as when a section's worth of nodes dials a new elder.
+const KEEP_CONNECTION: Duration = Duration::from_secs(5);
+/// Answers are forgotten this often, as peers move.
+const PERIOD: Duration = Duration::from_secs(10);
+/// Keys asked about in one period. The relay lets one source bring an eighth of these.
+const MAX_KEYS: usize = 2048;
+
+type Answer = Arc<OnceCell<Option<IpAddr>>>;
+
+pub struct Sources {
+    relays: Known,
+    http: OnceLock<reqwest::Client>,
+    answers: Mutex<(Instant, HashMap<PublicKey, Answer>)>,
+}
+
+impl Sources {
+    pub fn new(relays: Known) -> Self {
+        let answers = Mutex::new((Instant::now(), HashMap::new()));
+        Self { relays, http: OnceLock::new(), answers }
+    }
+
+    /// What a relay has lately said of `key`.
+    pub fn known(&self, key: &PublicKey) -> Option<IpAddr> {
+        *lock(&self.answers).1.get(key)?.get()?
+    }
+
+    /// Whether a question about `key` is under way, or has lately been answered.
+    pub fn was_asked(&self, key: &PublicKey) -> bool {
+        let (since, answers) = &*lock(&self.answers);
+        since.elapsed() < PERIOD && answers.contains_key(key)
+    }
+
+    /// The address from which `key` is connected to `relay`.
+    pub async fn ask(&self, relay: SocketAddrV4, key: PublicKey) -> Option<IpAddr> {
+        let fetch = async || {
+            let fetched = self.fetch(relay, key).await;
+            fetched.inspect_err(|error| debug!(%relay, "a source stays unknown: {error}")).ok()?
+        };
+        *self.answer(key)?.get_or_init(fetch).await
+    }
+
+    fn answer(&self, key: PublicKey) -> Option<Answer> {
+        let (since, answers) = &mut *lock(&self.answers);
+        if since.elapsed() >= PERIOD {
+            (*since, *answers) = (Instant::now(), HashMap::new());
+        }
+        let has_room = answers.len() < MAX_KEYS || answers.contains_key(&key);
+        has_room.then(|| answers.entry(key).or_default().clone())
+    }
+
+    async fn fetch(&self, relay: SocketAddrV4, key: PublicKey) -> reqwest::Result<Option<IpAddr>> {
+        let request = self.http().head(format!("https://{relay}/source/{key}"));
+        let response = request.send().await?.error_for_status()?;
+        Ok(response.headers().get("source").and_then(|ip| ip.to_str().ok()?.parse().ok()))
+    }
+
+    fn http(&self) -> &reqwest::Client {
+        self.http.get_or_init(|| {
+            let tls = pin::to(&self.relays).client_config(endpoint::crypto());
+            reqwest::Client::builder()
+                .tls_backend_preconfigured(tls.expect("pinning cannot fail"))
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .timeout(ASK_TIMEOUT)
+                .pool_idle_timeout(KEEP_CONNECTION)
+                .pool_max_idle_per_host(1)
+                .build()
+                .expect("these settings are sound")
+        })
+    }
+}
