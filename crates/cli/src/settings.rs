@@ -87,5 +87,7 @@ fn default(arg: Arg, table: &Table) -> Arg {
         Some(value) => vec![text(value)],
         None => return arg,
     };
-    arg.required(false).default_values(values).hide_default_value(true)
+    // `--help` would show a secret.
+    let hide = arg.get_action().takes_values();
+    arg.required(false).default_values(values).hide_default_value(hide)
 }

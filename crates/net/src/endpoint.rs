@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{BindOpts, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets};
-use iroh::{Endpoint, RelayMode};
+use iroh::{Endpoint, RelayMap, RelayMode};
 use sectionstore_protocol::{Network, wire};
 
 use crate::relays::Known;
@@ -75,7 +75,7 @@ pub async fn bind(config: &Config, relays: &Known) -> Result<Endpoint, BindError
     let mut builder = Endpoint::builder(presets::Minimal)
         .crypto_provider(crypto())
         .secret_key(iroh::SecretKey::from_bytes(&config.key.clone().into()))
-        .relay_mode(RelayMode::Custom(relays.first_home()))
+        .relay_mode(RelayMode::Custom(RelayMap::empty()))
         .ca_tls_config(pin::to(relays))
         .net_report_config(probes)
         .portmapper_config(mapping)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::{Incoming, IncomingAddr};
-use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use iroh::{EndpointAddr, EndpointId, RelayUrl, TransportAddr};
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::Semaphore;
@@ -33,15 +33,14 @@ pub async fn dial(hub: &Arc<Hub>, key: PublicKey, reach: &Reach) {
     let Ok(id) = EndpointId::from_bytes(&key.0) else {
         return debug!(peer = ?key, "not dialling a key that nobody can have");
     };
-    let named = Vec::from_iter(hub.relays.list().iter().map(|relay| relay.socket));
-    let home = reach.relay.filter(|home| named.contains(home));
-    if home != reach.relay
-        && let Some(node) = hub.nodes().first()
+    let named = hub.relays.list();
+    if reach.relay.is_some_and(|home| named.iter().all(|relay| relay.socket != home))
+        && let Some(peer) = hub.connected().first()
     {
-        relays::swap(hub, *node);
+        relays::swap(hub, *peer);
     }
-    let at = |relays: &[SocketAddrV4]| {
-        let relays = relays.iter().map(|relay| TransportAddr::Relay(hub.relays.url(*relay)));
+    let at = |relays: Vec<RelayUrl>| {
+        let relays = relays.into_iter().map(TransportAddr::Relay);
         EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
     };
     lock(&hub.counted).dials += 1;
@@ -49,15 +48,17 @@ pub async fn dial(hub: &Arc<Hub>, key: PublicKey, reach: &Reach) {
     loop {
         let Bound { endpoint, retired } = hub.socket.bound().await;
         let everywhere = async {
-            if named == home.as_slice() {
+            if named.is_empty() {
                 return pending().await;
             }
             sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
-            endpoint.connect(at(&named), &alpn).await
+            hub.lookout.doubt();
+            endpoint.connect(at(hub.lookout.everywhere()), &alpn).await
         };
         let handshake = hub.dialler.run(async {
+            let at_home = at(Vec::from_iter(hub.lookout.at_home(reach.relay)));
             tokio::select! {
-                connected = endpoint.connect(at(home.as_slice()), &alpn) => connected,
+                connected = endpoint.connect(at_home, &alpn) => connected,
                 connected = everywhere => connected,
             }
         });
@@ -73,8 +74,15 @@ pub async fn dial(hub: &Arc<Hub>, key: PublicKey, reach: &Reach) {
 /// Takes others' dials until the transport is closed.
 pub async fn listen(hub: Arc<Hub>) {
     let mut door = Door::new();
-    while accept(&hub, hub.socket.bound().await, &mut door).await.is_some() {
-        sleep(LAST_HANDSHAKES).await;
+    loop {
+        let bound = hub.socket.bound().await;
+        tokio::select! {
+            worn = accept(&hub, bound, &mut door) => match worn {
+                Some(()) => sleep(LAST_HANDSHAKES).await,
+                None => return,
+            },
+            () = hub.socket.spoiled.notified() => {}
+        }
         hub.socket.replace(&hub.config, &hub.relays).await;
     }
 }

@@ -22,6 +22,7 @@ use crate::door::most_expendable;
 use crate::fault::Fault;
 use crate::inbound::{self, Delivery};
 use crate::link::{Line, Link};
+use crate::lookout::{self, Lookout};
 use crate::pacer::Pacer;
 use crate::relays::{self, Known};
 use crate::room::Room;
@@ -83,6 +84,7 @@ pub struct Hub {
     pub counted: Mutex<Stats>,
     pub config: Config,
     pub relays: Known,
+    pub lookout: Lookout,
     pub sources: Sources,
     member_keys: Mutex<BTreeSet<PublicKey>>,
     members: Crowd,
@@ -111,6 +113,7 @@ impl Hub {
             member_keys: Mutex::default(),
             counted: Mutex::default(),
             config,
+            lookout: Lookout::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
             members: members.0,
@@ -118,7 +121,7 @@ impl Hub {
             links: Mutex::default(),
         });
         hub.spawn(handshake::listen(hub.clone()));
-        hub.spawn(relays::follow(hub.clone()));
+        hub.spawn(lookout::watch(hub.clone()));
         (hub, Queues { members: members.1, strangers: strangers.1 })
     }
 
@@ -205,6 +208,10 @@ impl Hub {
         }
         link.add(line.clone());
         if dialled && self.relays.latest().is_some() {
+            if self.config.role == Role::Client {
+                // For the one call that a client takes: a later list, while it can still hear it.
+                line.connection.set_max_concurrent_bi_streams(1u32.into());
+            }
             relays::swap(self, link.key);
         }
         let hub = self.clone();
@@ -242,11 +249,9 @@ impl Hub {
         lines
     }
 
-    /// The connected peers that are known to take calls.
-    pub fn nodes(&self) -> BTreeSet<PublicKey> {
-        let mut lines = self.lines();
-        lines.retain(|line| line.connection.side().is_client() || self.is_member(&line.origin.key));
-        lines.iter().map(|line| line.origin.key).collect()
+    /// The peers that we have a connection with.
+    pub fn connected(&self) -> BTreeSet<PublicKey> {
+        self.lines().iter().map(|line| line.origin.key).collect()
     }
 
     fn lines(&self) -> Vec<Arc<Line>> {

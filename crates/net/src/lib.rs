@@ -28,6 +28,7 @@ mod handshake;
 mod hub;
 mod inbound;
 mod link;
+mod lookout;
 mod outbound;
 mod pacer;
 mod pin;

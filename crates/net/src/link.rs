@@ -249,6 +249,7 @@ impl Link {
             if line.heard() != heard {
                 return;
             }
+            hub.lookout.doubt();
             // While a connection is open, iroh sends a new dial only along its path.
             let moved = !reach.sockets.is_empty()
                 && line.remote.is_some_and(|remote| !reach.sockets.contains(&remote));

@@ -1,32 +1,25 @@
-//! The network's relays: which they are, how news of them spreads, and which of them to dial.
+//! The network's relays: which they are, and how news of them spreads.
 //!
 //! A party that has a list swaps it with each node that it dials, and with all that it is connected
 //! to when it learns a later one. So one use of a new ticket brings its list to the whole network.
-//!
-//! A party stays connected to one relay, its *home*, which is drawn by its key, and moves on to the
-//! next when that fails. A peer is dialled at its home, and at all the others if that takes long. A
-//! peer whose home has failed dials in the same way, and so is found there before it has a new home.
 
 use std::net::{IpAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
-use iroh::{Endpoint, RelayConfig, RelayMap, RelayUrl, Watcher};
+use iroh::{Endpoint, RelayConfig, RelayUrl, Watcher};
 use iroh_relay::RelayQuicConfig;
 use sectionstore_protocol::relays::{Relay, Relays};
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Hash, Network, Peer, PublicKey};
 use tokio::sync::watch;
-use tokio::time::timeout;
-use tracing::{debug, info};
+use tracing::debug;
 
 use crate::hub::Hub;
 use crate::{Config, outbound};
 
 /// A lost swap is made up for by the next connection's.
 const SWAP_TIMEOUT: Duration = Duration::from_secs(10);
-/// A home gets this long to answer. Where UDP is blocked, iroh waits 3 s before it tries TCP.
-const REHOME_AFTER: Duration = Duration::from_secs(6);
 
 /// The latest list that this party has seen. Clones share it.
 #[derive(Clone, Debug)]
@@ -73,15 +66,16 @@ impl Known {
     }
 
     /// Those that may be our home, in the order in which we try them. Each key has its own.
-    fn ranked(&self) -> Vec<Relay> {
-        let mut list = self.usable(|relays| relays.list.clone());
-        list.sort_by_cached_key(|relay| Hash::of("home", &(self.key, relay.socket)));
-        list
+    pub fn ranked(&self) -> Vec<SocketAddrV4> {
+        let named = self.usable(|relays| relays.list.clone());
+        let mut sockets = Vec::from_iter(named.iter().map(|relay| relay.socket));
+        sockets.sort_by_cached_key(|socket| Hash::of("home", &(self.key, socket)));
+        sockets
     }
 
-    /// The home to start with.
-    pub fn first_home(&self) -> RelayMap {
-        self.ranked().first().map(|relay| self.config(relay)).into_iter().collect()
+    /// Wakes when there is a later list.
+    pub fn changes(&self) -> watch::Receiver<Option<Relays>> {
+        self.latest.subscribe()
     }
 
     /// Names the network too, as a relay serves only its own.
@@ -90,8 +84,8 @@ impl Known {
         url.parse().expect("a socket makes a URL")
     }
 
-    fn config(&self, relay: &Relay) -> RelayConfig {
-        RelayConfig::new(self.url(relay.socket), Some(RelayQuicConfig::new(relay.socket.port())))
+    pub fn config(&self, socket: SocketAddrV4) -> RelayConfig {
+        RelayConfig::new(self.url(socket), Some(RelayQuicConfig::new(socket.port())))
     }
 }
 
@@ -106,7 +100,7 @@ pub fn home(endpoint: &Endpoint) -> Option<SocketAddrV4> {
     homes.iter().filter(|home| home.is_connected()).find_map(|home| socket(home.url()))
 }
 
-/// Shows our list to the node `key` on an open connection, and learns its own.
+/// Shows our list to `key` on an open connection, and learns its own.
 pub fn swap(hub: &Arc<Hub>, key: PublicKey) {
     let call = Call { known: Default::default(), request: Request::Relays(hub.relays.latest()) };
     let (to, known) = (Peer { key, reach: Arc::default() }, hub.relays.clone());
@@ -117,33 +111,4 @@ pub fn swap(hub: &Arc<Hub>, key: PublicKey) {
             other => debug!(peer = ?key, "no list of relays came back: {other:?}"),
         }
     }));
-}
-
-/// Keeps the endpoint at one of the latest list's relays.
-pub async fn follow(hub: Arc<Hub>) {
-    let (known, mut changes) = (&hub.relays, hub.relays.latest.subscribe());
-    let mut chosen = known.ranked().first().copied();
-    loop {
-        let patience = if chosen.is_some() { REHOME_AFTER } else { Duration::MAX };
-        let changed = timeout(patience, changes.changed()).await.is_ok();
-        let (endpoint, ranked) = (hub.socket.bound().await.endpoint, known.ranked());
-        let next = if changed {
-            let sockets = Vec::from_iter(ranked.iter().map(|relay| relay.socket));
-            info!(relays = ?sockets, "the network has named other relays");
-            hub.nodes().into_iter().for_each(|key| swap(&hub, key));
-            ranked.first()
-        } else if home(&endpoint).is_none() {
-            ranked.iter().skip_while(|relay| Some(**relay) != chosen).nth(1).or(ranked.first())
-        } else {
-            continue;
-        };
-        // An endpoint that was replaced has started at the first again.
-        for old in ranked.first().into_iter().chain(&chosen).filter(|old| Some(*old) != next) {
-            endpoint.remove_relay(&known.url(old.socket)).await;
-        }
-        if let Some(config) = next.map(|relay| known.config(relay)) {
-            endpoint.insert_relay(config.url.clone(), config.into()).await;
-        }
-        chosen = next.copied();
-    }
 }

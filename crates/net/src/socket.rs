@@ -3,7 +3,7 @@
 //! iroh keeps about 100 bytes for each key that has finished a handshake, until the endpoint is
 //! dropped. It does so before we learn the key, and keys are free. So an endpoint serves a limited
 //! number of handshakes, and is then replaced. Its connections are closed, and what was under way
-//! on them is sent again, as after a restart.
+//! on them is sent again, as after a restart. The same is done when a relay has died.
 //!
 //! The port is free only once nothing holds the old endpoint or one of its connections. So whoever
 //! holds one must let go when it is [`Bound::retired`].
@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use iroh::Endpoint;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
@@ -41,13 +41,15 @@ impl From<Endpoint> for Bound {
 /// The endpoints, one after the other.
 pub struct Socket {
     pub port: u16,
+    /// Asks for a replacement.
+    pub spoiled: Notify,
     bound: watch::Sender<Option<Bound>>,
 }
 
 impl Socket {
     pub fn new(endpoint: Endpoint) -> Self {
         let port = endpoint.bound_sockets().first().map_or(0, SocketAddr::port);
-        Self { port, bound: watch::Sender::new(Some(endpoint.into())) }
+        Self { port, spoiled: Notify::new(), bound: watch::Sender::new(Some(endpoint.into())) }
     }
 
     /// None during a replacement.

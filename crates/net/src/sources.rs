@@ -8,9 +8,10 @@ use std::net::{IpAddr, SocketAddrV4};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use iroh_relay::http::RELAY_PROBE_PATH;
 use sectionstore_protocol::PublicKey;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tracing::debug;
 
 use crate::hub::lock;
@@ -58,6 +59,14 @@ impl Sources {
             fetched.inspect_err(|error| debug!(%relay, "a source stays unknown: {error}")).ok()?
         };
         *self.answer(key)?.get_or_init(fetch).await
+    }
+
+    /// Whether `relay` is there. The first try may meet a kept connection that has ended.
+    pub async fn answers(&self, relay: SocketAddrV4, patience: Duration) -> bool {
+        let url = format!("https://{relay}{RELAY_PROBE_PATH}");
+        let ping = || self.http().head(&url).timeout(patience).send();
+        let pinged = async { ping().await.is_ok() || ping().await.is_ok() };
+        timeout(patience, pinged).await.unwrap_or(false)
     }
 
     fn answer(&self, key: PublicKey) -> Option<Answer> {

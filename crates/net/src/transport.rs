@@ -27,7 +27,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 pub enum Incoming {
     /// A call has ended.
     Result(CallId, CallResult),
-    /// A request, to be answered with [`NetOp::Reply`]. A client gets none.
+    /// A request, to be answered with [`NetOp::Reply`]. A client gets none from honest nodes.
     Request(RequestId, Origin, Call),
     /// A note. A client gets none.
     Note(PublicKey, Note),

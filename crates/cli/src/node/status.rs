@@ -89,12 +89,15 @@ fn of_place(status: &Status) -> Option<Problem> {
     if let Some(refusal) = &status.refusal {
         let advice = "It keeps trying. If this lasts, show this to the steward.";
         Some(problem(format!("The node is not admitted: {refusal}."), advice))
-    } else if status.health.is_stranded {
+    } else if status.health.is_stranded && status.net.connections == 0 {
         let advice = "Check this machine's internet connection. The node rejoins by itself.";
-        Some(problem("The node's neighbours do not answer.", advice))
+        Some(problem("Nobody answers the node.", advice))
     } else if status.health.lacks_quorum {
         let what = "Too many of the section's elders are silent, so it takes no writes.";
         Some(problem(what, "Keep the node running. If this lasts an hour, tell the steward."))
+    } else if status.health.is_stranded {
+        let advice = "Keep the node running. If this lasts, check the internet connection.";
+        Some(problem("Many of the node's neighbours do not answer.", advice))
     } else {
         None
     }

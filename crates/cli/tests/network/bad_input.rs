@@ -76,7 +76,7 @@ fn a_folder_in_use_from_another_network_or_of_a_newer_format_is_left_alone() -> 
     let foreign = steward()?.0.run("steward invite")?;
     shell.refuses(&format!("node --dir founder --invite {foreign}"), "another network");
     let format = fs::read_to_string(shell.path("founder/format"))?;
-    shell.write("founder/format", format.replace("sectionstore 1", "sectionstore 2"));
+    shell.write("founder/format", format.replace("sectionstore ", "sectionstore 1000"));
     shell.refuses("node --dir founder", "upgrade");
     shell.write("founder/format", format);
 

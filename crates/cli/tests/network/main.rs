@@ -14,6 +14,7 @@ mod flood;
 mod gateway;
 mod history;
 mod repair;
+mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;
 mod transfer;

@@ -107,7 +107,7 @@ fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
     let fetched = wait_for("some chunks on disk", || {
         let partial =
             fs::read(fs::read_dir(shell.path("out"))?.next().context("no file")??.path())?;
-        let found = &partial.chunks(CHUNK).map(Address::of).collect() & &chunks;
+        let found = &BTreeSet::from_iter(partial.chunks(CHUNK).map(Address::of)) & &chunks;
         Some(found).filter(|found| !found.is_empty()).context("no chunk")
     })?;
     assert!(!get.end(Signal::KILL)?.success());

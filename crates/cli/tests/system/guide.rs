@@ -51,6 +51,11 @@ impl Guide {
         self.filled(blocks.find_map(|block| block.strip_prefix(language)).unwrap())
     }
 
+    /// Whether the document has `text` anywhere.
+    pub fn mentions(&self, text: &str) -> bool {
+        self.text.contains(text)
+    }
+
     /// Checks that every command was taken.
     #[track_caller]
     pub fn finish(self) {

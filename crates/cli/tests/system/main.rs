@@ -14,5 +14,6 @@ mod nat;
 #[path = "../network/shell.rs"]
 mod shell;
 mod village;
+mod volunteers;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sectionstore");

@@ -113,7 +113,10 @@ impl Village {
     pub fn start_home(&self, variables: &str) -> Result<Host> {
         let machine = self.internet.home(self.nat)?;
         let line = format!("{variables} sectionstore node --dir node --invite {}", self.invite()?);
-        Ok(Host { job: machine.spawn(&line, "log"), machine })
+        Ok(Host {
+            job: machine.spawn(&format!("SECTIONSTORE_NODE_METRICS=127.0.0.1:9100 {line}"), "log"),
+            machine,
+        })
     }
 
     /// Admits one more home, which takes the elders' votes.

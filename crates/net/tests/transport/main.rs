@@ -9,3 +9,4 @@ mod floods;
 mod hostile;
 mod limits;
 mod party;
+mod relays;

@@ -1,0 +1,42 @@
+//! Flags, the environment and the file.
+
+use anyhow::Result;
+use sectionstore_lab::wait_for;
+
+use crate::shell::{Shell, free_port};
+
+#[test]
+fn a_flag_wins_over_a_variable_and_that_over_the_file() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    shell.write("s.toml", "[node]\ndir = 'founder'\ncapacity = 1000\nmap-port = false");
+    let file = "SECTIONSTORE_CONFIG=s.toml";
+    let variable = format!("{file} SECTIONSTORE_NODE_CAPACITY=2kB");
+    for (before, after, capacity) in
+        [(file, "", 1000), (&variable, "", 2000), (&variable, "--capacity 3kB", 3000)]
+    {
+        let node = shell.start(shell.bash(&format!("{before} sectionstore node {after}")), "log");
+        node.says("Elder")?;
+        wait_for("the limit", || {
+            let status = shell.json("node status --config s.toml")?;
+            anyhow::ensure!(status["capacity"] == capacity, "{status}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named() {
+    let shell = Shell::new();
+    shell.refuses("node --config s.toml", "cannot read the settings");
+    for (text, advice) in [
+        ("[node]\ncapacty = 1", "no setting is called `capacty`"),
+        ("capacity = 1", "above the first [table]"),
+        ("[node]\ndir = 'd'\ncapacity = 'lots'", "a number and a unit"),
+        ("[node]\ninvite = hush", "line 2 of s.toml"),
+    ] {
+        shell.write("s.toml", text);
+        assert!(!shell.refuses("node --config s.toml", advice).contains("hush"));
+    }
+}

@@ -1,0 +1,108 @@
+//! Relays on loopback. Real NAT is in the system tests.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
+
+use sectionstore_net::{Config, Incoming};
+use sectionstore_protocol::relays::{Relay, Relays};
+use sectionstore_protocol::testing::{Cast, key};
+use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::{Hash, Params, Peer, Reach};
+use sectionstore_relay::{self as relay, Limits};
+
+use crate::party::{Party, config, until};
+
+/// Runs until the test ends.
+async fn relay_of(network: Hash, limits: Limits) -> (Relay, Arc<relay::Relay>) {
+    let (key, listen) = (key("relay", 0), SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
+    let config = relay::Config { network, key: key.clone(), listen, limits };
+    // The port that TCP draws may be another test's for UDP.
+    let running = loop {
+        if let Ok(running) = relay::Relay::bind(config.clone()).await {
+            break Arc::new(running);
+        }
+    };
+    let (socket, served) =
+        (SocketAddrV4::new(*listen.ip(), running.port().unwrap()), running.clone());
+    tokio::spawn(async move { served.run(std::future::pending()).await });
+    (Relay { socket, key: key.public() }, running)
+}
+
+async fn relay(limits: Limits) -> (Relay, Arc<relay::Relay>) {
+    relay_of(config(0).network.id(), limits).await
+}
+
+fn named(last: Option<&Relays>, list: &[Relay]) -> Relays {
+    let cast = Cast::new(Params::default());
+    Relays::issue(&cast.network, cast.secret(&cast.network.genesis().steward), last, list.to_vec())
+        .unwrap()
+}
+
+async fn party(number: u32, relays: &Relays) -> Party {
+    Party::new(Config { relays: vec![relays.clone()], ..config(number) }).await
+}
+
+#[tokio::test]
+async fn a_node_is_dialled_at_its_relay_and_learns_where_the_stranger_is() {
+    let relays = named(None, &[relay(Limits::default()).await.0]);
+    let (mut node, mut stranger) = (party(0, &relays).await, party(1, &relays).await);
+    until(|| node.transport.relay().is_some()).await;
+    let reach = Arc::new(Reach { sockets: vec![], relay: node.transport.relay() });
+    stranger.begin(&Peer { reach, ..node.peer.clone() }, Request::Ping);
+    let Incoming::Request(_, origin, _) = node.next().await else { panic!("no request") };
+    assert_eq!(origin.ip, Some(Ipv4Addr::LOCALHOST.into()));
+}
+
+#[tokio::test]
+async fn only_the_stewards_later_list_spreads_and_it_does_so_in_both_directions() {
+    let (network, relay) = (config(0).network, relay(Limits::default()).await.0);
+    let first = named(None, &[relay]);
+    let second = named(Some(&first), &[]);
+    let forged = Relays::issue(&network, &key("forger", 0), Some(&second), vec![relay]).unwrap();
+    let (node, mut old) = (Party::node(0).await, party(1, &first).await);
+    old.begin(&node.peer, Request::Ping);
+    until(|| node.transport.relay() == Some(relay.socket)).await;
+
+    let (mut forger, mut new) = (Party::node(2).await, party(3, &second).await);
+    forger.call(&node.peer, Request::Relays(Some(forged))).await.unwrap();
+    assert_eq!(node.transport.relays(), Some(first));
+    new.begin(&node.peer, Request::Ping);
+    until(|| old.transport.relays().as_ref() == Some(&second)).await;
+}
+
+#[tokio::test]
+async fn a_relay_with_another_key_is_passed_over() {
+    let (impostor, watched) = relay(Limits::default()).await;
+    let sound = relay(Limits::default()).await.0;
+    let relays = named(None, &[Relay { key: key("relay", 1).public(), ..impostor }, sound]);
+    let mut parties = Vec::new();
+    // Each tries the impostor first with even odds.
+    for number in 0..12 {
+        parties.push(party(number, &relays).await);
+    }
+    until(|| parties.iter().all(|party| party.transport.relay() == Some(sound.socket))).await;
+    assert_eq!(watched.stats().guests, 0);
+}
+
+#[tokio::test]
+async fn a_relay_refuses_other_networks_and_more_guests_than_it_allows() {
+    let (foreign, watched) = relay_of(Hash([0; 32]), Limits::default()).await;
+    let _lost = party(0, &named(None, &[foreign])).await;
+    until(|| watched.stats().refused > 0).await;
+    assert_eq!(watched.stats().guests, 0);
+
+    let usual = Limits::default();
+    for limits in [Limits { guests: 2, ..usual }, Limits { guests_per_source: 2, ..usual }] {
+        let (small, watched) = relay(limits).await;
+        let relays = named(None, &[small]);
+        let admitted = [party(1, &relays).await, party(2, &relays).await];
+        until(|| watched.stats().guests == 2).await;
+        let _third = party(3, &relays).await;
+        until(|| watched.stats().refused > 0).await;
+        assert_eq!(watched.stats().guests, 2);
+        for party in admitted {
+            party.transport.close().await;
+        }
+        until(|| watched.stats().guests < 2).await;
+    }
+}
