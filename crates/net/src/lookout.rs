@@ -102,11 +102,11 @@ impl Lookout {
         let after = ranked.iter().skip_while(|socket| Some(**socket) != last).nth(1);
         let socket = after.or(ranked.first()).copied();
         let old = std::mem::replace(home, Home { socket, since: Instant::now() }).socket;
-        if let Some(socket) = socket {
-            endpoint.insert_relay(self.take(socket), self.relays.config(socket).into()).await;
-        }
         if let Some(old) = old.filter(|_| old != socket) {
             endpoint.remove_relay(&self.relays.url(old)).await;
+        }
+        if let Some(socket) = socket {
+            endpoint.insert_relay(self.take(socket), self.relays.config(socket).into()).await;
         }
     }
 }
