@@ -2,6 +2,8 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use sectionstore_net::{Config, Incoming};
 use sectionstore_protocol::relays::{Relay, Relays};
@@ -14,7 +16,9 @@ use crate::party::{Party, config, until};
 
 /// Runs until the test ends.
 async fn relay_of(network: Hash, limits: Limits) -> (Relay, Arc<relay::Relay>) {
-    let (key, listen) = (key("relay", 0), SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
+    static STARTED: AtomicU32 = AtomicU32::new(0);
+    let (key, listen) =
+        (key("relay", STARTED.fetch_add(1, Relaxed)), SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
     let config = relay::Config { network, key: key.clone(), listen, limits };
     // The port that TCP draws may be another test's for UDP.
     let running = loop {
@@ -74,7 +78,7 @@ async fn only_the_stewards_later_list_spreads_and_it_does_so_in_both_directions(
 async fn a_relay_with_another_key_is_passed_over() {
     let (impostor, watched) = relay(Limits::default()).await;
     let sound = relay(Limits::default()).await.0;
-    let relays = named(None, &[Relay { key: key("relay", 1).public(), ..impostor }, sound]);
+    let relays = named(None, &[Relay { key: key("stolen", 0).public(), ..impostor }, sound]);
     let mut parties = Vec::new();
     // Each tries the impostor first with even odds.
     for number in 0..12 {
