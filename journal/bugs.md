@@ -147,6 +147,9 @@ at 675d213, seemingly so. It passed by the time we came to it, and was not trace
 **A saved chunk was "not found"** once its holders had been away for 32 entries, and after a split that had given up on all of
 them. Both had been known by reading, and both were reproduced. See [not-found.md](not-found.md).
 
+After these fixes, `sim sweep --seed S --seeds 1000` from 7300000 and from 1007300000 broke no promise at f76034a. Repair took
+over a minute in four of them, and never two.
+
 **A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only
 displace a holder that works. Now it tries one chunk at a time, at pauses that grow to five minutes. Test:
 `a_newcomer_whose_disk_takes_nothing`.

@@ -97,6 +97,8 @@ took over 60 s in about one sweep seed of 1,000, and once over 180 s. Only the l
 | **The four nearest that share a chunk with a node challenge it every minute.** | Chosen. Three other liars cannot shield it, and the nearest are mostly ring neighbours anyway. |
 
 A challenge that a lost message cuts short is now repeated at the next visit. Test: `s32_every_holder_is_challenged_every_minute`.
+An idle adult then took 0.14% of a core and sent 1.2 KB/s: one run at 80d1477, of `dev --nodes 60` with 600 small files, over
+two minutes. The cost before was not measured in the same way.
 The bound is for a holder that withholds everything. One that withholds a few chunks is like rot, and is found by chance.
 
 ## Not tuned, and not solved
