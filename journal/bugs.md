@@ -133,6 +133,9 @@ detector and its lookups then still reach two thirds of the section. See [starve
 **A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
 That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
 
+**Losing a relay stalls the homes that depend on relays for 5 to 9 s**, and makes each party that used it close its direct
+connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
+
 ## Leaving, lying and denying
 
 Each test failed before its fix.
@@ -310,6 +313,9 @@ admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_
 
 **In a test:** scenario 26 found only 29 nodes that could die within the promises, before any fault. Picking them in the
 order of their addresses falls short in about one network in thirty. It now falls back on a scattered choice.
+
+**One dead relay stopped all relayed traffic** (`where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced`), **a list
+of only new relays could reach nobody**, and **a gateway never heard of a new list**. See [relays.md](relays.md).
 
 ## Under attack
 

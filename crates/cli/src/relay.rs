@@ -67,7 +67,12 @@ impl Args {
         let bound = Relay::bind(config).await;
         let relay = Arc::new(bound.with_context(|| format!("cannot listen on {listen}"))?);
         let counted = relay.clone();
-        self.metrics.serve(move |page| Ok(describe(&counted, page))).await?;
+        self.metrics
+            .serve(move |page| {
+                describe(&counted, page);
+                Ok(())
+            })
+            .await?;
 
         console.report(&json!({ "relay": named.to_string() }), named)?;
         note(format_args!("Relaying at {address}. Ctrl-C stops it."));

@@ -110,6 +110,8 @@ impl Internet {
             "ip addr add 192.168.1.1/24 dev lan; ip link set lan up
              echo 1 > /proc/sys/net/ipv4/ip_forward
              nft 'table ip home {{
+               counter asks {{}}
+               chain watch {{ type filter hook prerouting priority 0; udp dport {{ 1900, 5351 }} counter name asks; }}
                chain out {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
                chain own {{ type filter hook input priority 0; iifname wan drop; }}
                chain pass {{ type filter hook forward priority 0; iifname wan ct state != established drop; }}
@@ -158,6 +160,17 @@ impl Machine {
 
     pub fn command(&self, line: &str) -> Command {
         self.host.enter(&self.shell.bash(line))
+    }
+
+    /// From now on its router passes on nothing but TCP, as in many offices.
+    pub fn block_udp(&self) -> Result<()> {
+        self.edge().set("nft insert rule ip home pass meta l4proto udp drop")
+    }
+
+    /// Whether its router has been asked to forward a port, by UPnP, PCP or NAT-PMP.
+    pub fn has_asked_for_a_port(&self) -> Result<bool> {
+        let listed = printed(self.edge().enter(&self.shell.bash("nft list counter ip home asks")))?;
+        Ok(!listed.contains("packets 0 "))
     }
 
     /// From now on it drops every packet without a word, as when its power has failed.

@@ -151,3 +151,25 @@ fn a_laptop_that_slept_for_a_day_rejoins_from_another_home() -> Result<()> {
         load.goes_on(1)
     })
 }
+
+#[test]
+fn a_home_without_udp_takes_part_and_no_router_is_asked_for_a_port_unbidden() -> Result<()> {
+    let mut village = Village::found(Nat::Preserving)?;
+    let machine = village.internet.home(Nat::Preserving)?;
+    machine.block_udp()?;
+    let line = format!("sectionstore node --dir node --invite {}", village.invite()?);
+    let office = Host { job: machine.spawn(&line, "log"), machine };
+    wait_until("a relay", || Ok(office.await_adult()?["relay"].is_string()))?;
+    assert_in_its_own_zone(&office)?;
+    village.under_load(|_, load| {
+        load.goes_on(1)?;
+        wait_until("its share", || Ok(office.status()?["custody"]["chunks"] != 0))
+    })?;
+
+    let bidden = village.start_home("SECTIONSTORE_NODE_MAP_PORT=true")?;
+    wait_until("the request", || bidden.machine.has_asked_for_a_port())?;
+    for home in village.homes.iter().chain([&office]) {
+        assert!(!home.machine.has_asked_for_a_port()?);
+    }
+    Ok(())
+}

@@ -209,7 +209,7 @@ impl Load {
             "curl -sSf -H 'Authorization: Bearer t' --data-binary @new 127.0.0.1:8080/upload";
         let answer: Value = serde_json::from_str(&self.gateway.machine.run(line)?)?;
         let link = answer["address"].as_str().unwrap().to_owned();
-        self.saved.lock().unwrap().push((link.clone(), content.clone()));
+        self.saved.lock().unwrap().push((link.clone(), *content));
         Ok(link)
     }
 

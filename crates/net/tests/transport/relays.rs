@@ -110,3 +110,21 @@ async fn a_relay_refuses_other_networks_and_more_guests_than_it_allows() {
         until(|| watched.stats().guests < 2).await;
     }
 }
+
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn under_load_a_relayed_stranger_gets_in_once_the_relay_has_named_its_source() {
+    let limits = Limits { guests_per_source: 1000, ..Limits::default() };
+    let relays = named(None, &[relay(limits).await.0]);
+    // Those at a node's own address would not be counted.
+    let listen = ([127, 0, 0, 2], 0).into();
+    let node = Party::new(Config { listen, relays: vec![relays.clone()], ..config(0) }).await;
+    until(|| node.transport.relay().is_some()).await;
+    let reach = Arc::new(Reach { sockets: vec![], relay: node.transport.relay() });
+    let peer = Peer { reach, ..node.serve() };
+    // The door takes 128 in ten seconds without proof.
+    for number in 1..=140 {
+        party(number, &relays).await.ping(&peer).await;
+    }
+}
