@@ -3,6 +3,9 @@
 //! A frame is a [`Header`], the encoded message, and the chunk bytes that were taken out of the
 //! message. Those are sent from the buffer that they are in, and received into the one that
 //! they stay in. The stream ends with the frame.
+//!
+//! A call that has a [lane](crate::lane) names it before its header. The chunk bytes of both of its
+//! frames then go over the lane, in place of the stream.
 
 use bytes::Bytes;
 use sectionstore_protocol::wire::{
@@ -17,6 +20,9 @@ use crate::fault::Fault;
 /// Frames up to this long are probes, votes and questions. They overtake chunks of their own
 /// priority, and are bounded by their number and not by their bytes.
 pub const SMALL_BYTES: usize = 1024;
+
+/// In the place of a header's priority, it says that the other eight bytes are a lane's name.
+pub const LANE_MARK: u8 = 0xff;
 
 /// What travels in a frame.
 pub trait Message: Serialize + DeserializeOwned {

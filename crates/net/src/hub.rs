@@ -5,7 +5,7 @@
 //! however many, can only crowd out strangers; and among those, the greediest source goes first.
 
 use std::collections::{BTreeSet, HashMap};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use crate::dialler::Dialler;
 use crate::door::most_expendable;
 use crate::fault::Fault;
 use crate::inbound::{self, Delivery};
+use crate::lane::{self, Offered};
 use crate::link::{Line, Link};
 use crate::lookout::{self, Lookout};
 use crate::pacer::Pacer;
@@ -75,6 +76,7 @@ pub struct Hub {
     pub key: PublicKey,
     pub max_message_bytes: usize,
     pub dialler: Dialler,
+    pub lanes: Offered,
     pub upload: Pacer,
     pub download: Pacer,
     pub stop: CancellationToken,
@@ -106,6 +108,7 @@ impl Hub {
             key: config.key.public(),
             max_message_bytes,
             dialler: Dialler::new(config.role),
+            lanes: Offered::default(),
             upload: Pacer::new(config.upload),
             download: Pacer::new(config.download),
             stop: CancellationToken::new(),
@@ -122,12 +125,19 @@ impl Hub {
         });
         hub.spawn(handshake::listen(hub.clone()));
         hub.spawn(lookout::watch(hub.clone()));
+        if hub.config.role == Role::Node && hub.has_lanes() {
+            lane::offer(&hub, SocketAddr::new(hub.config.listen.ip(), hub.socket.port));
+        }
         (hub, Queues { members: members.1, strangers: strangers.1 })
     }
 
     /// Runs `task` until it or the transport ends.
     pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn has_lanes(&self) -> bool {
+        self.config.upload.or(self.config.download).is_none()
     }
 
     pub fn link(&self, key: PublicKey) -> Arc<Link> {

@@ -17,6 +17,7 @@ use crate::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
 use crate::hub::{Crowd, Hub, lock};
+use crate::lane::Lane;
 use crate::link::{InUse, Line, Link};
 use crate::room::Claim;
 use crate::stream::{Receiver, Sender};
@@ -114,7 +115,7 @@ impl Caller {
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
-            let (note, room) = self.receive(&mut from, header).await?;
+            let (note, room) = self.receive(&mut from, header, None).await?;
             self.deliver(room, |room| (Delivery::Note(self.link.key, note, room), ())).await
         };
         if let Err(fault) =
@@ -127,10 +128,15 @@ impl Caller {
     async fn call(self, mut to: Sender, mut from: Receiver, _task: Claim) {
         let ended = to.ended();
         let answered = async {
-            let frame = self.request(&mut from).await?;
+            let (header, lane) =
+                from.call_header(self.hub.max_message_bytes, &self.hub.lanes).await?;
+            let frame = self.request(&mut from, header, lane.as_ref()).await?;
             let _room = self.claim_bytes(frame.header)?;
             let sent = async {
-                to.send(&frame, &self.hub.upload).await?;
+                to.send(&frame, lane.as_ref(), &self.hub.upload).await?;
+                if lane.is_some() {
+                    lock(&self.hub.counted).add_lane_call(frame.header, header);
+                }
                 // QUIC holds the bytes until the caller has them.
                 to.ended().await
             };
@@ -148,9 +154,13 @@ impl Caller {
     }
 
     /// Reads a request, and gives the machine's reply.
-    async fn request(&self, from: &mut Receiver) -> Result<Frame, Fault> {
-        let header = from.header(self.hub.max_message_bytes).await?;
-        let (call, room) = self.receive::<Call>(from, header).await?;
+    async fn request(
+        &self,
+        from: &mut Receiver,
+        header: Header,
+        lane: Option<&Lane>,
+    ) -> Result<Frame, Fault> {
+        let (call, room) = self.receive::<Call>(from, header, lane).await?;
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
         }
@@ -176,12 +186,13 @@ impl Caller {
         &self,
         from: &mut Receiver,
         header: Header,
+        lane: Option<&Lane>,
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.hub.widen(&self.line.0)?;
         }
-        Ok((from.message(header, &self.hub.download).await?, room))
+        Ok((from.message(header, lane, &self.hub.download).await?, room))
     }
 
     /// Queues what `wrap` makes for the machine. Only one message of a source waits for the queue

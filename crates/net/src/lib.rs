@@ -8,6 +8,7 @@
 //!   versions fail the handshake.
 //! - A call is one bidirectional stream and a note one unidirectional stream. Two parties share
 //!   one connection, whoever dialled it.
+//! - Within one machine or local network, chunk bytes go over TCP.
 //! - A message whose connection turns out to be dead is sent again on a new one, so it may
 //!   arrive twice.
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
@@ -27,6 +28,7 @@ mod frame;
 mod handshake;
 mod hub;
 mod inbound;
+mod lane;
 mod link;
 mod lookout;
 mod outbound;

@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
 use crate::fault::Fault;
 use crate::hub::{Hub, lock};
+use crate::lane::{self, Pool};
 use crate::{handshake, relays};
 
 /// Two connections made within this time are taken to have crossed.
@@ -54,6 +55,7 @@ pub struct Line {
     pub origin: Origin,
     /// Shared by all lines of its source.
     pub turn: Arc<Turn>,
+    pub lanes: Arc<Pool>,
     /// Its endpoint's.
     retired: CancellationToken,
     wide: AtomicBool,
@@ -98,6 +100,7 @@ impl Line {
             relay,
             origin,
             turn,
+            lanes: Pool::new(),
             retired,
             wide,
             failed_calls: 0.into(),
@@ -111,6 +114,12 @@ impl Line {
         if !self.wide.swap(true, Relaxed) {
             self.connection.set_receive_window(NODE_WINDOW.into());
         }
+    }
+
+    /// Where its lanes go, if it is to have any.
+    pub fn near(&self) -> Option<SocketAddr> {
+        let rtt = self.connection.rtt(PathId::ZERO)?;
+        self.remote.filter(|remote| lane::is_near(*remote, rtt))
     }
 
     pub fn count_failed_call(&self) {

@@ -1,22 +1,24 @@
 //! Our own calls and notes. Dropping one of these futures stops its transfer at both ends.
 
 use std::future::pending;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::Connection;
-use sectionstore_protocol::Peer;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
-use sectionstore_protocol::wire::{Call, Note, Priority, Refusal, Reply, Response};
+use sectionstore_protocol::wire::{Call, Note, Priority, Refusal, Reply, Request, Response};
+use sectionstore_protocol::{Peer, custody};
 use tokio::time::timeout;
 use tracing::debug;
 
 use crate::endpoint::NODE_STREAM_WINDOW;
 use crate::fault::Fault;
-use crate::frame::{Frame, SMALL_BYTES};
+use crate::frame::{Frame, Message, SMALL_BYTES};
 use crate::hub::{Hub, lock};
 use crate::inbound::Delivery;
-use crate::link::Link;
+use crate::lane::Lane;
+use crate::link::{Line, Link};
 use crate::stream::{Receiver, Sender};
 
 /// By then a note is out of date, and its sender has repeated it if it mattered.
@@ -34,7 +36,7 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
             hub.deliver_own(request).await?;
             answer.await.map_err(|_| Fault::Abandoned)
         } else {
-            call_peer(&hub, &to, Frame::new(call.request.priority(), call)).await
+            call_peer(&hub, &to, call).await
         }
     };
     match timeout(limit, replied).await.unwrap_or(Err(Fault::Slow)) {
@@ -47,7 +49,9 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
     }
 }
 
-async fn call_peer(hub: &Arc<Hub>, to: &Peer, frame: Frame) -> Result<Reply, Fault> {
+async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault> {
+    let bulk = hub.has_lanes() && moves_chunk(&call.request);
+    let frame = &Frame::new(call.request.priority(), call);
     let (link, priority, len) = (hub.link(to.key), frame.header.priority, frame.header.len());
     let mut turns = Vec::new();
     if priority != Priority::Agreement {
@@ -56,18 +60,64 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, frame: Frame) -> Result<Reply, Fau
         }
         turns.push(link.streams.acquire().await);
     }
-    let frame = &frame;
-    exchange(hub, &link, to, |connection| async move {
-        let (to, from) = connection.open_bi().await.map_err(|_| Fault::Lost)?;
-        let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
-        to.send(frame, &hub.upload).await?;
-        let header = from.header(hub.max_message_bytes).await?;
-        if header.priority != priority {
-            return Err(Fault::Malformed);
+    exchange(hub, &link, to, |line| async move {
+        match bulk.then(|| line.near()).flatten() {
+            Some(node) => converse_near(hub, &line, node, frame).await,
+            None => converse(hub, &line.connection, None, frame).await,
         }
-        from.message(header, &hub.download).await
     })
     .await
+}
+
+fn moves_chunk(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Read { .. }
+            | Request::Write { chunk: Some(_), .. }
+            | Request::Custody(custody::Request::Fetch { .. })
+    )
+}
+
+/// Uses a lane, if one is free and works.
+async fn converse_near(
+    hub: &Hub,
+    line: &Line,
+    node: SocketAddr,
+    frame: &Frame,
+) -> Result<Reply, Fault> {
+    if let Some(dialled) = line.lanes.take() {
+        match converse(hub, &line.connection, Some(&dialled.lane), frame).await {
+            Err(Fault::Lost | Fault::Abandoned) => line.lanes.fail(),
+            outcome => return outcome.inspect(|_| line.lanes.give_back(dialled)),
+        }
+    }
+    let mut reply = converse(hub, &line.connection, None, frame).await?;
+    let received = reply.payload().map_or(0, |bytes| bytes.len());
+    line.lanes.missed(hub, node, frame.header.payload_len + received);
+    Ok(reply)
+}
+
+async fn converse(
+    hub: &Hub,
+    connection: &Connection,
+    lane: Option<&Lane>,
+    frame: &Frame,
+) -> Result<Reply, Fault> {
+    let (to, from) = connection.open_bi().await.map_err(|_| Fault::Lost)?;
+    let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
+    if let Some(lane) = lane {
+        to.name(lane).await?;
+    }
+    to.send(frame, lane, &hub.upload).await?;
+    let header = from.header(hub.max_message_bytes).await?;
+    if header.priority != frame.header.priority {
+        return Err(Fault::Malformed);
+    }
+    let reply = from.message(header, lane, &hub.download).await?;
+    if lane.is_some() {
+        lock(&hub.counted).add_lane_call(frame.header, header);
+    }
+    Ok(reply)
 }
 
 /// Sends a note in the background, or drops it if too many wait for that peer.
@@ -92,9 +142,9 @@ async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) ->
         return hub.deliver_own(Delivery::Note(hub.key, note, None)).await;
     }
     let frame = &Frame::new(Priority::Agreement, note);
-    exchange(hub, link, to, |connection| async move {
-        let mut to = Sender::new(connection.open_uni().await.map_err(|_| Fault::Lost)?);
-        to.send(frame, &hub.upload).await?;
+    exchange(hub, link, to, |line| async move {
+        let mut to = Sender::new(line.connection.open_uni().await.map_err(|_| Fault::Lost)?);
+        to.send(frame, None, &hub.upload).await?;
         to.ended().await
     })
     .await
@@ -105,7 +155,7 @@ async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
     hub: &Arc<Hub>,
     link: &Arc<Link>,
     to: &Peer,
-    attempt: impl Fn(Connection) -> F,
+    attempt: impl Fn(Arc<Line>) -> F,
 ) -> Result<T, Fault> {
     for _ in 0..CONNECTIONS_TRIED {
         let line = link.line(hub, &to.reach).await?;
@@ -115,7 +165,7 @@ async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
             pending().await
         };
         let outcome = tokio::select! {
-            outcome = attempt(line.0.connection.clone()) => outcome,
+            outcome = attempt(line.0.clone()) => outcome,
             never = watched => never,
             () = line.0.retire() => Err(Fault::Lost),
         };

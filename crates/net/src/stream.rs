@@ -6,7 +6,8 @@ use iroh::endpoint::{RecvStream, SendStream, VarInt};
 use tokio::time::{Instant, timeout};
 
 use crate::fault::{ABANDONED, Fault};
-use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
+use crate::frame::{self, Frame, Header, LANE_MARK, Message, SMALL_BYTES};
+use crate::lane::{Lane, Offered};
 use crate::pacer::Pacer;
 
 /// How long a peer may still keep one frame waiting. Time spent under our own limits is not
@@ -40,16 +41,34 @@ impl Sender {
         Self(stream)
     }
 
-    /// Hands the whole frame to QUIC, as fast as `pacer` allows.
-    pub async fn send(&mut self, frame: &Frame, pacer: &Pacer) -> Result<(), Fault> {
+    /// Begins a call that has `lane`.
+    pub async fn name(&mut self, lane: &Lane) -> Result<(), Fault> {
+        Ok(self.0.write_all(&[&[LANE_MARK][..], &lane.name.to_le_bytes()].concat()).await?)
+    }
+
+    /// Hands over the whole frame, as fast as `pacer` allows.
+    pub async fn send(
+        &mut self,
+        frame: &Frame,
+        lane: Option<&Lane>,
+        pacer: &Pacer,
+    ) -> Result<(), Fault> {
         let Header { priority, .. } = frame.header;
         let rank = -2 * priority as i32 + i32::from(frame.header.len() <= SMALL_BYTES);
         self.0.set_priority(rank).map_err(|_| Fault::Abandoned)?;
         let mut transfer = pacer.transfer(priority, Header::BYTES + frame.header.len());
-        for mut part in frame.parts.clone() {
+        for (mut part, lane) in frame.parts.clone().into_iter().zip([None, lane]) {
             while !part.is_empty() {
                 let piece = part.split_to(transfer.piece(part.len()).await);
-                self.0.write_chunk(piece).await?;
+                match lane {
+                    None => self.0.write_chunk(piece).await?,
+                    // A peer that refuses the frame says so on the stream, and leaves the lane.
+                    Some(lane) => tokio::select! {
+                        biased;
+                        sent = lane.send(&piece) => sent?,
+                        ended = self.ended() => ended.and(Err(Fault::Lost))?,
+                    },
+                }
             }
         }
         self.0.finish().map_err(|_| Fault::Abandoned)
@@ -93,23 +112,42 @@ impl Receiver {
 
     /// Reads the header of a frame that may be `max_bytes` long.
     pub async fn header(&mut self, max_bytes: usize) -> Result<Header, Fault> {
-        let mut bytes = Vec::with_capacity(Header::BYTES);
-        self.append(&mut bytes, Header::BYTES).await?;
-        Header::decode(&bytes, max_bytes)
+        Header::decode(&self.header_bytes().await?, max_bytes)
+    }
+
+    /// The same for a call, which may first name one of `lanes`.
+    pub async fn call_header(
+        &mut self,
+        max_bytes: usize,
+        lanes: &Offered,
+    ) -> Result<(Header, Option<Lane>), Fault> {
+        match self.header_bytes().await? {
+            [LANE_MARK, name @ ..] => {
+                let lane = lanes.get(u64::from_le_bytes(name))?;
+                Ok((self.header(max_bytes).await?, Some(lane)))
+            }
+            bytes => Ok((Header::decode(&bytes, max_bytes)?, None)),
+        }
     }
 
     /// Reads the rest of the stream, as fast as `pacer` allows.
-    pub async fn message<M: Message>(&mut self, header: Header, pacer: &Pacer) -> Result<M, Fault> {
+    pub async fn message<M: Message>(
+        &mut self,
+        header: Header,
+        lane: Option<&Lane>,
+        pacer: &Pacer,
+    ) -> Result<M, Fault> {
         let mut transfer = pacer.transfer(header.priority, header.len());
         let mut parts = [Vec::new(), Vec::new()];
-        for (part, len) in parts.iter_mut().zip([header.message_len, header.payload_len]) {
+        let sources = [(header.message_len, None), (header.payload_len, lane)];
+        for (part, (len, lane)) in parts.iter_mut().zip(sources) {
             part.reserve_exact(len);
             while part.len() < len {
                 let piece = transfer.piece(len - part.len()).await;
-                self.append(part, piece).await?;
+                self.append(part, piece, lane).await?;
             }
         }
-        if self.read(&mut Vec::new(), 1).await? != 0 {
+        if self.read(&mut Vec::new(), 1, None).await? != 0 {
             return Err(Fault::Malformed);
         }
         frame::assemble(parts)
@@ -121,9 +159,20 @@ impl Receiver {
         self.stream.stop(code).ok();
     }
 
-    async fn append(&mut self, buffer: &mut Vec<u8>, mut count: usize) -> Result<(), Fault> {
+    async fn header_bytes(&mut self) -> Result<[u8; Header::BYTES], Fault> {
+        let mut bytes = Vec::with_capacity(Header::BYTES);
+        self.append(&mut bytes, Header::BYTES, None).await?;
+        Ok(bytes.as_chunks().0[0])
+    }
+
+    async fn append(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        mut count: usize,
+        lane: Option<&Lane>,
+    ) -> Result<(), Fault> {
         while count > 0 {
-            match self.read(buffer, count).await? {
+            match self.read(buffer, count, lane).await? {
                 0 => return Err(Fault::Malformed),
                 read => count -= read,
             }
@@ -132,17 +181,35 @@ impl Receiver {
     }
 
     /// Appends what has arrived, up to `max` bytes. Gives 0 at the end of the stream.
-    async fn read(&mut self, buffer: &mut Vec<u8>, max: usize) -> Result<usize, Fault> {
-        let next = self.stream.read_chunk(max);
-        let bytes = match &mut self.patience {
-            Some(patience) => {
-                let bytes = patience.wait(next).await??.unwrap_or_default();
-                patience.earn(bytes.len());
-                bytes
+    async fn read(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        max: usize,
+        lane: Option<&Lane>,
+    ) -> Result<usize, Fault> {
+        let next = async {
+            if let Some(lane) = lane {
+                return tokio::select! {
+                    biased;
+                    read = lane.receive(buffer, max) => read,
+                    Some(fault) = broken(&mut self.stream) => Err(fault),
+                };
             }
-            None => next.await?.unwrap_or_default(),
+            let bytes = self.stream.read_chunk(max).await?.unwrap_or_default();
+            buffer.extend_from_slice(&bytes);
+            Ok(bytes.len())
         };
-        buffer.extend_from_slice(&bytes);
-        Ok(bytes.len())
+        match &mut self.patience {
+            Some(patience) => patience.wait(next).await?.inspect(|read| patience.earn(*read)),
+            None => next.await,
+        }
+    }
+}
+
+/// Ends with none when `stream` does, as it should. noq's `received_reset` would leak its waker.
+async fn broken(stream: &mut RecvStream) -> Option<Fault> {
+    match stream.read_chunk(1).await {
+        Ok(surplus) => surplus.map(|_| Fault::Malformed),
+        Err(error) => Some(error.into()),
     }
 }

@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use sectionstore_net::{Config, Incoming};
+use sectionstore_net::Incoming;
 use sectionstore_protocol::io::{CallError, NetOp};
 use sectionstore_protocol::wire::{Request, Response};
 
@@ -23,8 +23,7 @@ async fn a_request_arrives_whole_with_its_origin() {
 #[tokio::test]
 async fn a_client_with_more_calls_than_streams_gets_every_reply() {
     let node = Party::node(1).await.serve();
-    let Config { network, key, .. } = config(0);
-    let mut client = Party::new(Config::client(network, key, std::slice::from_ref(&node))).await;
+    let mut client = Party::client(&node).await;
     assert!(client.transport.sockets().iter().all(|socket| socket.ip().is_loopback()));
     for _ in 0..500 {
         client.begin(&node, read(20_000));

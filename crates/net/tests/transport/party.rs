@@ -67,6 +67,11 @@ impl Party {
         Self::new(config(number)).await
     }
 
+    pub async fn client(of: &Peer) -> Self {
+        let Config { network, key, .. } = config(0);
+        Self::new(Config::client(network, key, std::slice::from_ref(of))).await
+    }
+
     pub async fn new(config: Config) -> Self {
         let key = config.key.public();
         let transport = Transport::bind(config).await.unwrap();
