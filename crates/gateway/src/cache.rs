@@ -4,8 +4,8 @@
 //! A full cache takes a new chunk only on probation, so a crawler that reads everything once does
 //! not push out what is popular. Errors are never cached.
 //!
-//! A fetch belongs to none of its readers. Any of them drives it, so one that stalls or leaves
-//! holds up nobody, and it is cancelled when the last has left.
+//! A fetch is a task that belongs to none of its readers, so one that stalls or leaves holds up
+//! nobody. It is cancelled when the last has left.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -17,7 +17,9 @@ use futures_util::future::{BoxFuture, Shared};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use sectionstore_client::{Error, Source};
 use sectionstore_protocol::Address;
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::budget::Budget;
 use crate::metrics::Metrics;
 
 /// What an entry takes beside its bytes: the key, the tables and the rest of its message.
@@ -44,11 +46,17 @@ pub(crate) struct Cache {
     kept: Arc<Kept>,
     /// Each with the number of its readers.
     fetches: Mutex<HashMap<Key, (Fetch, usize)>>,
+    budget: Arc<Budget>,
     metrics: Arc<Metrics>,
 }
 
 impl Cache {
-    pub fn new(source: Arc<dyn Source>, mib: usize, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        source: Arc<dyn Source>,
+        mib: usize,
+        budget: Arc<Budget>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         let capacity = (mib as u64).saturating_mul(1 << 20);
         let options = OptionsBuilder::new()
             .weight_capacity(capacity)
@@ -59,7 +67,7 @@ impl Cache {
             .expect("both capacities are set");
         let hasher = DefaultHashBuilder::default();
         let kept = Arc::new(Kept::with_options(options, ByLength, hasher, Default::default()));
-        Self { source, kept, fetches: Mutex::default(), metrics }
+        Self { source, kept, fetches: Mutex::default(), budget, metrics }
     }
 
     fn get(&self, key @ (address, range): &Key) -> Option<Bytes> {
@@ -67,26 +75,32 @@ impl Cache {
             let range = range.as_ref()?;
             let whole = self.kept.get(&(*address, None))?;
             let within = |at: u32| whole.len().min(at as usize);
-            Some(whole.slice(within(range.start)..within(range.end)))
+            // A slice would let a slow reader of a few bytes hold all of an evicted chunk.
+            Some(Bytes::copy_from_slice(&whole[within(range.start)..within(range.end)]))
         })
     }
 
     fn fetch(&self, key: Key, len: u32) -> Fetch {
-        let (source, kept, metrics) =
-            (self.source.clone(), self.kept.clone(), self.metrics.clone());
+        let (source, kept, budget, metrics) =
+            (self.source.clone(), self.kept.clone(), self.budget.clone(), self.metrics.clone());
         let fetch = async move {
             // Another fetch may have ended since the reader looked.
             if let Some(bytes) = kept.peek(&key) {
                 return Ok(bytes);
             }
-            metrics.misses.inc();
-            let bytes = source.read(key.0, key.1.clone(), len).await?;
+            let read = async {
+                metrics.misses.inc();
+                source.read(key.0, key.1.clone(), len).await
+            };
+            let bytes = budget.in_turn(len, read).await?;
             metrics.fetched_bytes.inc_by(bytes.len() as u64);
             kept.insert(key, bytes.clone());
             metrics.cache_bytes.set(kept.weight() as i64);
             Ok(bytes)
         };
-        fetch.boxed().shared()
+        let task = AbortOnDropHandle::new(tokio::spawn(fetch));
+        // It is only cut short while the runtime shuts down.
+        task.map(|ended| ended.unwrap_or(Err(Error::Closed))).boxed().shared()
     }
 
     /// The fetch that is under way for `key`, or a new one.

@@ -14,7 +14,7 @@ use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Source};
 use sectionstore_protocol::Hash;
 use tokio::time::timeout;
@@ -53,8 +53,14 @@ pub(crate) async fn get(
     Path(path): Path<String>,
     request: Parts,
 ) -> Result<Response, Problem> {
-    let answer = timeout(HEADERS_WITHIN, content.answer(&path, &request)).await;
-    answer.unwrap_or(Err(Problem::Late)).inspect_err(|problem| {
+    let answer = content.answer(&path, &request);
+    let answer = if content.budget.is_overloaded() {
+        // What is in the cache costs the network nothing, and is still served.
+        answer.now_or_never().unwrap_or(Err(Problem::Busy))
+    } else {
+        timeout(HEADERS_WITHIN, answer).await.unwrap_or(Err(Problem::Late))
+    };
+    answer.inspect_err(|problem| {
         if problem.status().is_server_error() {
             content.metrics.observe_read(None);
         }

@@ -5,7 +5,8 @@
 //!
 //! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
 //! connection. A request reserves its buffers before it fetches anything, and is refused with 503
-//! if there are none, so that those already under way can finish.
+//! if there are none, so that those already under way can finish. So is one that would have to
+//! queue for the network when that queue is too long.
 
 mod budget;
 mod cache;
@@ -102,21 +103,24 @@ pub async fn serve(
     };
     let router = routes::router(Arc::new(client.clone()), uploader, &config, shared.clone());
     tokio::select! {
-        never = connections::accept(listener, router, shared.budget) => Ok(never),
+        never = connections::accept(listener, router, shared.budget.clone()) => Ok(never),
         never = config.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
-        closed = keep_map_warm(&client) => closed,
+        closed = keep_map_warm(&client, &shared.budget) => closed,
         closed = shared.monitor.run(&shared.metrics) => closed,
     }
 }
 
 /// Fetches every section, at once and then from time to time, so that readers need not wait for it.
-async fn keep_map_warm(client: &Client) -> Result<Infallible, Error> {
+async fn keep_map_warm(client: &Client, budget: &Budget) -> Result<Infallible, Error> {
     loop {
         match client.sections().await {
             Ok(_) => {}
             Err(Error::Closed) => return Err(Error::Closed),
             Err(problem) => warn!("cannot refresh the whole map: {problem}"),
         }
+        let map = client.map().await?;
+        let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
+        budget.set_nodes(sections.map(|section| section.members.len()).sum());
         tokio::time::sleep(REFRESH_EVERY).await;
     }
 }

@@ -39,7 +39,7 @@ pub(crate) fn router(
     config: &Config,
     Shared { monitor, budget, metrics }: Shared,
 ) -> Router {
-    let cache = Arc::new(Cache::new(source, config.cache_mib, metrics.clone()));
+    let cache = Arc::new(Cache::new(source, config.cache_mib, budget.clone(), metrics.clone()));
     let (deny, collection) = (config.deny.clone(), config.collection.clone());
     let content =
         Arc::new(Content::new(cache.clone(), deny.clone(), budget.clone(), metrics.clone()));

@@ -1,5 +1,6 @@
 //! The routes, over chunks in memory.
 
+mod capacity;
 mod deny;
 mod pages;
 

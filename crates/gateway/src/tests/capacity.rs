@@ -1,0 +1,64 @@
+//! More readers than the network or the memory can take.
+
+use futures_util::StreamExt;
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn past_its_capacity_it_refuses_at_once_serves_what_it_can_and_recovers() {
+    // 1,024 fetches at a time of 250 ms each make 4,096 a second. Twice as many come, for 6 s.
+    const CAPACITY: usize = 4096;
+    let site = Arc::new(Site::new(64, 1024).await);
+    let mut paths = Vec::new();
+    for number in 0..12 * CAPACITY + 2 {
+        paths.push(site.save(&number.to_le_bytes()).await);
+    }
+    let (popular, last) = (paths.pop().unwrap(), paths.pop().unwrap());
+    let ask = |path: &String| {
+        let (site, path, asked) = (site.clone(), path.clone(), tokio::time::Instant::now());
+        tokio::spawn(async move { (site.get(&path, &[]).await.status().as_u16(), asked.elapsed()) })
+    };
+    ask(&popular).await.unwrap();
+    site.memory.state().delay = Duration::from_millis(250);
+    let mut crowd = Vec::new();
+    for wave in paths.chunks(CAPACITY / 8) {
+        crowd.extend(wave.iter().map(ask));
+        assert_eq!(ask(&popular).await.unwrap(), (200, Duration::ZERO));
+        tokio::time::sleep(Duration::from_secs(1) / 16).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(ask(&last).await.unwrap().0, 200);
+
+    let answers = join_all(crowd).await.into_iter().map(Result::unwrap);
+    let (served, refused): (Vec<_>, Vec<_>) = answers.partition(|(status, _)| *status == 200);
+    assert!(served.len() >= 5 * CAPACITY && refused.len() >= 4 * CAPACITY, "{}", served.len());
+    assert!(served.iter().all(|(_, took)| *took < Duration::from_secs(2)));
+    assert!(refused.iter().all(|answer| *answer == (503, Duration::ZERO)));
+    assert_eq!(site.memory.state().reads, served.len() + 2, "a refusal costs no fetch");
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_that_never_come_do_not_keep_their_turns() {
+    let site = Site::new(0, 1024).await;
+    let (large, small) = (site.save(&random(5 * MIB)).await, site.save(b"record").await);
+    site.memory.state().delay = Duration::from_secs(3600);
+    let ranges = Vec::from_iter((0..1100).map(|at| format!("bytes=0-{}", 1024 + at)));
+    let stuck = join_all(ranges.iter().map(async |r| site.get(&large, &[("range", r)]).await));
+    let later = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        site.memory.state().delay = Duration::ZERO;
+        site.get(&small, &[]).await.status()
+    };
+    assert_eq!(tokio::join!(stuck, later).1, 200);
+}
+
+#[tokio::test]
+async fn a_short_range_does_not_keep_its_whole_chunk_in_memory() {
+    let site = Site::new(1, 64).await;
+    let path = site.save(&random(CHUNK)).await;
+    body(site.get(&path, &[]).await).await;
+    let range = site.get(&path, &[("range", "bytes=0-2000")]).await;
+    let piece = range.into_body().into_data_stream().next().await.unwrap().unwrap();
+    let state = site.memory.state();
+    assert!(state.chunks.values().all(|chunk| !chunk.as_ptr_range().contains(&piece.as_ptr())));
+}
