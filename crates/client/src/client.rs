@@ -21,6 +21,7 @@ use sectionstore_protocol::{Address, Grant, Network, Peer, Prefix, PublicKey, Ti
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{Command, Driver, Work, answer};
+use crate::endpoints::Endpoints;
 use crate::error::blocking;
 use crate::map_file::MapFile;
 use crate::{Error, Publisher, Reader, Sink, Source, Stats};
@@ -39,7 +40,7 @@ pub struct Survey {
     pub unreached: BTreeMap<Prefix, Error>,
 }
 
-/// A connection to a network. Clones share one socket and one verified map.
+/// A connection to a network. Clones share their sockets and one verified map.
 #[derive(Clone)]
 pub struct Client {
     network: Network,
@@ -59,10 +60,14 @@ impl Client {
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
         let mut config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
         config.relays.extend(ticket.relays.clone());
-        let transport = Transport::bind(config).await.map_err(cannot_start)?;
+        let mut endpoints = Endpoints(vec![Transport::bind(config).await.map_err(cannot_start)?]);
+        for _ in 1..Endpoints::wanted() {
+            let sibling = endpoints.0[0].sibling(entropy()?.into()).await;
+            endpoints.0.push(sibling.map_err(cannot_start)?);
+        }
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let (commands, queue) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(machine, transport, map_file).run(queue));
+        tokio::spawn(Driver::new(machine, endpoints, map_file).run(queue));
         Ok(Self { network, commands })
     }
 
@@ -182,7 +187,7 @@ impl Client {
         let count = adults.len().min(TICKET_PEERS);
         let peers = (0..count).map(|i| adults[i * adults.len() / count].clone()).collect();
         let (done, relays) = oneshot::channel();
-        self.send(|driver| answer(done, driver.transport.relays()))?;
+        self.send(|driver| answer(done, driver.endpoints.0[0].relays()))?;
         let relays = relays.await.map_err(|_| Error::Closed)?;
         Ok(Ticket {
             genesis: self.network.genesis().clone(),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use sectionstore_net::{Incoming, Transport};
+use sectionstore_net::Incoming;
 use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response};
@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::endpoints::Endpoints;
 use crate::map_file::MapFile;
 
 /// A client that is killed must verify again what it learnt in this time, and no more.
@@ -32,7 +33,7 @@ pub(crate) enum Work {
 
 pub(crate) struct Driver {
     pub machine: Machine,
-    pub transport: Transport,
+    pub endpoints: Endpoints,
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
     calls: HashMap<CallId, oneshot::Sender<CallResult>>,
@@ -46,10 +47,10 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// `machine` must have been made at time zero.
-    pub fn new(machine: Machine, transport: Transport, map_file: Option<MapFile>) -> Self {
+    pub fn new(machine: Machine, endpoints: Endpoints, map_file: Option<MapFile>) -> Self {
         Self {
             machine,
-            transport,
+            endpoints,
             epoch: Instant::now(),
             ops: HashMap::new(),
             calls: HashMap::new(),
@@ -72,7 +73,7 @@ impl Driver {
                     Some(command) => command(&mut self),
                     None => self.close(),
                 },
-                incoming = self.transport.next() => self.receive(incoming),
+                incoming = self.endpoints.next() => self.receive(incoming),
                 () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
                     self.machine.handle_timeout(self.now());
                     if next_save <= Instant::now() {
@@ -92,14 +93,14 @@ impl Driver {
         self.flush();
         let deadline = Instant::now() + LINGER;
         while self.machine.has_stragglers()
-            && let Ok(incoming) = timeout_at(deadline, self.transport.next()).await
+            && let Ok(incoming) = timeout_at(deadline, self.endpoints.next()).await
         {
             self.receive(incoming);
             self.flush();
         }
         self.saving.join_next().await;
         self.save();
-        tokio::join!(self.saving.join_next(), self.transport.close());
+        tokio::join!(self.saving.join_next(), self.endpoints.close());
     }
 
     pub fn close(&mut self) {
@@ -128,7 +129,7 @@ impl Driver {
     ) -> Work {
         self.last_call -= 1;
         let id = CallId(self.last_call);
-        self.transport.execute(NetOp::Call { id, to: self.machine.book().peer(to), call, timeout });
+        self.endpoints.execute(NetOp::Call { id, to: self.machine.book().peer(to), call, timeout });
         self.calls.insert(id, done);
         Work::Call(id)
     }
@@ -137,7 +138,7 @@ impl Driver {
         match work {
             Work::Op(id) if self.ops.remove(&id).is_some() => self.machine.cancel(id),
             Work::Call(id) if self.calls.remove(&id).is_some() => {
-                self.transport.execute(NetOp::Cancel(id));
+                self.endpoints.execute(NetOp::Cancel(id));
             }
             _ => {}
         }
@@ -152,7 +153,7 @@ impl Driver {
             Incoming::Request(id, ..) => {
                 let response = Response::Refused(Refusal::NotResponsible);
                 let reply = Reply { mark: Default::default(), response };
-                self.transport.execute(NetOp::Reply { id, reply });
+                self.endpoints.execute(NetOp::Reply { id, reply });
             }
             // Notes are for members.
             Incoming::Note(..) => {}
@@ -161,7 +162,7 @@ impl Driver {
 
     fn flush(&mut self) {
         while let Some(op) = self.machine.poll_net() {
-            self.transport.execute(op);
+            self.endpoints.execute(op);
         }
         while let Some((id, outcome)) = self.machine.poll_done() {
             if let Some(done) = self.ops.remove(&id) {

@@ -44,6 +44,7 @@
 pub mod audit;
 mod client;
 mod driver;
+mod endpoints;
 mod error;
 mod file;
 mod folder;

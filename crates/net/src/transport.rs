@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Origin, RequestId};
 use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::wire::{Call, Note};
+use sectionstore_protocol::{PublicKey, SecretKey};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tracing::debug;
@@ -46,6 +46,17 @@ impl Transport {
     /// Binds the socket.
     pub async fn bind(config: Config) -> Result<Self, BindError> {
         let relays = Known::new(&config);
+        Self::bind_knowing(config, relays).await
+    }
+
+    /// Another like it, under `key` and on any port. The two share what they learn of relays.
+    pub async fn sibling(&self, key: SecretKey) -> Result<Self, BindError> {
+        let listen = SocketAddr::new(self.hub.config.listen.ip(), 0);
+        let config = Config { key, listen, ..self.hub.config.clone() };
+        Self::bind_knowing(config, self.hub.relays.clone()).await
+    }
+
+    async fn bind_knowing(config: Config, relays: Known) -> Result<Self, BindError> {
         let endpoint = endpoint::bind(&config, &relays).await?;
         let (hub, queues) = Hub::new(config, endpoint, relays);
         Ok(Self {
