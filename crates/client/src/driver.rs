@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use sectionstore_net::Incoming;
-use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
+use sectionstore_protocol::client::{Client as Machine, OpId, Outcome, verify_ahead};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response};
 use sectionstore_protocol::{PublicKey, Time};
@@ -162,7 +162,12 @@ impl Driver {
 
     fn flush(&mut self) {
         while let Some(op) = self.machine.poll_net() {
-            self.endpoints.execute(op);
+            if let NetOp::Call { id, to, call, timeout } = op {
+                let then = verify_ahead(&call.request);
+                self.endpoints.towards(&to.key).call(id, to, call, timeout, then);
+            } else {
+                self.endpoints.execute(op);
+            }
         }
         while let Some((id, outcome)) = self.machine.poll_done() {
             if let Some(done) = self.ops.remove(&id) {

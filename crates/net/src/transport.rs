@@ -1,6 +1,7 @@
 //! What a driver holds.
 
 use std::collections::{BTreeSet, HashMap};
+use std::convert::identity;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -8,8 +9,8 @@ use std::time::Duration;
 
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Origin, RequestId};
 use sectionstore_protocol::relays::Relays;
-use sectionstore_protocol::wire::{Call, Note};
-use sectionstore_protocol::{PublicKey, SecretKey};
+use sectionstore_protocol::wire::{Call, Note, Reply, Response};
+use sectionstore_protocol::{Peer, PublicKey, SecretKey};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tracing::debug;
@@ -102,11 +103,7 @@ impl Transport {
     /// Starts `op`. It never waits.
     pub fn execute(&mut self, op: NetOp) {
         match op {
-            NetOp::Call { id, to, call, timeout } => {
-                lock(&self.hub.counted).calls += 1;
-                let called = outbound::call(self.hub.clone(), to, call, timeout);
-                self.calls.insert(id, self.running.spawn(async move { (id, called.await) }));
-            }
+            NetOp::Call { id, to, call, timeout } => self.call(id, to, call, timeout, identity),
             NetOp::Cancel(id) => {
                 if let Some(task) = self.calls.remove(&id) {
                     task.abort();
@@ -122,6 +119,21 @@ impl Transport {
                 outbound::notify(&self.hub, to, note);
             }
         }
+    }
+
+    /// Starts a [`NetOp::Call`] whose response passes through `then`, on the call's own task.
+    pub fn call(
+        &mut self,
+        id: CallId,
+        to: Peer,
+        call: Call,
+        timeout: Duration,
+        then: impl FnOnce(Response) -> Response + Send + 'static,
+    ) {
+        lock(&self.hub.counted).calls += 1;
+        let called = outbound::call(self.hub.clone(), to, call, timeout);
+        let finish = |Reply { mark, response }| Reply { mark, response: then(response) };
+        self.calls.insert(id, self.running.spawn(async move { (id, called.await.map(finish)) }));
     }
 
     /// Waits for the next thing. Dropping the future loses nothing.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{BadChunk, Chunk, Slice};
+use crate::client::Verified;
 use crate::crypto::Statement;
 use crate::history::{
     Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
@@ -158,6 +159,8 @@ pub enum Response {
     Custody(custody::Response),
     Refused(Refusal),
     Relays(Option<Relays>),
+    /// Never travels: a client's driver puts it in the place of a [`Self::Whole`] or [`Self::Slice`].
+    Verified(Box<Verified>),
 }
 
 /// Why a node will not do what was asked.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::op::Shared;
+use super::read::verify;
 use crate::history::Mark;
 use crate::io::{CallId, CallResult};
 use crate::map::walk::{CALL_TIMEOUT, Hop, Walk};
@@ -60,7 +61,7 @@ impl Bootstrap {
         self.answered |= result.is_ok();
         shared.stats.proof_bytes += result.as_ref().map_or(0, codec::encoded_len) as u64;
         match result.map(|reply| reply.response) {
-            Ok(Response::Whole(bytes)) if Address::of_chunk(&bytes) == chunk => {
+            Ok(response) if let Some(bytes) = verify(chunk, None, response.clone()) => {
                 self.bytes.extend_from_slice(&bytes);
                 self.fetched += 1;
                 self.stop(shared);

@@ -16,6 +16,7 @@ mod round;
 mod speeds;
 mod stragglers;
 mod stripes;
+mod verified;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,6 +29,7 @@ use op::{Input, Kind, Op, Shared};
 pub use outcome::{OpId, Outcome, ReadError, WriteError};
 pub use proof::{BadProof, Confirmed, Proof};
 use read::Read;
+pub use verified::{Verified, verify_ahead};
 use write::Write;
 
 use crate::chunk::Chunk;

@@ -332,6 +332,7 @@ pub(super) fn verify(
     match (response, range) {
         (Response::Whole(bytes), None) => Some(bytes).filter(|b| Address::of_chunk(b) == address),
         (Response::Slice(slice), Some(range)) => slice.verify(address, range).ok(),
+        (Response::Verified(verified), _) => verified.of(address, range),
         _ => None,
     }
 }
