@@ -1,0 +1,92 @@
+# Reaching nodes behind home routers
+
+A volunteer's router lets nothing in, and most volunteers will not forward a port. iroh can meet at a relay and punch a hole.
+It leaves open who the relays are, why to trust them, and what happens when one dies. It also hides where a relayed peer is.
+
+Times below are from `cargo test -p sectionstore --features system-tests --test system nat:: -- --nocapture`: nodes in network
+namespaces behind nftables NAT, without added delay or loss, on a machine that was overloaded by other work. A gateway in another
+such home saves a new 1.5 MB file and reads it back, up to twice a second. Nothing was tried on real routers.
+
+## Naming relays
+
+The steward signs a numbered list of sockets and keys. Not the genesis, as it must change; not the history, as 400 sections would
+each have to agree on it. Tickets carry it, and the transport swaps it on each new connection and floods a later one, so the
+state machines and the simulator know nothing of it. This broke the format of tickets and of nodes' folders.
+
+A certificate is trusted for its key alone, and not as a custom root: roots are fixed when the endpoint is bound, and their
+dates are checked against a volunteer's clock.
+
+The test that replaces every relay found two mistakes:
+
+- **A list of only new relays reached nobody.** Its ticket's nodes were all at the old ones, which the ticket no longer
+  allowed. Now a list also names those that it drops, for dialling only.
+- **A gateway never heard of it.** Clients took no calls, and its connections were warm, so it made no swap. When the last old
+  relay stopped it had nobody to ask. Now a client takes one call at a time on a network with relays.
+
+## Choosing a home
+
+First we let iroh choose by latency. With two relays equally near, four of six idle nodes changed their home within 100 s, one
+twice, and each change is told to the whole section. Now each key draws its own order, which also spreads the load evenly. The
+price, not measured: on a worldwide network a home may be far away. That matters only until a hole is punched.
+
+## A dead relay
+
+We guessed that dialling at all relays would be enough, and once it was: a file took 2.6 s. On the next run one took 31 s, and
+then the whole network stood still for more than 30 s, although every node was connected to a live relay.
+
+iroh 1.4 has one task that hands packets to each relay's queue of 64, and waits if that is full. A relay that refuses
+connections is not drained while iroh backs off. So it stops the traffic for all the others, and iroh keeps sending there, on
+backup paths and to every address that it remembers of a peer.
+
+We considered a transport of our own around iroh's relay client, which could keep connections through a relay's death. It needs an
+unstable interface, and loses iroh's discovery of the public address. It was not built. Instead a party pings the relays when
+anything is silent, and replaces its endpoint if one that it has used is dead while another answers. That closes its direct
+connections too. If iroh mends the queue, the replacement can go.
+
+| fault | slowest file, homes that can punch holes | homes that cannot |
+|---|---|---|
+| two of four elders get new public addresses | 3.2, 7.0 and 12.4 s; once under 2 s | 4.4 s or less |
+| the busier of two relays drops all packets | 3.3 s or less | 5.0, 5.3, 5.8 and 11.0 s |
+| the last old relay stops, after a new one was named | not run | 8.3, 8.4, 8.5 and 11.0 s |
+
+These are four runs of each test: all that were made since the fix, and the one of 7.0 s from before it. No file failed and no node was
+removed. We did not trace why a new address sometimes takes so long. A node that was frozen, removed, and woken with its clock a
+day ahead and both of its addresses changed, was an adult again after 1.1 and 3.7 s.
+
+## Where a relayed peer is
+
+Every connection to a home begins at a relay. Without more, all of those would be one source, whose handshakes a single attacker
+could use up, and nearly everyone would join in the zone "unknown". The options, by reasoning alone:
+
+| | |
+|---|---|
+| wait for the direct path | There may be none, and the flood comes before it. |
+| count relayed peers by key | Each address may bring 64 keys, and a dozen sources are enough to crowd out readers. |
+| a voucher that the relay signs | It cannot expire without clocks, so old addresses could be collected. |
+| **the node asks the relay** | One request for each relayed stranger, beside its handshake. Members are known by key. |
+
+## What it costs when idle
+
+`unshare --net crates/lab/relay-cost.sh target/release/sectionstore NODES RELAYS`, one minute each, on loopback:
+
+| commit | nodes | relays | a node's processor | its PSS | both relays, for each node |
+|---|---|---|---|---|---|
+| f76034a, before | 40 | | 0.09% | 4.2 MiB | |
+| d057462 | 40 | 0 | 0.10% and 0.11% | 4.5 and 5.1 MiB | |
+| d057462 | 40 | 2 | 0.14% | 5.3 MiB | 0.010% of a core, 144 KiB |
+| d057462 | 150 | 0 | 0.17% | 5.2 MiB | |
+| d057462 | 150 | 2 | 0.27% | 7.0 MiB | 0.028% of a core, 232 KiB |
+
+Always with two threads. So a node without relays has grown by 0.3 to 0.9 MiB. The larger program's tables explain about 0.15 MiB;
+the rest was not traced. By the last line, 25,000 idle nodes would take 7 cores over all relays, and 3 GB on each, as nearly
+every node is a guest of every relay. That is an extrapolation from 150, and the cost for each node had not yet levelled off. We
+think that the processor time goes to iroh's keep-alives on each connection's relayed path, which stays open beside a direct one.
+
+## Limits
+
+- Relays have IPv4 addresses only, as iroh's client cannot make a TLS name of an IPv6 address (by reading).
+- Votes and chunks share one TCP connection to a relay, so priorities end there. That was not tried on a slow link.
+- A gateway is one guest, so its writes to homes without a direct path are held to `--guest-limit` at each relay. With one relay
+  and the default, a file of 1.5 MB took 1.3 s.
+- A client does not save the list. Once all of its ticket's relays are gone it needs a newer ticket, or a node that it can dial.
+- `--map-port` is tested only as far as that the router is asked.
