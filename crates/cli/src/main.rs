@@ -7,6 +7,7 @@ mod audit;
 mod console;
 mod dev;
 mod gateway;
+mod last_put;
 mod limits;
 mod metrics;
 mod node;

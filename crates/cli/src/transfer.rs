@@ -8,11 +8,12 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures_util::TryStreamExt;
 use indicatif::HumanDuration;
-use sectionstore_client::{Client, Link, Progress};
+use sectionstore_client::{Client, Link, Progress, Publisher};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
 use crate::console::{self, Console, note, program};
+use crate::last_put::LastPut;
 use crate::words::{Access, Permission};
 
 const STANDARD_STREAM: &str = "-";
@@ -23,6 +24,9 @@ const LOG_EVERY_SECONDS: u64 = 10;
 pub struct Put {
     /// The file or folder, or - for standard input
     path: PathBuf,
+    /// Have holders check every chunk on their disks, also those that this folder's last put saved
+    #[arg(long)]
+    recheck: bool,
     #[command(flatten)]
     access: Access,
     #[command(flatten)]
@@ -37,7 +41,7 @@ impl Put {
             let link = if self.path.as_os_str() == STANDARD_STREAM {
                 publisher.put_stream(tokio::io::stdin()).await?
             } else {
-                publisher.put(&self.path, show("saving")).await?
+                self.put_path(client, publisher).await?
             };
             Ok((link, client.stats().await?.written_bytes))
         };
@@ -48,6 +52,16 @@ impl Put {
         note(format_args!("Saved {size}, and sent {sent} to the holders that lacked it."));
         note(format_args!("To fetch it: {} get LINK -o PATH", program()));
         Ok(())
+    }
+
+    async fn put_path(&self, client: &Client, mut publisher: Publisher) -> Result<Link> {
+        let last = self.access.map_dir().and_then(|dir| LastPut::of(&self.path, client, &dir));
+        if let Some(last) = last.as_ref().filter(|_| !self.recheck) {
+            publisher = publisher.skipping(last.chunks(client).await);
+        }
+        let link = publisher.put(&self.path, show("saving")).await?;
+        last.inspect(|last| last.remember(&link));
+        Ok(link)
     }
 }
 

@@ -92,7 +92,7 @@ impl Access {
     }
 
     /// A user without a home that can be written to does without a saved map.
-    fn map_dir(&self) -> Option<PathBuf> {
+    pub fn map_dir(&self) -> Option<PathBuf> {
         let default = || dirs::cache_dir().map(|cache| cache.join("sectionstore"));
         self.map_dir.clone().or_else(|| default().filter(|dir| secret::create_dir(dir).is_ok()))
     }

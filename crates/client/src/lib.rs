@@ -49,6 +49,7 @@ mod error;
 mod file;
 mod folder;
 mod get;
+mod held;
 mod link;
 mod manifest;
 mod map_file;

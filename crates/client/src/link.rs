@@ -68,6 +68,11 @@ impl Link {
         }
     }
 
+    /// The files and folders within it, at any depth.
+    pub fn entries(&self) -> u64 {
+        self.size().entries
+    }
+
     pub(crate) fn size(&self) -> Size {
         match self {
             Self::File(file) => Size { bytes: file.bytes, entries: 0 },

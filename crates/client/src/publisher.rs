@@ -3,6 +3,7 @@
 //! A link follows from hashes alone, so chunks are written in any order and no manifest waits for
 //! its children. The link is given out only once all of them are saved.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -43,6 +44,7 @@ pub trait Sink: Send + Sync {
 pub struct Publisher {
     sink: Arc<dyn Sink>,
     window_bytes: usize,
+    skipped: Arc<BTreeSet<Address>>,
 }
 
 type Addressed = (Address, Bytes);
@@ -50,7 +52,7 @@ type Addressed = (Address, Bytes);
 impl Publisher {
     /// A publisher that saves chunks in `sink`.
     pub fn new(sink: Arc<dyn Sink>) -> Self {
-        Self { sink, window_bytes: WINDOW_BYTES }
+        Self { sink, window_bytes: WINDOW_BYTES, skipped: Arc::default() }
     }
 
     /// Sets the most that each transfer has unacknowledged, which bounds its memory. The default
@@ -58,6 +60,13 @@ impl Publisher {
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
         Self { window_bytes, ..self }
+    }
+
+    /// Takes `chunks` to be saved. They must have been, and [`crate::Client::held`] says which of
+    /// an earlier link's are still there.
+    #[must_use]
+    pub fn skipping(self, chunks: BTreeSet<Address>) -> Self {
+        Self { skipped: Arc::new(chunks), ..self }
     }
 
     /// Saves the file or folder at `path`. Run it again to resume: every chunk is acknowledged
@@ -107,7 +116,9 @@ impl Publisher {
             })
             .try_for_each_concurrent(None, |(mut room, address, chunk)| async move {
                 let bytes = chunk.len() as u64;
-                room.carry(self.sink.write(address, chunk, ask_first)).await?;
+                if !self.skipped.contains(&address) {
+                    room.carry(self.sink.write(address, chunk, ask_first)).await?;
+                }
                 saved(bytes);
                 Ok(())
             })

@@ -86,6 +86,26 @@ fn a_folder_that_is_put_again_sends_only_its_new_files() -> Result<()> {
 }
 
 #[test]
+fn a_large_folder_that_is_put_again_mends_what_is_lost() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let (shell, scans) = (Shell::of(&network), Content::series(2, 1000, 100));
+    fs::create_dir(shell.path("scans"))?;
+    scans.iter().enumerate().for_each(|(n, scan)| shell.write(&format!("scans/{n}"), scan.bytes()));
+    let (first, link) = (shell.run("put scans/0")?, shell.run("put scans")?);
+    network.await_copies(&network.census()?.chunks(), 7)?;
+    let [noticed, unnoticed] = [scans[0].address(), scans[1].address()];
+    destroy(&network, &[noticed, unnoticed].into())?;
+    // A read makes the holders of the first look for their copies.
+    assert!(shell.run(&format!("get {first} -o first")).is_err());
+
+    assert_eq!(shell.run("put scans")?, link);
+    assert!(network.census()?.copies(&noticed).len() >= 4);
+    assert_eq!(shell.run("put scans --recheck")?, link);
+    assert!(network.census()?.copies(&unnoticed).len() >= 4);
+    Ok(())
+}
+
+#[test]
 fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
     const CHUNK: usize = 64 * 1024;
     // The limits make each transfer take seconds, so that it can be caught half way.

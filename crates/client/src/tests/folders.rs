@@ -48,6 +48,18 @@ async fn links_of_folders_keep_their_format() {
     );
 }
 
+#[tokio::test]
+async fn skipped_chunks_are_not_written_and_the_link_is_the_same() {
+    let (first, second, dir) = (Memory::new(KIB), Memory::new(KIB), tempdir().unwrap());
+    fs::write(dir.path().join("old"), "old").unwrap();
+    fs::write(dir.path().join("new"), "new").unwrap();
+    let link = first.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let publisher = second.publisher().skipping([Address::of_chunk(b"old")].into());
+    assert_eq!(publisher.put(dir.path(), |_| {}).await.unwrap(), link);
+    first.state().chunks.remove(&Address::of_chunk(b"old"));
+    assert!(first.state().chunks == second.state().chunks);
+}
+
 fn scan(number: u64) -> Entry {
     let link = Link::File(FileLink { bytes: number + 1, top: vec![Address([1; 32])] });
     Entry { name: format!("page-{number:06}.tiff"), link }
