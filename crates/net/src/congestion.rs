@@ -1,4 +1,4 @@
-//! BBR3, with two repairs.
+//! BBR3, with three repairs.
 //!
 //! noq holds back even bare acknowledgments while its pacer is empty. A reader sends only small
 //! requests, so BBR takes its uplink to be tiny and paces it to match. Each request then delays
@@ -8,6 +8,10 @@
 //! And noq's BBR3 does not pace at all until it has found the link's limit, which a holder that
 //! sends only stripes may never do. Its bursts then overflow a home router. So the pace is kept
 //! within reach of the bandwidth that has been measured.
+//!
+//! Nor can BBR3 measure a link with bursts that last one round trip: each measures less than the
+//! pace that it was sent at. But the [`Gauge`] knows the uplink from all connections. So a path
+//! that shows no congestion may always send at that rate, up to a home link's, also when it is new.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -16,52 +20,100 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
+use crate::gauge::{BestTrip, Gauge, HOME_RATE, NEAR};
+
 /// Ten packets, the burst that any QUIC sender may begin with.
 const UNPACED_BYTES: u64 = 14_720;
 /// In bytes a second: fast enough for the pacer to be full again at once.
 const UNPACED_RATE: u64 = 100_000_000;
-/// Saves a new connection two of the four round trips that a holder's stripes would take. It is
-/// paced, and a third of what a home link holds in flight.
+/// Saves a new connection two round trips where no home link is the limit.
 const INITIAL_WINDOW: u64 = 48_000;
-/// In bytes a second, a home uplink: the pace that is allowed before anything is measured.
-const FIRST_RATE: u64 = 2_500_000;
+/// A path is congested if it loses more than this share, as for BBR3 itself.
+const LOSSY: f64 = 0.02;
+/// That share is averaged over about this many bytes. Random loss of 0.5% then seldom reaches it.
+const LOSS_MEMORY_BYTES: f64 = 400_000.0;
+/// It is also congested if its packets spend this long in queues.
+const DELAYED: Duration = Duration::from_millis(80);
 
 /// Makes a controller for each path.
-pub struct Factory;
+pub struct Factory(pub Arc<Gauge>);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut config = Bbr3Config::default();
         config.initial_window(INITIAL_WINDOW);
-        Box::new(Bbr { inner: Arc::new(config).build(now, mtu), in_flight: 0 })
+        let path = Path {
+            gauge: self.0.clone(),
+            in_flight: 0,
+            best: BestTrip::new(now),
+            acked: (0, Duration::MAX),
+            loss: 0.0,
+            pace: HOME_RATE as u64,
+            floor: None,
+        };
+        Box::new(Bbr { inner: Arc::new(config).build(now, mtu), path })
     }
 }
 
 #[derive(Debug)]
 struct Bbr {
     inner: Box<dyn Controller>,
+    path: Path,
+}
+
+/// What we know of a path ourselves.
+#[derive(Clone, Debug)]
+struct Path {
+    gauge: Arc<Gauge>,
     in_flight: u64,
+    best: BestTrip,
+    /// The bytes of the acknowledgment at hand, and their shortest round trip.
+    acked: (u64, Duration),
+    loss: f64,
+    /// In bytes a second, what needs no measurement of the path's own.
+    pace: u64,
+    /// The window for that pace, unless the path is congested.
+    floor: Option<u64>,
+}
+
+impl Path {
+    fn end_acks(&mut self, now: Instant) {
+        let (bytes @ 1.., trip) = std::mem::replace(&mut self.acked, (0, Duration::MAX)) else {
+            return;
+        };
+        let best = self.best.after(now, trip);
+        if best >= NEAR {
+            self.gauge.acknowledged(now, bytes, trip - best);
+        }
+        self.loss /= 1.0 + bytes as f64 / LOSS_MEMORY_BYTES;
+        let pace = (1.5 * self.gauge.rate()).min(HOME_RATE);
+        let is_clear = self.loss < LOSSY && trip - best < DELAYED;
+        self.pace = pace as u64;
+        self.floor = is_clear.then_some((2.0 * pace * best.as_secs_f64()) as u64);
+    }
 }
 
 impl Controller for Bbr {
     fn metrics(&self) -> ControllerMetrics {
-        let mut metrics = self.inner.metrics();
+        let (mut metrics, Path { in_flight, pace, floor, .. }) = (self.inner.metrics(), &self.path);
         let measured = metrics.bandwidth_estimate.unwrap_or(0) / 8;
-        metrics.pacing_rate = if self.in_flight < UNPACED_BYTES {
+        metrics.congestion_window = self.window();
+        metrics.pacing_rate = if *in_flight < UNPACED_BYTES {
             metrics.pacing_rate.max(Some(UNPACED_RATE))
         } else {
-            metrics.pacing_rate.min(Some(FIRST_RATE.max(2 * measured)))
+            metrics.pacing_rate.min(Some((2 * measured).max(*pace))).max(floor.and(Some(*pace)))
         };
         metrics
     }
 
     fn on_packet_sent(&mut self, now: Instant, bytes: u16, packet: u64) {
-        self.in_flight += u64::from(bytes);
+        self.path.in_flight += u64::from(bytes);
         self.inner.on_packet_sent(now, bytes, packet);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, last: Option<u64>) {
-        self.in_flight = in_flight;
+        self.path.in_flight = in_flight;
+        self.path.end_acks(now);
         self.inner.on_end_acks(now, in_flight, app_limited, last);
     }
 
@@ -82,6 +134,8 @@ impl Controller for Bbr {
         app_limited: bool,
         rtt: &RttEstimator,
     ) {
+        let (acked, trip) = self.path.acked;
+        self.path.acked = (acked + bytes, trip.min(now - sent));
         self.inner.on_ack(now, sent, bytes, packet, app_limited, rtt);
     }
 
@@ -98,6 +152,7 @@ impl Controller for Bbr {
     }
 
     fn on_packet_lost(&mut self, bytes: u16, packet: u64, now: Instant) {
+        self.path.loss += f64::from(bytes) / LOSS_MEMORY_BYTES;
         self.inner.on_packet_lost(bytes, packet, now);
     }
 
@@ -114,7 +169,7 @@ impl Controller for Bbr {
     }
 
     fn window(&self) -> u64 {
-        self.inner.window()
+        self.inner.window().max(self.path.floor.unwrap_or(0))
     }
 
     fn initial_window(&self) -> u64 {
@@ -122,7 +177,7 @@ impl Controller for Bbr {
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { inner: self.inner.clone_box(), in_flight: self.in_flight })
+        Box::new(Self { inner: self.inner.clone_box(), path: self.path.clone() })
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

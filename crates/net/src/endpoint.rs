@@ -9,6 +9,7 @@ use iroh::endpoint::{BindOpts, NetReportConfig, PortmapperConfig, QuicTransportC
 use iroh::{Endpoint, RelayMap, RelayMode};
 use sectionstore_protocol::{Network, wire};
 
+use crate::gauge::Gauge;
 use crate::relays::Known;
 use crate::{Config, Role, congestion, pin};
 
@@ -66,7 +67,11 @@ pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
 }
 
 /// Binds the socket.
-pub async fn bind(config: &Config, relays: &Known) -> Result<Endpoint, BindError> {
+pub async fn bind(
+    config: &Config,
+    relays: &Known,
+    gauge: &Arc<Gauge>,
+) -> Result<Endpoint, BindError> {
     let listen = config.listen;
     // Where UDP is blocked, only these probes find a relay.
     let mut probes = NetReportConfig::minimal();
@@ -80,7 +85,7 @@ pub async fn bind(config: &Config, relays: &Known) -> Result<Endpoint, BindError
         .net_report_config(probes)
         .portmapper_config(mapping)
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
-        .transport_config(quic(config))
+        .transport_config(quic(config, gauge))
         .clear_ip_transports();
     if config.role == Role::Node {
         builder = builder.alpns(vec![alpn(&config.network)]);
@@ -99,7 +104,7 @@ pub async fn bind(config: &Config, relays: &Known) -> Result<Endpoint, BindError
     builder.bind().await.map_err(|error| BindError::new(listen, &error))
 }
 
-fn quic(config: &Config) -> QuicTransportConfig {
+fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
     let (stream_window, window, calls, notes) = match config.role {
         Role::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
         Role::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
@@ -108,7 +113,7 @@ fn quic(config: &Config) -> QuicTransportConfig {
     let limited = config.download.map(|rate| (rate / 8).max(MIN_STREAM_WINDOW));
     let limited = limited.and_then(|bytes| u32::try_from(bytes).ok());
     QuicTransportConfig::builder()
-        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .congestion_controller_factory(Arc::new(congestion::Factory(gauge.clone())))
         .initial_rtt(INITIAL_RTT)
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())

@@ -83,7 +83,7 @@ pub async fn listen(hub: Arc<Hub>) {
             },
             () = hub.socket.spoiled.notified() => {}
         }
-        hub.socket.replace(&hub.config, &hub.relays).await;
+        hub.socket.replace(&hub.config, &hub.relays, &hub.gauge).await;
     }
 }
 

@@ -20,6 +20,7 @@ use tokio_util::task::TaskTracker;
 use crate::dialler::Dialler;
 use crate::door::most_expendable;
 use crate::fault::Fault;
+use crate::gauge::Gauge;
 use crate::inbound::{self, Delivery};
 use crate::lane::{self, Offered};
 use crate::link::{Line, Link};
@@ -78,6 +79,8 @@ pub struct Hub {
     pub dialler: Dialler,
     pub lanes: Offered,
     pub upload: Pacer,
+    /// The same, for replies that leave the house.
+    pub uplink: Pacer,
     pub download: Pacer,
     pub stop: CancellationToken,
     /// Our notes that are on their way.
@@ -86,6 +89,7 @@ pub struct Hub {
     pub counted: Mutex<Stats>,
     pub config: Config,
     pub relays: Known,
+    pub gauge: Arc<Gauge>,
     pub lookout: Lookout,
     pub sources: Sources,
     member_keys: Mutex<BTreeSet<PublicKey>>,
@@ -95,7 +99,12 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(config: Config, endpoint: Endpoint, relays: Known) -> (Arc<Self>, Queues) {
+    pub fn new(
+        config: Config,
+        endpoint: Endpoint,
+        relays: Known,
+        gauge: Arc<Gauge>,
+    ) -> (Arc<Self>, Queues) {
         let max_message_bytes = wire::max_message_bytes(config.network.params());
         let crowd = |messages: usize| {
             let (queue, receiver) = mpsc::channel(QUEUE_LEN);
@@ -103,13 +112,15 @@ impl Hub {
             (Crowd { bytes, tasks: Room::new(MAX_TASKS, MAX_TASKS), queue }, receiver)
         };
         let (members, strangers) = (crowd(MEMBERS_ROOM), crowd(STRANGERS_ROOM));
+        let upload = Pacer::new(config.upload);
         let hub = Arc::new(Self {
             socket: Socket::new(endpoint),
             key: config.key.public(),
             max_message_bytes,
             dialler: Dialler::new(config.role),
             lanes: Offered::default(),
-            upload: Pacer::new(config.upload),
+            uplink: upload.clone().yielding(gauge.clone()),
+            upload,
             download: Pacer::new(config.download),
             stop: CancellationToken::new(),
             notes: TaskTracker::new(),
@@ -119,6 +130,7 @@ impl Hub {
             lookout: Lookout::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
+            gauge,
             members: members.0,
             strangers: strangers.0,
             links: Mutex::default(),

@@ -16,6 +16,7 @@ use tracing::debug;
 use crate::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
+use crate::gauge::NEAR;
 use crate::hub::{Crowd, Hub, lock};
 use crate::lane::Lane;
 use crate::link::{InUse, Line, Link};
@@ -133,7 +134,9 @@ impl Caller {
             let frame = self.request(&mut from, header, lane.as_ref()).await?;
             let _room = self.claim_bytes(frame.header)?;
             let sent = async {
-                to.send(&frame, lane.as_ref(), &self.hub.upload).await?;
+                let is_near = lane.is_some() || self.line.0.rtt() < NEAR;
+                let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
+                to.send(&frame, lane.as_ref(), pacer).await?;
                 if lane.is_some() {
                     lock(&self.hub.counted).add_lane_call(frame.header, header);
                 }

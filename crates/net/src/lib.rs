@@ -25,6 +25,7 @@ mod door;
 mod endpoint;
 mod fault;
 mod frame;
+mod gauge;
 mod handshake;
 mod hub;
 mod inbound;

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use iroh::TransportAddr;
-use iroh::endpoint::{Connection, PathId};
+use iroh::endpoint::Connection;
 use sectionstore_protocol::io::Origin;
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::{Semaphore, watch};
@@ -118,7 +118,7 @@ impl Line {
 
     /// Where its lanes go, if it is to have any.
     pub fn near(&self) -> Option<SocketAddr> {
-        let rtt = self.connection.rtt(PathId::ZERO)?;
+        let rtt = self.rtt();
         self.remote.filter(|remote| lane::is_near(*remote, rtt))
     }
 
@@ -164,6 +164,13 @@ impl Line {
     /// Whether its packets go through a relay at the moment.
     pub fn is_relayed(&self) -> bool {
         self.connection.paths().iter().any(|path| path.is_selected() && path.is_relay())
+    }
+
+    /// The round trip of the path in use, smoothed.
+    pub fn rtt(&self) -> Duration {
+        let paths = self.connection.paths();
+        let path = paths.iter().max_by_key(|path| path.is_selected());
+        path.map_or(Duration::ZERO, |path| path.rtt())
     }
 
     /// How many packets have arrived.
@@ -251,7 +258,7 @@ impl Link {
         hub: &Arc<Hub>,
         reach: &Arc<Reach>,
     ) {
-        let rtt = line.connection.rtt(PathId::ZERO).unwrap_or_default();
+        let rtt = line.rtt();
         loop {
             let silence = SILENCE + 3 * rtt.max(2 * hub.dialler.usual());
             sleep(silence).await;

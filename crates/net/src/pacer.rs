@@ -4,9 +4,12 @@
 //! their bytes are taken from everyone else. The other priorities share the rest by weight.
 //! Within a priority the transfer with the least left goes first, so that transfers end one by
 //! one and do not all run into their timeouts together.
+//!
+//! With or without a limit, repair also keeps to the rate of the uplink's [`Gauge`]. There readers
+//! do not wait either: repair stands still while their bytes go, and they find no queue.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use sectionstore_protocol::wire::Priority;
@@ -14,14 +17,18 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Tally;
+use crate::frame::SMALL_BYTES;
+use crate::gauge::Gauge;
 use crate::hub::lock;
 
 /// Questions and receipts are shorter than this. Holding them up would idle the other direction.
 const TINY_BYTES: usize = 256;
+/// Proofs of a copy are shorter than this. A gauge may be wrong, and must not make them late.
+const BULK_BYTES: usize = 20 * 1024;
 /// A piece is this fraction of a second's bytes, which bounds the wait of a higher priority.
-const PIECES_PER_SECOND: u64 = 100;
+const PIECES_PER_SECOND: f64 = 100.0;
 /// Smaller pieces would waste packets.
-const MIN_PIECE_BYTES: u64 = 1200;
+const MIN_PIECE_BYTES: usize = 1200;
 /// How much unused time is saved up, to make up for late timers.
 const BURST: Duration = Duration::from_millis(50);
 /// How far those who never wait can push back those who do.
@@ -42,16 +49,64 @@ fn cost(priority: Priority) -> u64 {
     }
 }
 
-/// One direction's limit, or none.
-pub struct Pacer {
-    limit: Option<Limit>,
-    tally: Mutex<Tally>,
+/// What a [`Limit`] keeps to.
+#[derive(Clone)]
+enum Rate {
+    /// In bytes a second.
+    Set(u64),
+    Gauged(Arc<Gauge>),
 }
 
+impl Rate {
+    fn per_second(&self) -> f64 {
+        match self {
+            Self::Set(rate) => (*rate).max(1) as f64,
+            Self::Gauged(gauge) => gauge.rate(),
+        }
+    }
+
+    fn holds_up(&self, priority: Priority, len: usize) -> bool {
+        match self {
+            Self::Set(_) => priority != Priority::Agreement && len > TINY_BYTES,
+            Self::Gauged(_) => priority > Priority::Reader && len > BULK_BYTES,
+        }
+    }
+
+    /// How many of the `bytes` that did not wait are taken from those who do.
+    fn debt(&self, bytes: usize) -> usize {
+        match self {
+            Self::Set(_) => bytes,
+            Self::Gauged(_) if bytes <= SMALL_BYTES => 0,
+            // The gauge's rate is nearly all that readers take or more, so repair is never starved.
+            Self::Gauged(_) => bytes / 4 * 3,
+        }
+    }
+}
+
+/// One direction's limits. Clones share them.
+#[derive(Clone)]
+pub struct Pacer {
+    limits: Vec<Limit>,
+    tally: Arc<Mutex<Tally>>,
+}
+
+#[derive(Clone)]
 struct Limit {
-    piece_bytes: usize,
+    rate: Rate,
     /// Holds at most one ask of each transfer that waits, and is emptied at once.
     asks: mpsc::UnboundedSender<Ask>,
+}
+
+impl Limit {
+    fn new(rate: Rate) -> Self {
+        let (asks, asked) = mpsc::unbounded_channel();
+        tokio::spawn(Schedule::new(rate.clone()).run(asked));
+        Self { rate, asks }
+    }
+
+    fn piece_bytes(&self) -> usize {
+        ((self.rate.per_second() / PIECES_PER_SECOND) as usize).max(MIN_PIECE_BYTES)
+    }
 }
 
 struct Ask {
@@ -65,13 +120,14 @@ struct Ask {
 impl Pacer {
     /// Keeps to `rate` bytes a second.
     pub fn new(rate: Option<u64>) -> Self {
-        let limit = rate.map(|rate| {
-            let (asks, asked) = mpsc::unbounded_channel();
-            tokio::spawn(Schedule::new(rate).run(asked));
-            let piece_bytes = (rate / PIECES_PER_SECOND).max(MIN_PIECE_BYTES);
-            Limit { piece_bytes: piece_bytes.try_into().unwrap_or(usize::MAX), asks }
-        });
-        Self { limit, tally: Mutex::default() }
+        let limits = Vec::from_iter(rate.map(|rate| Limit::new(Rate::Set(rate))));
+        Self { limits, tally: Arc::default() }
+    }
+
+    /// Also keeps repair to what `gauge` shows, less what readers take.
+    pub fn yielding(mut self, gauge: Arc<Gauge>) -> Self {
+        self.limits.push(Limit::new(Rate::Gauged(gauge)));
+        self
     }
 
     /// What has been let through.
@@ -81,8 +137,7 @@ impl Pacer {
 
     /// Starts a transfer of `len` bytes.
     pub fn transfer(&self, priority: Priority, len: usize) -> Transfer<'_> {
-        let waits = priority != Priority::Agreement && len > TINY_BYTES;
-        Transfer { pacer: self, priority, left: len, waits }
+        Transfer { pacer: self, priority, len, left: len }
     }
 }
 
@@ -90,31 +145,29 @@ impl Pacer {
 pub struct Transfer<'a> {
     pacer: &'a Pacer,
     priority: Priority,
+    len: usize,
     left: usize,
-    waits: bool,
 }
 
 impl Transfer<'_> {
     /// Waits for its turn, and says how many of `wanted` bytes may move now.
     pub async fn piece(&mut self, wanted: usize) -> usize {
-        let bytes = match &self.pacer.limit {
-            Some(limit) => self.turn(limit, wanted).await,
-            None => wanted,
-        };
-        lock(&self.pacer.tally).add(self.priority, bytes);
-        bytes
-    }
-
-    async fn turn(&mut self, limit: &Limit, wanted: usize) -> usize {
-        let bytes = if self.waits { wanted.min(limit.piece_bytes) } else { wanted };
-        let (grant, granted) = self.waits.then(oneshot::channel).unzip();
-        let ask = Ask { priority: self.priority, bytes, left: self.left, grant };
+        let Self { pacer, priority, len, left } = *self;
+        let waits = |limit: &Limit| limit.rate.holds_up(priority, len);
+        let pieces = pacer.limits.iter().filter(|limit| waits(limit)).map(Limit::piece_bytes);
+        let bytes = pieces.fold(wanted, usize::min);
         self.left -= bytes;
-        // Either fails only while the runtime shuts down, when nothing moves any more.
-        limit.asks.send(ask).ok();
-        if let Some(granted) = granted {
-            granted.await.ok();
+        // Asking and waiting fail only while the runtime shuts down, when nothing moves any more.
+        for limit in &pacer.limits {
+            if waits(limit) {
+                let (grant, granted) = oneshot::channel();
+                limit.asks.send(Ask { priority, bytes, left, grant: Some(grant) }).ok();
+                granted.await.ok();
+            } else if let bytes @ 1.. = limit.rate.debt(bytes) {
+                limit.asks.send(Ask { priority, bytes, left, grant: None }).ok();
+            }
         }
+        lock(&pacer.tally).add(priority, bytes);
         bytes
     }
 }
@@ -128,7 +181,7 @@ struct Class {
 }
 
 struct Schedule {
-    rate: f64,
+    rate: Rate,
     /// When all that has been granted will have gone.
     free_at: Instant,
     classes: BTreeMap<Priority, Class>,
@@ -138,9 +191,8 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn new(rate: u64) -> Self {
-        let (rate, classes) = (rate.max(1) as f64, BTreeMap::new());
-        Self { rate, free_at: Instant::now(), classes, level: 0, arrivals: 0 }
+    fn new(rate: Rate) -> Self {
+        Self { rate, free_at: Instant::now(), classes: BTreeMap::new(), level: 0, arrivals: 0 }
     }
 
     async fn run(mut self, mut asked: mpsc::UnboundedReceiver<Ask>) {
@@ -196,15 +248,13 @@ impl Schedule {
 
     fn charge(&mut self, bytes: usize) {
         let earliest = Instant::now().checked_sub(BURST).unwrap_or(self.free_at);
-        let time = Duration::from_secs_f64(bytes as f64 * OVERHEAD / self.rate);
+        let time = Duration::from_secs_f64(bytes as f64 * OVERHEAD / self.rate.per_second());
         self.free_at = self.free_at.max(earliest) + time;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tokio::time::sleep;
 
     use super::*;
@@ -252,6 +302,16 @@ mod tests {
         assert_eq!(start.elapsed(), Duration::ZERO);
         pass(&pacer, Priority::Reader, 1000).await;
         assert!(start.elapsed() >= Duration::from_millis(1500));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn without_a_limit_readers_never_wait_and_repair_stands_still_for_them() {
+        let (pacer, start) = (Pacer::new(None).yielding(Arc::default()), Instant::now());
+        pass(&pacer, Priority::Reader, 2_500_000).await;
+        pass(&pacer, Priority::Scrub, 17_000).await;
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        pass(&pacer, Priority::Urgent, 2_500_000).await;
+        assert!((1700..1900).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

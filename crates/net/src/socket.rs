@@ -9,6 +9,7 @@
 //! holds one must let go when it is [`Bound::retired`].
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::Endpoint;
@@ -17,6 +18,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
+use crate::gauge::Gauge;
 use crate::relays::Known;
 use crate::{Config, endpoint};
 
@@ -65,7 +67,7 @@ impl Socket {
     }
 
     /// Ends only when there is a new endpoint: a node without one is of no use.
-    pub async fn replace(&self, config: &Config, relays: &Known) {
+    pub async fn replace(&self, config: &Config, relays: &Known, gauge: &Arc<Gauge>) {
         let Some(old) = self.bound.send_replace(None) else { return };
         let sockets = old.endpoint.bound_sockets().len();
         warn!("starting the QUIC endpoint afresh");
@@ -77,7 +79,7 @@ impl Socket {
         let config = Config { listen, ..config.clone() };
         for tries in 0.. {
             sleep(PAUSE * PATIENT_TRIES.min(tries + 1)).await;
-            match endpoint::bind(&config, relays).await {
+            match endpoint::bind(&config, relays, gauge).await {
                 Ok(new) if new.bound_sockets().len() < sockets && tries < PATIENT_TRIES => {
                     new.close().await;
                 }

@@ -58,8 +58,9 @@ impl Transport {
     }
 
     async fn bind_knowing(config: Config, relays: Known) -> Result<Self, BindError> {
-        let endpoint = endpoint::bind(&config, &relays).await?;
-        let (hub, queues) = Hub::new(config, endpoint, relays);
+        let gauge = Arc::default();
+        let endpoint = endpoint::bind(&config, &relays, &gauge).await?;
+        let (hub, queues) = Hub::new(config, endpoint, relays, gauge);
         Ok(Self {
             hub,
             queues,
