@@ -13,6 +13,8 @@ use crate::{Address, Network, Stamp};
 
 /// The stored tree has a leaf for every 16 KiB, which costs 0.4% of the data.
 const LEAF: BlockSize = BlockSize::from_chunk_log(4);
+/// The length of a leaf.
+pub const LEAF_BYTES: u32 = LEAF.bytes() as u32;
 
 /// A chunk as it is written and copied.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

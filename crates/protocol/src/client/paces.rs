@@ -12,6 +12,8 @@ use crate::{PublicKey, Time};
 
 /// A round trip counts as this much of a load. It is what a home link could send meanwhile.
 const ROUND_TRIP_KIB: u32 = 150;
+/// And the time to notice a lost packet and send it again, this much.
+const RESEND_KIB: u32 = 200;
 /// Before anything is measured: a stripe over a new connection on a home link takes 300 ms.
 const FIRST_GUESS: Duration = Duration::from_millis(1);
 /// 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
@@ -36,17 +38,32 @@ pub(super) struct Load {
 pub(super) struct Deliveries {
     took: Duration,
     total_kib: u32,
+    quickest: Option<Duration>,
 }
 
 impl Deliveries {
     pub fn add(&mut self, load: Load, took: Duration) {
         self.took += took;
         self.total_kib += load.total_kib;
+        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
     }
 
-    /// How long `load` takes at their pace; no time if there are none.
-    pub fn time_for(&self, load: Load) -> Duration {
-        self.took / self.total_kib.max(1) * load.total_kib
+    /// When a call that should take `expected` is late. Every few stripes lose a packet, which is
+    /// made good in a little over a round trip. Asking elsewhere would take longer.
+    pub fn patience(&self, load: Load, expected: Duration) -> Duration {
+        self.pace(load, expected) * (load.total_kib + RESEND_KIB)
+    }
+
+    /// For how long its node may owe several such calls and deliver none. One lost packet does
+    /// not explain that.
+    pub fn patience_with_silence(&self, load: Load, expected: Duration) -> Duration {
+        let three = self.pace(load, expected) * (ROUND_TRIP_KIB + 3 * load.kib);
+        three.max(self.quickest.unwrap_or_default() * 3 / 2)
+    }
+
+    /// These deliveries may have shown that everything is slower than expected.
+    fn pace(&self, load: Load, expected: Duration) -> Duration {
+        (self.took / self.total_kib.max(1)).max(expected / load.total_kib)
     }
 }
 

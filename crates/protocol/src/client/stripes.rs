@@ -6,7 +6,8 @@
 //!
 //! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
 //! loser is cancelled; but only from a copy that owes this read nothing. So when all copies are
-//! slow together, or the reader's own link is full, nothing is fetched twice.
+//! slow together, or the reader's own link is full, nothing is fetched twice. A stripe is late once a
+//! lost packet could have been sent again, or as soon as its copy seems to have stopped altogether.
 //!
 //! Striping gives bytes or gives up. Looking further, and every verdict, is left to the plain
 //! [`Read`](super::read::Read) that then takes over.
@@ -21,16 +22,15 @@ use super::op::{Cx, Input};
 use super::paces::Deliveries;
 use super::read::{CALL_TIMEOUT, copies, verify};
 use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
+use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
 /// Four or five for each copy. More would share the work more evenly, but each costs a call.
 const STRIPES: u32 = 32;
-/// A stripe is a multiple of this: two leaves of the stored tree, and 13 ms of a home link.
-const UNIT_BYTES: u32 = 32 * 1024;
-/// A stripe is late after this many times what it should take. It costs 4% more bytes than 1.75.
-const LATE: f64 = 1.5;
+/// A stripe is a multiple of this: 13 ms of a home link.
+const UNIT_BYTES: u32 = 2 * LEAF_BYTES;
 /// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
 const GIVE_UP: Duration = Duration::from_secs(4);
 
@@ -64,8 +64,10 @@ impl Stripes {
             return None;
         }
         let size = len.div_ceil(STRIPES).next_multiple_of(UNIT_BYTES);
+        // A cut inside a leaf would cost both stripes more bytes and hashes.
+        let first = start - start % LEAF_BYTES;
         let stripes = (0..len).step_by(size as usize).map(|at| Stripe {
-            range: start + at..if len - at > size { start + at + size } else { end },
+            range: start.max(first + at)..if len - at > size { first + at + size } else { end },
             expected_bytes: size.min(len - at),
             bytes: None,
             calls: Vec::new(),
@@ -154,9 +156,12 @@ impl Stripe {
     fn hedge(&mut self, cx: &mut Cx, free: &[PublicKey], delivered: Deliveries) -> Option<Time> {
         let (id, expected) = *self.calls.last()?;
         let (sent, now) = (cx.op.calls[&id], cx.shared.now);
-        // The other stripes may have shown that everything is slower than expected.
-        let patience = expected.max(delivered.time_for(sent.load)).mul_f64(LATE).max(MIN_HEDGE);
-        let waited = now - sent.at;
+        let (waited, mut patience) = (now - sent.at, delivered.patience(sent.load, expected));
+        if cx.op.calls.values().filter(|other| other.to == sent.to).count() > 1 {
+            let heard = waited.saturating_sub(cx.shared.paces.silence(now, &sent.to));
+            patience = patience.min(heard + delivered.patience_with_silence(sent.load, expected));
+        }
+        let patience = patience.max(MIN_HEDGE);
         if waited < patience {
             return Some(sent.at + patience.min(waited + GIVE_UP));
         }
