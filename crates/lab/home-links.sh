@@ -40,7 +40,7 @@ measure() {
         load "$urls" --ranges $ranges --rate "$RATE" --seed 2 --phases calm:10 | sed -n 's/^calm  /warmup/p'
         [ "$1" = faults ] && { disturb kill=2:20,freeze=2:20,add=2:20 & faults=$!; }
         [ "$1" = storm ] && { disturb kill=3:10,add=3:20,kill=3:10,add=3:20 & faults=$!; }
-        load "$urls" --ranges $ranges --rate "$RATE" --phases "calm:$LENGTH"
+        load "$urls" --ranges $ranges --rate "$RATE" --phases "calm:$LENGTH" ${SAMPLES:+--samples "$SAMPLES/$1.csv"}
     fi
     for port in $ports; do curl -s "127.0.0.1:$port/metrics"; done |
         awk '/^sectionstore_(served|fetched|hedges|cache_m)/ { sum[$1] += $2 } END { for (m in sum) printf "%s %.0f\n", m, sum[m] }'

@@ -1,0 +1,170 @@
+#!/bin/bash
+# One machine's share of the measurements on home links: docs/performance.md has the steps.
+#
+#     found IP                makes $KIT, for a network whose machine 0 is at IP
+#   On each volunteer's machine, numbered from 0:
+#     host NUMBER IP          starts its node
+#     shape NUMBER IP [MBIT]  puts that behind a home link, with MBIT up on every fifth machine
+#     fill                    saves its part of the data that a storm has to move
+#     faults NUMBER IP        its part in a run with nodes killed, frozen and joining
+#     storm NUMBER IP         its part in a repair storm
+#   On the gateway's machine:
+#     save                    waits for all nodes, and saves the records
+#     measure FIGURE IP       calm, slow, faults, storm, ranges, cold, crowd or ceiling
+#
+# Machines share nothing but $KIT and their clocks: a run begins at the Unix time $START.
+# Networks with different ports can share machines. Delay and loss are left to the fleet.
+set -eu
+: "${BIN:=$PWD/target/release}" "${SECTIONSTORE:=$BIN/sectionstore}" "${NODE_FLAGS:=}"
+: "${KIT:=$PWD/kit}" "${WORK:=$PWD/work}" "${PORT:=4919}" "${MACHINES:=60}" "${SEED:=1}"
+: "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=315}" "${BALLAST_MB:=25}" "${START:=$(date +%s)}"
+export SECTIONSTORE_MAP_DIR=$WORK/map SECTIONSTORE_TICKET=$KIT/ticket
+mkdir -p "$WORK"
+
+found() {
+    umask 077 && mkdir "$KIT" && cd "$KIT"
+    "$SECTIONSTORE" steward init --address "$1:$PORT" >ticket
+    "$SECTIONSTORE" steward grant >grant
+    "$SECTIONSTORE" steward invite --count $((20 * MACHINES)) >invites
+}
+
+# Each call starts a new volunteer, with the machine's next invite and an empty disk.
+host() {
+    echo >>"$WORK/lives" && rm -rf "$WORK/node"
+    local line=$(($1 + ($(wc -l <"$WORK/lives") - 1) * MACHINES)) flags=$NODE_FLAGS
+    if ((line)); then
+        flags+=" --invite $(sed -n "${line}p" "$KIT/invites")"
+    else
+        cp -a "$KIT/founder" "$WORK/node"
+    fi
+    # shellcheck disable=SC2086
+    "$SECTIONSTORE" node --dir "$WORK/node" --listen "$2:$PORT" $flags >>"$WORK/log" 2>&1 &
+    echo $! >"$WORK/pid"
+}
+
+device() { ip -o address show to "$1" | awk '{ print $2 }'; }
+
+shape() {
+    local device && device=$(device "$2")
+    tc qdisc show dev "$device" | grep -q clsact || tc qdisc add dev "$device" clsact
+    lane "$device" egress sport $(($1 % 5 ? 20 : ${3:-20}))
+    lane "$device" ingress dport 100
+}
+
+# Sends one direction of the node's packets through a queue of 100 ms, as a home router has.
+lane() {
+    if [ ! -e "/sys/class/net/$2$PORT" ]; then
+        ip link add "$2$PORT" up type ifb
+        tc filter add dev "$1" "$2" protocol ip u32 match ip protocol 17 0xff \
+            match ip "$3" "$PORT" 0xffff action mirred egress redirect dev "$2$PORT"
+    fi
+    tc qdisc replace dev "$2$PORT" root tbf rate "$4mbit" burst $(($4 * 300 + 1500)) latency 100ms
+}
+
+fill() {
+    head -c "${BALLAST_MB}M" /dev/urandom | "$SECTIONSTORE" put - --grant "$KIT/grant" >/dev/null
+}
+
+at() { sleep "$(awk -v now="$(date +%s.%N)" "BEGIN { left = $START + $1 - now; print (left > 0) * left }")"; }
+signal() { kill "-$1" "$(cat "$WORK/pid")"; }
+
+# The machine's place in the seed's order of victims. The founder, whom the invites name, has none.
+turn() {
+    for machine in $(seq $((MACHINES - 1))); do
+        echo "$(cksum <<<"$SEED $machine" | md5sum) $machine"
+    done | sort | awk -v own="$1" '$3 == own { turn = NR - 1 } END { print own ? turn : 9999 }'
+}
+
+# Every 15 s one node is killed or, in turn, frozen. After 20 s it is replaced, or goes on.
+faults() {
+    local turn && turn=$(turn "$1")
+    ((15 * turn < LENGTH)) || return 0
+    at $((15 * turn)) && if ((turn % 2)); then signal STOP; else signal KILL; fi
+    at $((15 * turn + 20)) && if ((turn % 2)); then signal CONT; else host "$@"; fi
+}
+
+# Every 30 s three nodes are killed, and 10 s later each is replaced.
+storm() {
+    local turn time && turn=$(turn "$1") && time=$((turn / 3 * 30 + turn % 3 * 2))
+    ((time + 30 < LENGTH)) || return 0
+    at $time && signal KILL
+    at $((time + 10)) && host "$@"
+}
+
+# Within a minute a tenth of the nodes are killed, and none comes in their place.
+drop() {
+    local turn && turn=$(turn "$1")
+    ((turn < MACHINES / 10)) || return 0
+    at $((turn * 600 / MACHINES)) && signal KILL
+}
+
+# Options: its port, and those of `gateway`. Sets $url and $gateway.
+start_gateway() {
+    "$SECTIONSTORE" gateway --listen "127.0.0.1:$1" "${@:2}" >/dev/null 2>>"$WORK/log" &
+    gateway=$! url=http://127.0.0.1:$1
+    curl -sf --retry 9 --retry-connrefused "$url/healthz" >/dev/null
+}
+
+# Options: records or scans, and those of `lab load`.
+load() {
+    local which=(--records "$RECORDS")
+    [ "$1" = records ] || which=(--records 6 --kib 20480)
+    "$BIN/lab" load --gateway "$url" --token lab --keep "$WORK/$1" "${which[@]}" --same-size \
+        --writes 0 --first-reads 0 --ranges "$([ "$1" = records ]; echo $?)" "${@:2}" |
+        grep -v '^[a-z]* *\(popular\|range\) '
+}
+
+# Options: a word for what is awaited, and the pattern of `audit` that shows it.
+await() {
+    until "$SECTIONSTORE" audit --quick --json 2>/dev/null | tr -d ' \n' | grep -q "$2"; do sleep 2; done
+    echo "$1 at $(($(date +%s) - START)) s"
+}
+
+save() {
+    until (($("$SECTIONSTORE" status --json | tr -d ' \n' | grep -o '"adults":[^]]*' |
+        grep -o '[0-9a-f]\{64\}' | wc -l) >= MACHINES)); do sleep 2; done
+    start_gateway "$PORT" --cache-mib 0 --token lab --grant "$KIT/grant"
+    for which in records scans; do load $which --phases calm:0 >/dev/null; done
+    kill $gateway
+    await 'all seven copies' '"missing_spares":0,'
+}
+
+received() { cat "/sys/class/net/$(device "$1")/statistics/rx_bytes"; }
+
+measure() {
+    local before samples=$WORK/$1.csv
+    rm -f "$samples"
+    start_gateway "$PORT" --cache-mib "$([ "$1" = crowd ] && echo 512 || echo 0)"
+    case $1 in crowd | cold) ;; *) load records --rate "$RATE" --seed 2 --phases calm:10 >/dev/null ;; esac
+    at 0 && before=$(received "$2") && metrics before
+    case $1 in
+    ranges) load scans --rate "$RATE" --seed "$SEED" --phases "calm:$LENGTH" --samples "$samples" ;;
+    crowd) RECORDS=1 load records --clients 1000 --phases calm:0.2 ;;
+    ceiling) load records --clients 64 --skew 0 --phases calm:15 ;;
+    cold) cold "$samples" ;;
+    *) load records --rate "$RATE" --seed "$SEED" --phases "calm:$LENGTH" --samples "$samples" ;;
+    esac
+    echo "bytes received: $(($(received "$2") - before))"
+    metrics after
+    kill $gateway
+    await 'five holders' '"short":\[\]'
+    await 'all seven copies' '"missing_spares":0,'
+}
+
+metrics() { echo "$1:" $(curl -s "$url/metrics" | grep '^sectionstore_\(served\|fetched\|hedges\|cache_m\)' | sed s/sectionstore_//); }
+
+# Each read has a new gateway, which knows the map and nothing else.
+cold() {
+    local count=$((RATE * LENGTH))
+    for number in $(seq $count); do
+        at "$number / $RATE"
+        (
+            start_gateway $((20000 + number % 500)) --cache-mib 0
+            load records --clients 1 --seed "$number" --phases calm:0.02 --samples "$1" | grep -i '^miss\|^violation' || true
+            kill $gateway
+        ) &
+    done
+    sleep 10
+}
+
+"$@"
