@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-/// What a node may use, in bytes and in bytes each second.
+/// What a node may use, in bytes and in bytes each second, and how long it waits for its elders.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Limits of a node (none by default)")]
 pub struct Limits {
@@ -17,6 +17,9 @@ pub struct Limits {
     /// The most to receive each second, such as 10MB or 100Mbit
     #[arg(long, value_name = "RATE", value_parser = rate)]
     pub download_limit: Option<u64>,
+    /// Consent to `steward refound` only after this long without a quorum [default: 3600]
+    #[arg(long, value_name = "SECONDS", help_heading = "Lost quorum")]
+    pub refound_after: Option<u64>,
 }
 
 impl Limits {
@@ -26,6 +29,7 @@ impl Limits {
             capacity: self.capacity.or(other.capacity),
             upload_limit: self.upload_limit.or(other.upload_limit),
             download_limit: self.download_limit.or(other.download_limit),
+            refound_after: self.refound_after.or(other.refound_after),
         }
     }
 
@@ -35,6 +39,7 @@ impl Limits {
             ("capacity", self.capacity),
             ("upload-limit", self.upload_limit),
             ("download-limit", self.download_limit),
+            ("refound-after", self.refound_after),
         ];
         named.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?)))
     }

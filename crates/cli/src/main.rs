@@ -12,6 +12,7 @@ mod limits;
 mod metrics;
 mod node;
 mod params;
+mod refound;
 mod relay;
 mod secret;
 mod settings;
@@ -110,7 +111,7 @@ impl Command {
     async fn run(self, console: Console) -> Result<()> {
         match self {
             Self::Dev(args) => args.run(console).await,
-            Self::Steward(command) => command.run(console),
+            Self::Steward(command) => command.run(console).await,
             Self::Node(args) => args.run(console).await,
             Self::Put(args) => args.run(console).await,
             Self::Get(args) => args.run(console).await,

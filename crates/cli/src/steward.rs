@@ -1,4 +1,5 @@
-//! The steward's commands. They need no network, so the key can stay on an offline machine.
+//! The steward's commands. They need no network, so the key can stay on an offline machine. Only
+//! [`refound`] has parts that do, and those need no key.
 //!
 //! The steward's folder holds its `key`, and the `ticket` that goes into new invites.
 
@@ -17,7 +18,7 @@ use sectionstore_protocol::{
 use serde_json::json;
 
 use crate::console::{Console, note, program, quoted};
-use crate::{params, secret, words};
+use crate::{params, refound, secret, words};
 
 const KEY_FILE: &str = "key";
 const TICKET_FILE: &str = "ticket";
@@ -26,7 +27,7 @@ const KEY_WORD: &str = "stewardkey";
 
 /// A network's steward.
 pub struct Steward {
-    key: SecretKey,
+    pub key: SecretKey,
     pub network: Network,
     /// What new invites carry.
     pub ticket: Ticket,
@@ -115,13 +116,15 @@ pub enum Command {
     Grant(Folder),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
+    /// As a last resort, give new elders to a section whose quorum is gone for good
+    Refound(refound::Args),
 }
 
 #[derive(clap::Args)]
 pub struct Folder {
     /// The steward's folder
     #[arg(long, default_value = "steward")]
-    dir: PathBuf,
+    pub dir: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -187,8 +190,9 @@ impl NameRelays {
 }
 
 impl Command {
-    pub fn run(self, console: Console) -> Result<()> {
+    pub async fn run(self, console: Console) -> Result<()> {
         match self {
+            Self::Refound(args) => args.run(console).await,
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
             Self::Relays(relays) => relays.run(console),

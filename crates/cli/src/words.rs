@@ -62,9 +62,16 @@ pub struct Access {
     /// Where to remember the verified map [default: your cache folder]
     #[arg(long, value_name = "DIR", env = "SECTIONSTORE_MAP_DIR", hide_env_values = true)]
     map_dir: Option<PathBuf>,
+    #[arg(skip)]
+    forgets: bool,
 }
 
 impl Access {
+    /// Starts from the ticket alone, and saves no map.
+    pub fn forgetful(ticket: String) -> Self {
+        Self { ticket, map_dir: None, forgets: true }
+    }
+
     pub fn ticket(&self) -> Result<Ticket> {
         parse("ticket", &self.ticket)
     }
@@ -76,7 +83,8 @@ impl Access {
         work: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<Option<T>> {
         let mut interrupts = Interrupts::catch()?;
-        let client = Client::connect(&self.ticket()?, self.map_dir().as_deref()).await?;
+        let map_dir = if self.forgets { None } else { self.map_dir() };
+        let client = Client::connect(&self.ticket()?, map_dir.as_deref()).await?;
         let result = tokio::select! {
             result = work(&client) => result.map(Some),
             () = interrupts.next() => Ok(None),

@@ -238,7 +238,7 @@ fn certified(entry: &mut Entry) -> &mut Certified {
 }
 
 fn a_signer(events: &mut [Event]) -> BTreeSet<Address> {
-    let Certified { header, certificate } = &*entry(events).certified;
+    let Certified { header, certificate, .. } = &*entry(events).certified;
     let seats = certificate.precommits.keys().take(1);
     seats.map(|seat| header.authority.seats[usize::from(*seat)].address).collect()
 }

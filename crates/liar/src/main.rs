@@ -58,7 +58,7 @@ async fn main() -> Result<()> {
     let Cli { kind, command } = Cli::parse();
     let Command::Node { dir, invite, listen, advertise, capacity, upload, download } = command;
     let limits = custody::Limits { capacity, upload, download };
-    let config = Config { dir, invite, listen, advertise, limits, map_port: false };
+    let config = Config { dir, invite, listen, advertise, limits, ..Config::default() };
 
     let filter = EnvFilter::try_from_default_env().unwrap_or("error,sectionstore=info".into());
     let filter = filter.add_directive("liar=info".parse()?);

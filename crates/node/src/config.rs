@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use sectionstore_protocol::{Invite, custody};
 
@@ -23,4 +24,6 @@ pub struct Config {
     pub map_port: bool,
     /// What it may use.
     pub limits: custody::Limits,
+    /// For how long it must fail to reach a quorum before it consents to a re-founding, if not an hour.
+    pub refound_after: Option<Duration>,
 }

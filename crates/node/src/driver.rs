@@ -138,6 +138,9 @@ impl<T: Tap> Driver<T> {
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
         };
+        if let Some(patience) = config.refound_after {
+            driver.node.refound_after(patience);
+        }
         if let Some(section) = driver.node.section().cloned() {
             driver.follow(&section);
         }

@@ -140,7 +140,7 @@ impl Cast {
             .map(|(index, seat)| (index, self.network.sign(self.secret(&seat.key), &vote)))
             .collect();
         let certificate = Certificate { round: 0, precommits };
-        Entry { certified: Arc::new(Certified { header, certificate }), change }
+        Entry { certified: Arc::new(Certified { header, certificate, mandate: None }), change }
     }
 
     /// Decides a valid change, and gives its entry and the resulting sections.

@@ -83,12 +83,18 @@ pub enum Request {
     Ping,
     /// The section of `address`, with the steps of its proof after generation `since`.
     /// Gives [`Response::Map`], or [`Response::Leads`] from a node of another section.
-    Map { address: Address, since: Generation },
+    Map {
+        address: Address,
+        since: Generation,
+    },
     /// A few members whose addresses are close to this one. Gives [`Response::Leads`].
     Leads(Address),
     /// The entry with this hash and those before it, until they pass `max_bytes` or the node's
     /// own limit. Gives [`Response::Entries`].
-    Entries { last: Hash, max_bytes: u32 },
+    Entries {
+        last: Hash,
+        max_bytes: u32,
+    },
     /// The split that filled this slot, for a member whose own child may not have heard of it.
     /// Gives [`Response::Entries`].
     Split(Slot),
@@ -99,15 +105,28 @@ pub enum Request {
     /// A starting elder asks another for its own latest votes. Gives [`Response::Recalled`].
     Recall,
     /// Asks an elder to sign a [`Confirmation`] of its generation. Gives [`Response::Confirmed`].
-    Confirm { nonce: Hash },
+    Confirm {
+        nonce: Hash,
+    },
     /// A whole chunk or a range of it.
     /// Gives [`Response::Whole`], [`Response::Slice`] or [`Response::Absent`].
-    Read { address: Address, range: Option<Range<u32>> },
+    Read {
+        address: Address,
+        range: Option<Range<u32>>,
+    },
     /// Stores a chunk durably, and gives [`Response::Receipt`]. Without the chunk, it asks for a
     /// receipt for a sound copy that is there already, and may give [`Response::Absent`].
-    Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
+    Write {
+        address: Address,
+        nonce: Hash,
+        chunk: Option<Chunk>,
+    },
     /// Repair, and counting copies. Gives [`Response::Custody`].
     Custody(custody::Request),
+    /// Would this adult have its section re-founded? Gives [`Response::Stance`].
+    Consent,
+    /// Delivers a re-founding. Gives [`Response::Noted`], whose mark shows if it was accepted.
+    Refound(Entry),
     /// The caller's list of relays. The transport gives its own, in [`Response::Relays`].
     Relays(Option<Relays>),
 }
@@ -122,6 +141,7 @@ impl Request {
                 Priority::Reader
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
+            Self::Consent | Self::Refound(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
         }
@@ -159,8 +179,21 @@ pub enum Response {
     Custody(custody::Response),
     Refused(Refusal),
     Relays(Option<Relays>),
+    Stance(Stance),
     /// Never travels: a client's driver puts it in the place of a [`Self::Whole`] or [`Self::Slice`].
     Verified(Box<Verified>),
+}
+
+/// What an adult says to a re-founding after the generation in its reply's mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Stance {
+    /// A quorum of elders has just answered it.
+    HasQuorum,
+    /// It will consent if no quorum answers it for this much longer.
+    Waits { seconds: u64 },
+    /// Its signature on a [`Consent`](crate::history::Consent).
+    Consents(Signature),
 }
 
 /// Why a node will not do what was asked.

@@ -92,6 +92,7 @@ impl Tally {
                 Change::Pledge { .. } => "pledge, when asked",
                 Change::Seal { .. } => "seal",
                 Change::Absorb { .. } => "absorb",
+                Change::Refound { .. } => "re-founding",
             };
             self.add(format!("entry: {kind}"), 1);
             let is_late = decision.entry.certified.certificate.round > 0;

@@ -267,6 +267,7 @@ pub fn kind(change: &Change) -> &'static str {
         Change::Pledge { .. } => "pledge",
         Change::Seal { .. } => "seal",
         Change::Absorb { .. } => "merge",
+        Change::Refound { .. } => "re-founding",
     }
 }
 

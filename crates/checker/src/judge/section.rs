@@ -90,7 +90,7 @@ impl Section {
                 };
                 return self.prefix.children().into_iter().flatten().map(child).collect();
             }
-            Change::Pledge { .. } => {}
+            Change::Pledge { .. } | Change::Refound { .. } => {}
             Change::Seal { .. } => next.is_sealed = true,
             Change::Absorb { .. } => {
                 let (Some(sealed), Some(parent)) = (sealed, self.prefix.parent()) else {
@@ -159,6 +159,7 @@ impl Section {
                 self.unready(network, ready, 0).or_else(|| unreported(reports, Finding::Gathered))
             }
             Change::Pledge { .. } => None,
+            Change::Refound { .. } => Some("a re-founding, which no run orders".into()),
             Change::Seal { reports } => unreported(reports, Finding::SiblingWaits),
             Change::Absorb { sealed, reports } => {
                 unreported(reports, Finding::SiblingSealed(sealed.head()))

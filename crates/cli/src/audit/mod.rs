@@ -5,7 +5,9 @@ mod fixity;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use sectionstore_client::audit::{self, Copies, Gap, Histories, Inventory, Scope, Shortfall};
+use sectionstore_client::audit::{
+    self, Copies, Gap, Histories, Inventory, Refounding, Scope, Shortfall,
+};
 use sectionstore_client::{Client, Link};
 use sectionstore_protocol::Address;
 use serde_json::{Value, json};
@@ -101,13 +103,29 @@ fn judge(histories: &Histories, copies: Option<&Copies>, files: Option<&Report>)
 }
 
 fn histories_json(histories: &Histories) -> Value {
-    let Histories { sections, entries, handovers, splits, merges, gaps, unreplayed, fault } =
-        histories;
+    let Histories {
+        sections,
+        entries,
+        handovers,
+        splits,
+        merges,
+        refoundings,
+        gaps,
+        unreplayed,
+        fault,
+    } = histories;
+    let refounding = |Refounding { mark, entry, consents, adults }: &Refounding| {
+        json!({
+            "prefix": mark.prefix.to_string(), "generation": mark.generation,
+            "entry": entry.to_string(), "consents": consents, "adults": adults,
+        })
+    };
     let gap = |Gap { prefix, entry }: &Gap| json!({ "prefix": prefix.to_string(), "entry": entry.to_string() });
     json!({
         "sections": sections, "entries": entries, "handovers": handovers, "splits": splits,
         "merges": merges, "fault": fault.as_ref().map(ToString::to_string),
         "gaps": Vec::from_iter(gaps.iter().map(gap)), "unreplayed": unreplayed,
+        "refoundings": Vec::from_iter(refoundings.iter().map(refounding)),
     })
 }
 
@@ -122,13 +140,21 @@ fn histories_text(histories: &Histories) -> String {
             histories.unreplayed
         ),
     };
+    let refoundings = histories.refoundings.iter().map(|Refounding { mark, consents, adults, .. }| {
+        format!(
+            "  RE-FOUNDED /{} at generation {}, without a quorum, by the steward and {consents} of \
+             {adults} adults\n",
+            mark.prefix, mark.generation
+        )
+    });
     format!(
-        "Histories: {verdict}\n  sections {}, entries {}, handovers {}, splits {}, merges {}\n",
+        "Histories: {verdict}\n  sections {}, entries {}, handovers {}, splits {}, merges {}\n{}",
         histories.sections,
         histories.entries,
         histories.handovers,
         histories.splits,
-        histories.merges
+        histories.merges,
+        String::from_iter(refoundings)
     )
 }
 

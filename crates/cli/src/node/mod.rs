@@ -9,6 +9,7 @@ mod status;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use sectionstore_node::{Config, Status};
@@ -68,7 +69,7 @@ impl Args {
             Some(Command::Leave(Folder { dir })) => return leave::leave(dir).await,
             None => {}
         }
-        let Limits { capacity, upload_limit: upload, download_limit: download } = self.limits;
+        let Limits { capacity, upload_limit: upload, download_limit: download, .. } = self.limits;
         let config = Config {
             dir: self.dir.expect("clap requires it"),
             invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,
@@ -76,6 +77,7 @@ impl Args {
             advertise: self.advertise,
             map_port: self.map_port,
             limits: custody::Limits { capacity, upload, download },
+            refound_after: self.limits.refound_after.map(Duration::from_secs),
         };
         let dir = config.dir.clone();
         self.metrics

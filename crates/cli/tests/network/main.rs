@@ -13,6 +13,7 @@ mod dev;
 mod flood;
 mod gateway;
 mod history;
+mod refound;
 mod repair;
 mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use copies::{Copies, Scope, Shortfall};
 pub use fixity::{Fixity, Inventory, Item};
-pub use replay::{Fault, Gap, Histories};
+pub use replay::{Fault, Gap, Histories, Refounding};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};

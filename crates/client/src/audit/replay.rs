@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sectionstore_protocol::history::{
-    Certified, Change, Draft, Entry, Generation, Header, Invalid, Section,
+    Certified, Change, Draft, Entry, Generation, Header, Invalid, Mark, Section,
 };
 use sectionstore_protocol::{Hash, Network, Prefix};
 
@@ -28,12 +28,27 @@ pub struct Histories {
     pub splits: usize,
     /// Entries that absorbed a sealed section.
     pub merges: usize,
+    /// Entries that the steward ordered after a quorum was lost.
+    pub refoundings: Vec<Refounding>,
     /// Entries from before a merge that no member gives.
     pub gaps: Vec<Gap>,
     /// Entries that follow a gap, and so could not be replayed. They are not among `entries`.
     pub unreplayed: usize,
     /// The first thing found wrong.
     pub fault: Option<Fault>,
+}
+
+/// A break in promises 3 and 4 that was made openly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refounding {
+    /// The section, and the generation that it jumped to.
+    pub mark: Mark,
+    /// The entry's hash.
+    pub entry: Hash,
+    /// How many adults consented.
+    pub consents: usize,
+    /// How many there were.
+    pub adults: usize,
 }
 
 /// An entry that a later one names, and that no member gives.
@@ -74,6 +89,7 @@ pub(super) fn replay(
         network,
         owners: [(Prefix::ROOT, Section::genesis(network))].into(),
         terms: BTreeMap::new(),
+        deposed: BTreeMap::new(),
         unjudged: BTreeSet::new(),
         found: Histories { sections: heads.len(), ..Histories::default() },
     };
@@ -93,6 +109,8 @@ struct Replay<'a> {
     owners: BTreeMap<Prefix, Section>,
     /// For each authority that has signed, the generation up to which all its entries are known.
     terms: BTreeMap<Hash, Generation>,
+    /// For each authority that a re-founding has ended, the last generation that it left standing.
+    deposed: BTreeMap<Hash, Generation>,
     /// The gaps, and the entries that follow from them.
     unjudged: BTreeSet<Hash>,
     found: Histories,
@@ -138,6 +156,13 @@ impl Replay<'_> {
     fn apply(&mut self, entry: &Entry) -> Result<(), Fault> {
         let header = entry.header();
         let prefix = header.authority.prefix;
+        let mandate = entry.certified.mandate.as_ref();
+        self.found.refoundings.extend(mandate.map(|mandate| Refounding {
+            mark: Mark { prefix, generation: header.generation },
+            entry: header.hash(),
+            consents: mandate.motion.consents.len(),
+            adults: mandate.motion.parent().adults().count(),
+        }));
         if self.unjudged.contains(&header.parent) {
             self.unjudged.insert(header.hash());
             self.found.unreplayed += 1;
@@ -145,7 +170,7 @@ impl Replay<'_> {
         }
         let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
-        let next = (parent.check(self.network, &draft))
+        let next = (mandate.map_or_else(|| parent.check(self.network, &draft), |_| Ok(())))
             .and_then(|()| parent.advance(self.network, entry))
             .map_err(|why| Fault::Invalid { prefix, entry: header.hash(), why })?;
         match &*entry.change {
@@ -160,6 +185,9 @@ impl Replay<'_> {
                 self.found.merges += 1;
             }
             Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } => {}
+            Change::Refound { .. } => {
+                self.deposed.insert(header.authority.id(), parent.generation);
+            }
         }
         self.found.entries += 1;
         let ends_term = header.is_step() || next[0].sealed;
@@ -185,11 +213,12 @@ impl Replay<'_> {
         })
     }
 
-    /// An entry outside the history is harmless if it is forged, or newer than the heads.
+    /// An entry outside the history is harmless if it is forged, newer than the heads, or abandoned.
     fn leaves_room_for(&self, seen: &Certified) -> Result<(), Fault> {
         let header = &seen.header;
         let known = self.terms.get(&header.authority.id());
-        if known.is_some_and(|known| header.generation <= *known)
+        let deposed = self.deposed.get(&header.authority.id()).filter(|_| seen.mandate.is_none());
+        if deposed.or(known).is_some_and(|known| header.generation <= *known)
             && seen.verify(self.network).is_ok()
         {
             return Err(fork(header));

@@ -58,6 +58,10 @@ fn summary(health: &Health, section: &Section) -> Markup {
             @else if !section.takes_writes() { ". It takes no writes until it has five adults." }
             @else if section.pledge.is_some() { ". It is about to merge." }
         }
+        @if section.was_refounded() {
+            p { "Its history has a " strong { "re-founding" } " in it: the steward once replaced "
+                "elders whose quorum was lost. An audit names the entry." }
+        }
         dl {
             (figure("Elders answering", format!("{answering} of {}", seats.len()),
                 format!("a quorum is {}", section.authority.quorum())))
@@ -135,6 +139,10 @@ fn tell(network: &Network, entry: &Entry) -> Markup {
             Change::Pledge { .. } => "Pledged to merge.",
             Change::Seal { .. } => "Sealed, to be absorbed.",
             Change::Absorb { sealed, .. } => { "Absorbed /" (sealed.prefix()) "." }
+            Change::Refound { consenting } => {
+                strong { "Re-founded" } " without a quorum, by the steward and "
+                (consenting.len()) " adults."
+            }
         }
     }
 }

@@ -28,6 +28,8 @@ pub enum Change {
     Seal { reports: BTreeMap<SeatIndex, Report> },
     /// The 0-child takes over its sealed sibling.
     Absorb { sealed: Section, reports: BTreeMap<SeatIndex, Report> },
+    /// Seats the preferred of these adults, by a [`Mandate`](super::Mandate) and never by a vote.
+    Refound { consenting: BTreeSet<Address> },
 }
 
 impl Change {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Generation};
+use super::{Change, Generation, Mandate};
 use crate::crypto::Statement;
 use crate::{Address, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
 
@@ -163,7 +163,8 @@ impl Header {
         Slot { authority: self.authority.id(), parent: self.parent }
     }
 
-    /// Whether it installs new authority: a handover, a split or an absorb. Proofs are made of these.
+    /// Whether it installs new authority: a handover, split, absorb or re-founding. Proofs are
+    /// made of these.
     pub fn is_step(&self) -> bool {
         let signer = self.authority.id();
         self.outcomes.iter().any(|outcome| outcome.authority != signer)
@@ -219,7 +220,7 @@ impl SignedVote {
 }
 
 /// Precommits for an entry, all of one round.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
     /// The round.
     pub round: u32,
@@ -235,6 +236,8 @@ pub enum BadCertificate {
     NoQuorum,
     #[error("a signature is not its elder's")]
     Forged,
+    #[error("the steward and most adults have not signed this re-founding")]
+    NoMandate,
 }
 
 /// A header with its certificate.
@@ -244,6 +247,8 @@ pub struct Certified {
     pub header: Header,
     /// Who decided it.
     pub certificate: Certificate,
+    /// Who did instead, if it is a re-founding.
+    pub mandate: Option<Arc<Mandate>>,
 }
 
 impl Certified {
@@ -260,6 +265,9 @@ impl Certified {
     /// Checks that a quorum of the authority *named in the header* signed. Anyone can invent an
     /// authority, so the caller must also have a reason to trust that one.
     pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
+        if let Some(mandate) = &self.mandate {
+            return mandate.verify(network, self);
+        }
         self.header.authority.verify_quorum(
             network,
             &self.precommit(),

@@ -7,6 +7,8 @@
 //! Where four of an address's five holders are open vacancies, they may be the four that gave the
 //! receipts, and nobody who is left need ever have heard of the chunk. That range becomes a *blind
 //! spot*. No time and no number of entries ends it, only the return of those who are absent.
+//!
+//! A re-founding that a whole quorum of elders has missed makes all of its section a blind spot.
 
 use std::collections::{BTreeMap, BTreeSet};
 

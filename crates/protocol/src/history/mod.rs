@@ -8,10 +8,13 @@
 //!   ([`Section::draft`]). What is a matter of observation travels as signed evidence.
 //! - Only a split gives an address to a new prefix, and only an absorb takes one over, after the
 //!   seal that ends the chain of its last owner.
+//!
+//! The one exception is made by hand, and needs a [`Mandate`].
 
 mod change;
 mod entry;
 mod losses;
+mod refounding;
 mod rules;
 mod state;
 #[cfg(test)]
@@ -23,6 +26,7 @@ pub use entry::{
     SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
 pub use losses::{Losses, Vacancy};
+pub use refounding::{Consent, JUMP, Mandate, Motion};
 pub use rules::Invalid;
 pub use state::{Departure, Mark, Member, Role, Section, State};
 

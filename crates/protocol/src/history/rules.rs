@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::{
     Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
-    Generation, Header, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex, Section,
-    State, Vacancy, Wish,
+    Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
+    Section, State, Vacancy, Wish,
 };
 use crate::network::HOLDERS;
 use crate::{Address, Network, Params, Prefix, Signature};
@@ -63,6 +63,11 @@ impl Section {
     /// The entry that `change` would make next, if it is valid. A pure function of the two.
     pub fn draft(&self, network: &Network, change: Arc<Change>) -> Result<Draft, Invalid> {
         self.check_evidence(network, &change)?;
+        self.apply(network, change)
+    }
+
+    /// The same without a look at the evidence.
+    pub(super) fn apply(&self, network: &Network, change: Arc<Change>) -> Result<Draft, Invalid> {
         let states = self.successors(network, &change)?;
         Ok(Draft { header: self.header(&change, &states), change })
     }
@@ -78,6 +83,8 @@ impl Section {
     pub fn advance(&self, network: &Network, entry: &Entry) -> Result<Vec<Self>, Invalid> {
         ensure(entry.header().slot() == self.slot(), Invalid::WrongHeader)?;
         entry.verify(network)?;
+        let refounds = matches!(*entry.change, Change::Refound { .. });
+        ensure(refounds == entry.certified.mandate.is_some(), Invalid::Uncertified)?;
         let states = self.successors(network, &entry.change)?;
         ensure(self.header(&entry.change, &states) == *entry.header(), Invalid::WrongHeader)?;
         let certified = Some(entry.certified.clone());
@@ -132,6 +139,7 @@ impl Section {
                 self.check_reports(network, reports, &[Finding::SiblingSealed(sealed.head())])?;
                 Ok(seal.ok_or(Invalid::Forged)?.verify(network)?)
             }
+            Change::Refound { .. } => Err(Invalid::NotDue),
         }
     }
 
@@ -172,7 +180,8 @@ impl Section {
     fn successors(&self, network: &Network, change: &Change) -> Result<Vec<State>, Invalid> {
         ensure(!self.sealed, Invalid::Sealed)?;
         let params = network.params();
-        let mut next = State { generation: self.generation + 1, ..State::clone(self) };
+        let generation = self.generation.checked_add(1).ok_or(Invalid::Forged)?;
+        let mut next = State { generation, ..State::clone(self) };
         match change {
             Change::Batch(batch) => next.apply_batch(network, self, batch)?,
             Change::Handover { .. } => {
@@ -203,6 +212,10 @@ impl Section {
                 let parent = self.prefix().parent().ok_or(Invalid::NotDue)?;
                 next.absorb(sealed, parent)?;
                 self.install(&mut next, parent, self.authority.seats.clone());
+            }
+            Change::Refound { consenting } => {
+                let seats = next.refound(params, self, consenting)?;
+                self.install(&mut next, self.prefix(), seats);
             }
         }
         Ok(vec![next])
@@ -342,6 +355,24 @@ impl State {
         if let Some(Member { key, .. }) = self.members.remove(&address) {
             self.departures.insert(Departure { generation: self.generation, address, key });
         }
+    }
+
+    /// Gives the new elders. The members stay, and the dead among them are removed as usual.
+    fn refound(
+        &mut self,
+        params: &Params,
+        parent: &Self,
+        consenting: &BTreeSet<Address>,
+    ) -> Result<Vec<Seat>, Invalid> {
+        let mut present = parent.clone();
+        present.members.retain(|address, _| consenting.contains(address));
+        ensure(present.adults().count() == consenting.len(), Invalid::NoSuchMember)?;
+        ensure(consenting.len() >= parent.consents_needed(), Invalid::TooFewAdults)?;
+        self.generation = parent.generation.checked_add(JUMP).ok_or(Invalid::Forged)?;
+        if parent.may_have_gone_on(consenting) {
+            self.losses.blind_spots.insert(parent.prefix(), parent.keys());
+        }
+        Ok(present.preferred(params, parent.prefix()))
     }
 
     fn restrict(&mut self, prefix: Prefix) {

@@ -54,8 +54,9 @@ impl Lineage {
                 .cloned()
                 .collect();
         steps.reverse();
-        if steps.len() > STEPS_PER_CORRECTION {
-            steps.truncate(STEPS_PER_CORRECTION);
+        let page = page_len(&steps);
+        if steps.len() > page {
+            steps.truncate(page);
             return Correction { steps, section: None, contacts: Vec::new() };
         }
         let whole = Correction { steps, section: Some(section.clone()), contacts: contacts() };
@@ -65,4 +66,17 @@ impl Lineage {
         // With the largest sections allowed, the state needs a message to itself.
         Correction { section: None, contacts: Vec::new(), ..whole }
     }
+}
+
+/// How many of `steps` go into one correction. A re-founding carries a whole state.
+fn page_len(steps: &[Arc<Certified>]) -> usize {
+    if steps.iter().all(|step| step.mandate.is_none()) {
+        return STEPS_PER_CORRECTION;
+    }
+    let mut bytes = 0;
+    let fitting = steps.iter().take(STEPS_PER_CORRECTION).take_while(|step| {
+        bytes += codec::encoded_len(step);
+        bytes <= MAX_CONTROL_BYTES / 2
+    });
+    fitting.count().max(1)
 }

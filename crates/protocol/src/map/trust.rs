@@ -4,6 +4,9 @@
 //! successor, a split two, and a seal none. A map is a cut through that tree, and its anchors
 //! always tile the address space. It moves only forwards, and only by a step that a trusted term
 //! certified. Because a vote names its term, a proof cannot leave a step out.
+//!
+//! A re-founding is the one step that may come from a term that has ended. It replaces the few
+//! entries that the old elders decided after its parent, and no later word of theirs counts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Correction;
-use crate::history::{BadCertificate, Certified, Generation, Header, Mark, Section};
+use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mandate, Mark, Section};
 use crate::{Address, Hash, Network, Prefix};
 
 /// Ended terms serve only to recognise a rival past. This many take 2.5 MB, and are three days'
@@ -21,6 +24,10 @@ const MAX_ENDED: usize = 32 * 1024;
 /// No honest history gets this far. A captured section could claim the largest number there is, and
 /// whoever then counted on from it, in any section, would overflow.
 const MAX_GENERATION: Generation = Generation::MAX / 2;
+
+/// How many entries a re-founding may abandon: some hours of a real section's history. A section
+/// that has gone further had a quorum after all, and consents from back then are a rival past.
+const MAX_ABANDONED: Generation = 64;
 
 /// The latest that is known of one prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +54,8 @@ impl Anchor {
 struct End {
     generation: Generation,
     entry: Hash,
-    /// It was on the side that was absorbed, so its own last entries were never seen.
-    absorbed: bool,
+    /// It was absorbed or re-founded, so its own last entries may never have been seen.
+    cut_short: bool,
 }
 
 /// Two certified entries that cannot both be in one history. More than f of some term's elders
@@ -247,8 +254,18 @@ impl Map {
         let header = &certified.header;
         let (signer, hash) = (header.authority.id(), header.hash());
         let prefix = header.authority.prefix;
-        let contradicted = if let Some(end) = self.ended.get(&signer) {
-            let earlier = header.generation < end.generation && (end.absorbed || !header.is_step());
+        let contradicted = if let Some(mandate) = &certified.mandate {
+            if self.has_ended(signer, hash) || self.is_installer(header, hash) {
+                return Ok(());
+            } else if !self.trusts_parent(header, mandate) {
+                return Err(Rejected::Unconnected(prefix));
+            }
+            verify()?;
+            check_outcomes(header)?;
+            self.outlived_by(header)
+        } else if let Some(end) = self.ended.get(&signer) {
+            let earlier =
+                header.generation < end.generation && (end.cut_short || !header.is_step());
             if earlier || hash == end.entry {
                 return Ok(());
             }
@@ -279,6 +296,33 @@ impl Map {
         header.outcomes.iter().filter_map(|o| self.anchors.get(&o.prefix)).any(|a| a.head == hash)
     }
 
+    /// Whether `term` was trusted, and has ended in `entry`.
+    fn has_ended(&self, term: Hash, entry: Hash) -> bool {
+        self.ended.get(&term).is_some_and(|end| end.entry == entry)
+    }
+
+    /// Whether the section that a re-founding starts from is, or was, in this map's history.
+    fn trusts_parent(&self, header: &Header, mandate: &Mandate) -> bool {
+        let term = header.authority.id();
+        let anchor = self.anchors.get(&header.authority.prefix).filter(|a| a.authority == term);
+        let is_accepted = |installer: &Header| {
+            anchor.is_some_and(|anchor| anchor.head == header.parent)
+                || self.has_ended(installer.authority.id(), header.parent)
+        };
+        (anchor.is_some() || self.ended.contains_key(&term))
+            && mandate.motion.installer().is_none_or(is_accepted)
+    }
+
+    /// The accepted entry, if any, that the re-founding `header` cannot abandon: one that is too
+    /// far on, as another re-founding is, or that has merged the section with its sibling.
+    fn outlived_by(&self, header: &Header) -> Option<Hash> {
+        let prefix = header.authority.prefix;
+        let limit = header.generation.saturating_sub(JUMP) + MAX_ABANDONED;
+        let stands =
+            |(part, a): &(&Prefix, &Anchor)| a.generation > limit || !prefix.contains(**part);
+        self.overlapping(prefix).find(stands).map(|(_, anchor)| anchor.head)
+    }
+
     /// The accepted entry, if any, that cannot share a history with `header`.
     fn contradicted_by(&self, header: &Header, anchor: &Anchor) -> Option<Hash> {
         let follows = header.generation.checked_sub(anchor.generation);
@@ -307,7 +351,7 @@ impl Map {
     fn advance(&mut self, certified: &Arc<Certified>, signer: Hash, head: Hash) {
         let header = &certified.header;
         let generation = header.generation;
-        let last_seen = self.anchors[&header.authority.prefix].last_seen.clone();
+        let last_seen = self.anchor(&header.authority.prefix.first()).1.last_seen.clone();
         if header.is_step() {
             let replaced: BTreeMap<_, _> = (header.outcomes.iter())
                 .flat_map(|outcome| self.overlapping(outcome.prefix))
@@ -315,8 +359,10 @@ impl Map {
                 .collect();
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
-                self.ended.insert(term, End { generation, entry: head, absorbed: term != signer });
+                self.ended.insert(term, End { generation, entry: head, cut_short: true });
             }
+            let cut_short = certified.mandate.is_some();
+            self.ended.insert(signer, End { generation, entry: head, cut_short });
             self.fresh_steps.push(certified.clone());
             self.forget_oldest_terms();
         }

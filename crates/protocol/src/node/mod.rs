@@ -11,6 +11,7 @@
 //! | `directory` | how to reach the members |
 //! | `applicant`, `member` | what the node asks of the elders |
 //! | `farewell` | when an elder that has left may stop |
+//! | `vigil` | whether to consent to a re-founding |
 //! | [`Routes`] | leads into other sections |
 //! | `Liveness` | who answers |
 //! | [`Custody`] | the chunks |
@@ -24,6 +25,7 @@ mod farewell;
 mod follower;
 mod member;
 mod outside;
+mod vigil;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -36,6 +38,8 @@ use farewell::Farewell;
 use follower::Follower;
 use member::Member;
 pub use outside::{Boot, Event, Health, Standing};
+pub use vigil::REFOUND_AFTER;
+use vigil::Vigil;
 
 use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
@@ -86,6 +90,7 @@ pub struct Node {
     routes: Routes,
     liveness: Liveness,
     custody: Custody,
+    vigil: Vigil,
     leaving: bool,
     rng: fastrand::Rng,
     /// The standing and the number of rivals that the owner was last told of.
@@ -113,6 +118,7 @@ impl Node {
             routes: Routes::new(journal.leads, nonces.rng()),
             liveness: Liveness::default(),
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0)),
+            vigil: Vigil::new(),
             leaving: false,
             rng: nonces.rng(),
             told: (Standing::Starting, 0),
@@ -129,6 +135,11 @@ impl Node {
         }
         node.settle(now);
         node
+    }
+
+    /// Sets another time than [`REFOUND_AFTER`].
+    pub fn refound_after(&mut self, patience: Duration) {
+        self.vigil.patience = patience;
     }
 
     /// Takes a request, which gets exactly one reply, now or later.
@@ -192,6 +203,11 @@ impl Node {
                 return None;
             }
             Request::Relays(_) => Response::Relays(None),
+            Request::Consent => self.vigil.stance(&mut chain.cx(now)),
+            Request::Refound(entry) => {
+                self.take_entry(now, from.key, &entry, Vec::new());
+                Response::Noted
+            }
             Request::Join(_) | Request::Recall | Request::Confirm { .. } => {
                 return self.serve_as_elder(now, id, from, request);
             }
@@ -272,6 +288,8 @@ impl Node {
             {
                 self.take_entry(now, from, split, Vec::new());
             }
+        } else if self.vigil.awaits(id) {
+            self.vigil.handle_reply(id, &result);
         } else if self.directory.awaits(id) {
             if let Ok(Reply { response: Response::Contacts(contacts), .. }) = result {
                 self.learn(now, contacts);
@@ -321,6 +339,9 @@ impl Node {
         }
         if now.reached(self.archive.poll_timeout()) {
             self.archive.handle_timeout(&mut chain.cx(now));
+        }
+        if now.reached(self.vigil.poll_timeout()) {
+            self.vigil.handle_timeout(&mut chain.cx(now));
         }
         if now.reached(self.follower.poll_timeout()) {
             let target = chain.successor();
@@ -413,6 +434,7 @@ impl Node {
             self.routes.poll_timeout(),
             self.archive.poll_timeout(),
             self.follower.poll_timeout(),
+            self.vigil.poll_timeout(),
             self.elder.as_ref().and_then(|elder| elder.poll_timeout(&self.chain.section)),
             self.phase_timeout(),
         ])
@@ -525,6 +547,7 @@ impl Node {
         let cx = &mut self.chain.cx(now);
         self.routes.handle_section(cx, Some(&before));
         self.liveness.handle_section(cx);
+        self.vigil.handle_section(cx, &before);
         match &mut self.phase {
             Phase::Starting { log, .. } => log.clear(),
             _ => self.take_place(now, &before, Vec::new()),

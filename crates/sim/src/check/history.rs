@@ -2,6 +2,9 @@
 //!
 //! An entry enters when the first node writes it down, and must then continue the chain of every
 //! address that it covers. Whatever anyone accepts afterwards must be one of those entries.
+//!
+//! A re-founding is a fork like any other, unless the scenario has ordered that very entry. Then
+//! the branch that it abandons must still be one chain of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +44,10 @@ pub struct History {
     terms: BTreeMap<Hash, Term>,
     /// The value of each slot, and the first moment at which it had a quorum of precommits.
     certified: BTreeMap<Slot, (Hash, Time)>,
+    /// The re-foundings that the scenario has ordered.
+    pub(crate) ordered: BTreeSet<Hash>,
+    /// Where the branches stand that those have abandoned.
+    abandoned: BTreeMap<Prefix, Section>,
 }
 
 impl History {
@@ -52,6 +59,8 @@ impl History {
             entries: [network.id()].into(),
             terms: BTreeMap::new(),
             certified: BTreeMap::new(),
+            ordered: BTreeSet::new(),
+            abandoned: BTreeMap::new(),
         }
     }
 
@@ -108,29 +117,62 @@ impl History {
         ensure(self.entries.contains(&head), Violation::Fork { prefix, entry: head })
     }
 
-    /// A node writes `entry` down. Says whether it is the first to.
+    /// A node writes `entry` down. Says whether that makes a new decision.
     pub(crate) fn record(&mut self, now: Time, entry: &Entry) -> Result<bool, Violation> {
         let (header, hash) = (entry.header(), entry.header().hash());
         if !self.entries.insert(hash) {
             return Ok(false);
         }
+        if self.ordered.contains(&hash) {
+            return self.refound(now, entry).map(|()| true);
+        }
         self.certify(now, header.slot(), hash)?;
-        let before = self.end_chain(header.authority.prefix, header.parent, hash)?;
+        let prefix = header.authority.prefix;
+        if let Some(before) = self.abandoned.get(&prefix).filter(|s| s.head() == header.parent) {
+            let after = self.judge(before, entry)?;
+            self.abandoned.remove(&prefix);
+            self.abandoned.extend(after.into_iter().map(|section| (section.prefix(), section)));
+            return Ok(false);
+        }
+        let before = self.end_chain(prefix, header.parent, hash)?;
         if let Change::Absorb { sealed, .. } = &*entry.change {
             self.end_chain(sealed.prefix(), sealed.head(), hash)?;
         }
+        let after = self.judge(&before, entry)?;
+        self.extend(Decision { at: now, before, entry: entry.clone(), after });
+        Ok(true)
+    }
+
+    /// Sets aside whatever has followed the parent of `entry`, and goes on from there.
+    fn refound(&mut self, at: Time, entry: &Entry) -> Verdict {
+        let (header, prefix) = (entry.header(), entry.header().authority.prefix);
+        let mut past = self.decisions.iter().flat_map(|decision| &decision.after);
+        let before = past.find(|section| section.slot() == header.slot()).cloned();
+        let before = before.ok_or(Violation::Fork { prefix, entry: header.hash() })?;
+        let after = (before.advance(&self.network, entry))
+            .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))?;
+        self.abandoned.extend(self.sections.extract_if(.., |part, _| prefix.contains(*part)));
+        self.extend(Decision { at, before, entry: entry.clone(), after });
+        Ok(())
+    }
+
+    /// What `entry` makes of `before`, if its elders have certified it and were right to.
+    fn judge(&self, before: &Section, entry: &Entry) -> Result<Vec<Section>, Violation> {
         let (signers, elders) =
             (entry.certified.certificate.precommits.len(), before.authority.seats.len());
         let too_few = Violation::NoSupermajority(before.mark(), signers, elders);
         ensure(is_supermajority(signers, elders), too_few)?;
-        let draft = Draft { header: header.clone(), change: entry.change.clone() };
-        let after = (before.check(&self.network, &draft))
+        let draft = Draft { header: entry.header().clone(), change: entry.change.clone() };
+        (before.check(&self.network, &draft))
             .and_then(|()| before.advance(&self.network, entry))
-            .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))?;
+            .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))
+    }
+
+    fn extend(&mut self, decision: Decision) {
+        let after = &decision.after;
         self.sections.extend(after.iter().map(|section| (section.prefix(), section.clone())));
         self.terms.extend(after.iter().map(|s| (s.authority.id(), s.authority.clone())));
-        self.decisions.push(Decision { at: now, before, entry: entry.clone(), after });
-        Ok(true)
+        self.decisions.push(decision);
     }
 
     /// Takes out the section that `entry` continues, which must stand at `head`.

@@ -149,6 +149,11 @@ impl World {
         &self.history
     }
 
+    /// Tells the checkers that the steward has ordered this re-founding.
+    pub fn expect_refounding(&mut self, entry: &sectionstore_protocol::history::Entry) {
+        self.history.ordered.insert(entry.header().hash());
+    }
+
     /// How many events have been handled.
     pub fn events(&self) -> u64 {
         self.events

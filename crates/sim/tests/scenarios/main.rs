@@ -14,6 +14,7 @@ mod handovers;
 mod leaving;
 mod maps;
 mod outages;
+mod refounding;
 mod refusals;
 mod repair;
 mod replays;

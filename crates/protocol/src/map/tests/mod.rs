@@ -2,6 +2,7 @@
 
 mod lookups;
 mod proofs;
+mod refounding;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,0 +1,65 @@
+//! `steward refound`, on a section that loses its quorum for good.
+
+use anyhow::Result;
+use sectionstore_lab::{Content, Network, Node, wait_until};
+
+use crate::shell::Shell;
+use crate::start;
+
+/// Kills two of the four elders.
+fn behead(network: &Network) -> Result<Vec<Node>> {
+    let elders = network.settle()?.elders().into_iter().take(2);
+    let dead = elders.map(|elder| network.node(&elder)).collect::<Result<Vec<_>>>()?;
+    dead.iter().try_for_each(|node| network.kill(node))?;
+    Ok(dead)
+}
+
+/// Every run must be refused. The reason can lag by a roll call.
+fn await_refusal(shell: &Shell, line: &str, reason: &str) -> Result<()> {
+    wait_until(reason, || Ok(shell.refuses(line, "").contains(reason)))
+}
+
+fn with_key(network: &Network, flags: &str) -> String {
+    format!("steward refound / --dir {} {flags}", network.dir().join("steward").display())
+}
+
+#[test]
+fn refound_refuses_a_section_that_has_a_quorum_or_has_only_just_lost_it() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let (shell, line) = (Shell::of(&network), with_key(&network, "--yes"));
+    await_refusal(&shell, &line, "still has a quorum")?;
+    shell.refuses("steward refound /01 --gather file", "no section /01");
+    behead(&network)?;
+    await_refusal(&shell, &line, "0 of 7 adults consent, and 4 must: they are calling the elders")
+}
+
+#[test]
+fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
+    let network = start("--nodes 8 --elders 4 --refound-after 10");
+    let (shell, gateway) = (Shell::of(&network), network.gateway()?);
+    let mut saved = gateway.save_all(&Content::series(1, 20, 1000))?;
+    let dead = behead(&network)?;
+
+    // Across an air gap, up to the delivery.
+    wait_until("consent", || Ok(shell.run("steward refound / --gather file").is_ok()))?;
+    shell.refuses("steward refound / --deliver file", "is not ready");
+    assert!(shell.run(&with_key(&network, "--sign file")).is_err(), "it signs without --yes");
+    shell.run(&with_key(&network, "--sign file --yes"))?;
+    assert_eq!(shell.json("steward refound / --deliver file")?["done"], "refounded");
+    network.settle()?;
+    saved.extend(gateway.save_all(&Content::series(2, 5, 1000))?);
+
+    network.restart(&dead)?;
+    assert_eq!(network.settle()?.sections[0].adults.len(), 8);
+    await_refusal(&shell, "steward refound / --deliver file", "still has a quorum")?;
+
+    // And once more, in one command.
+    behead(&network)?;
+    wait_until("a second one", || Ok(shell.run(&with_key(&network, "--yes")).is_ok()))?;
+    network.settle()?;
+    saved.extend(gateway.save_all(&Content::series(3, 5, 1000))?);
+    network.await_copies(&saved.iter().map(|r| r.content.address()).collect(), 5)?;
+    assert_eq!(gateway.check(&saved), []);
+    assert_eq!(network.audit(&[])?.matches("RE-FOUNDED / ").count(), 2);
+    Ok(())
+}
