@@ -133,7 +133,7 @@ detector and its lookups then still reach two thirds of the section. See [starve
 **A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
 That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
 
-**Losing a relay stalls the homes that depend on relays for 5 to 9 s**, and makes each party that used it close its direct
+**Losing a relay stalls the homes that depend on relays for 4 to 22 s**, and makes each party that used it close its direct
 connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
 
 ## Leaving, lying and denying

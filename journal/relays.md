@@ -49,8 +49,10 @@ connections too. If iroh mends the queue, the replacement can go.
 | the busier of two relays drops all packets | 3.3 s or less | 5.0, 5.3, 5.8 and 11.0 s |
 | the last old relay stops, after a new one was named | not run | 8.3, 8.4, 8.5 and 11.0 s |
 
-These are four runs of each test: all that were made since the fix, and the one of 7.0 s from before it. No file failed and no node was
-removed. We did not trace why a new address sometimes takes so long. A node that was frozen, removed, and woken with its clock a
+These are four runs of each test: all that were made between the fix and 9c65bf8, and the one of 7.0 s from before it. No file failed and no node was
+removed. Four later runs of the relayed test, made side by side, were worse: 4.4, 8.9, 16.5 and 22.1 s for the dead relay, and 4.8
+to 13.3 s for the last old one, with one node removed and admitted again. We did not trace that, nor why a new address sometimes
+takes so long. A node that was frozen, removed, and woken with its clock a
 day ahead and both of its addresses changed, was an adult again after 1.1 and 3.7 s.
 
 ## Where a relayed peer is
@@ -64,6 +66,9 @@ could use up, and nearly everyone would join in the zone "unknown". The options,
 | count relayed peers by key | Each address may bring 64 keys, and a dozen sources are enough to crowd out readers. |
 | a voucher that the relay signs | It cannot expire without clocks, so old addresses could be collected. |
 | **the node asks the relay** | One request for each relayed stranger, beside its handshake. Members are known by key. |
+
+One run still admitted a node to the zone "unknown", just after two elders' addresses had changed. We think that a kept connection
+to the relay had died with the old address. A question is now tried twice, and a request to join waits for its answer.
 
 ## What it costs when idle
 

@@ -177,6 +177,8 @@ impl Caller {
             // A zone is recorded for good, and the line may be from before the node was removed.
             (Request::Join(_), Some(relay)) => {
                 origin.ip = self.hub.sources.ask(relay, origin.key).await.or(origin.ip);
+                // The applicant asks again, by when the relay may answer.
+                origin.ip.ok_or(Fault::Busy)?;
             }
             _ => {}
         }

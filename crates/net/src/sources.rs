@@ -11,7 +11,7 @@ use std::time::Duration;
 use iroh_relay::http::RELAY_PROBE_PATH;
 use sectionstore_protocol::PublicKey;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tracing::debug;
 
 use crate::hub::lock;
@@ -61,12 +61,20 @@ impl Sources {
         *self.answer(key)?.get_or_init(fetch).await
     }
 
-    /// Whether `relay` is there. The first try may meet a kept connection that has ended.
+    /// Whether `relay` is there.
     pub async fn answers(&self, relay: SocketAddrV4, patience: Duration) -> bool {
-        let url = format!("https://{relay}{RELAY_PROBE_PATH}");
-        let ping = || self.http().head(&url).timeout(patience).send();
-        let pinged = async { ping().await.is_ok() || ping().await.is_ok() };
-        timeout(patience, pinged).await.unwrap_or(false)
+        self.head(format!("https://{relay}{RELAY_PROBE_PATH}"), patience).await.is_ok()
+    }
+
+    /// The first try may meet a kept connection that has ended, as when our own address has changed.
+    async fn head(&self, url: String, patience: Duration) -> reqwest::Result<reqwest::Response> {
+        let began = Instant::now();
+        let send =
+            || self.http().head(&url).timeout(patience.saturating_sub(began.elapsed())).send();
+        match send().await {
+            Err(error) if !error.is_timeout() => send().await,
+            sent => sent,
+        }
     }
 
     fn answer(&self, key: PublicKey) -> Option<Answer> {
@@ -79,8 +87,7 @@ impl Sources {
     }
 
     async fn fetch(&self, relay: SocketAddrV4, key: PublicKey) -> reqwest::Result<Option<IpAddr>> {
-        let request = self.http().head(format!("https://{relay}/source/{key}"));
-        let response = request.send().await?.error_for_status()?;
+        let response = self.head(format!("https://{relay}/source/{key}"), ASK_TIMEOUT).await?;
         Ok(response.headers().get("source").and_then(|ip| ip.to_str().ok()?.parse().ok()))
     }
 
@@ -91,7 +98,6 @@ impl Sources {
                 .tls_backend_preconfigured(tls.expect("pinning cannot fail"))
                 .no_proxy()
                 .redirect(reqwest::redirect::Policy::none())
-                .timeout(ASK_TIMEOUT)
                 .pool_idle_timeout(KEEP_CONNECTION)
                 .pool_max_idle_per_host(1)
                 .build()

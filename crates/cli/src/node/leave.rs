@@ -24,6 +24,7 @@ pub async fn leave(dir: &Path) -> Result<()> {
         format!("no node runs in {}: check --dir, or start it with `{start}`", dir.display())
     })?;
     signals::send(status.pid, Signal::USR1)?;
+    note(format_args!("Leaving: the node has {}", count(status.custody.chunks as usize, "chunk")));
 
     let (mut shown, mut since) = (String::new(), Instant::now());
     while runs(&status) {
