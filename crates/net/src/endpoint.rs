@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::dns::DnsResolver;
-use iroh::endpoint::{BindOpts, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets};
+use iroh::endpoint::{
+    BindOpts, MtuDiscoveryConfig, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets,
+};
 use iroh::{Endpoint, RelayMap, RelayMode};
 use sectionstore_protocol::{Network, wire};
 
@@ -33,6 +35,10 @@ const MIN_STREAM_WINDOW: u64 = 4096;
 
 /// A first packet that gets no answer is sent again after three times this, and then ever later.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
+
+/// Just over half the way from QUIC's least packet to Ethernet's. So a connection tries 1,452 bytes
+/// at once, and then 1,325. The usual search in four steps was half of a short one's bytes.
+const MTU_STEP: u16 = 127;
 
 /// Its number among TLS's groups for exchanging keys.
 const X25519: u16 = 29;
@@ -112,8 +118,11 @@ fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
     // A download limit is kept by reading slowly, and each sender runs one window ahead of that.
     let limited = config.download.map(|rate| (rate / 8).max(MIN_STREAM_WINDOW));
     let limited = limited.and_then(|bytes| u32::try_from(bytes).ok());
+    let mut probes = MtuDiscoveryConfig::default();
+    probes.minimum_change(MTU_STEP);
     QuicTransportConfig::builder()
         .congestion_controller_factory(Arc::new(congestion::Factory(gauge.clone())))
+        .mtu_discovery_config(Some(probes))
         .initial_rtt(INITIAL_RTT)
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())

@@ -117,6 +117,10 @@ async fn converse(
     if lane.is_some() {
         lock(&hub.counted).add_lane_call(frame.header, header);
     }
+    // A peer may answer a long call that it never reads, and we would keep its bytes.
+    if frame.header.len() <= SMALL_BYTES {
+        to.answered();
+    }
     Ok(reply)
 }
 

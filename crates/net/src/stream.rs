@@ -34,16 +34,25 @@ impl Patience {
 }
 
 /// The sending half of a stream. Dropping it stops whatever has not arrived.
-pub struct Sender(SendStream);
+pub struct Sender {
+    stream: SendStream,
+    has_arrived: bool,
+}
 
 impl Sender {
     pub fn new(stream: SendStream) -> Self {
-        Self(stream)
+        Self { stream, has_arrived: false }
+    }
+
+    /// Lets go of a stream that has been answered. QUIC may not have seen the acknowledgment yet,
+    /// and would spend a packet on stopping it, and the peer another.
+    pub fn answered(mut self) {
+        self.has_arrived = true;
     }
 
     /// Begins a call that has `lane`.
     pub async fn name(&mut self, lane: &Lane) -> Result<(), Fault> {
-        Ok(self.0.write_all(&[&[LANE_MARK][..], &lane.name.to_le_bytes()].concat()).await?)
+        Ok(self.stream.write_all(&[&[LANE_MARK][..], &lane.name.to_le_bytes()].concat()).await?)
     }
 
     /// Hands over the whole frame, as fast as `pacer` allows.
@@ -55,13 +64,13 @@ impl Sender {
     ) -> Result<(), Fault> {
         let Header { priority, .. } = frame.header;
         let rank = -2 * priority as i32 + i32::from(frame.header.len() <= SMALL_BYTES);
-        self.0.set_priority(rank).map_err(|_| Fault::Abandoned)?;
+        self.stream.set_priority(rank).map_err(|_| Fault::Abandoned)?;
         let mut transfer = pacer.transfer(priority, Header::BYTES + frame.header.len());
         for (mut part, lane) in frame.parts.clone().into_iter().zip([None, lane]) {
             while !part.is_empty() {
                 let piece = part.split_to(transfer.piece(part.len()).await);
                 match lane {
-                    None => self.0.write_chunk(piece).await?,
+                    None => self.stream.write_chunk(piece).await?,
                     // A peer that refuses the frame says so on the stream, and leaves the lane.
                     Some(lane) => tokio::select! {
                         biased;
@@ -71,25 +80,27 @@ impl Sender {
                 }
             }
         }
-        self.0.finish().map_err(|_| Fault::Abandoned)
+        self.stream.finish().map_err(|_| Fault::Abandoned)
     }
 
     /// Ends when the peer has all of the frame, or wants no more of it.
     pub fn ended(&self) -> impl Future<Output = Result<(), Fault>> + use<> {
-        let stopped = self.0.stopped();
+        let stopped = self.stream.stopped();
         async { stopped.await?.map_or(Ok(()), |code| Err(Fault::of_code(code))) }
     }
 
     /// Ends the stream with `code`.
     pub fn reset(&mut self, code: VarInt) {
         // It fails only if the stream has ended already.
-        self.0.reset(code).ok();
+        self.stream.reset(code).ok();
     }
 }
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        self.reset(ABANDONED);
+        if !self.has_arrived {
+            self.reset(ABANDONED);
+        }
     }
 }
 
