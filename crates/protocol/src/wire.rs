@@ -83,18 +83,12 @@ pub enum Request {
     Ping,
     /// The section of `address`, with the steps of its proof after generation `since`.
     /// Gives [`Response::Map`], or [`Response::Leads`] from a node of another section.
-    Map {
-        address: Address,
-        since: Generation,
-    },
+    Map { address: Address, since: Generation },
     /// A few members whose addresses are close to this one. Gives [`Response::Leads`].
     Leads(Address),
     /// The entry with this hash and those before it, until they pass `max_bytes` or the node's
     /// own limit. Gives [`Response::Entries`].
-    Entries {
-        last: Hash,
-        max_bytes: u32,
-    },
+    Entries { last: Hash, max_bytes: u32 },
     /// The split that filled this slot, for a member whose own child may not have heard of it.
     /// Gives [`Response::Entries`].
     Split(Slot),
@@ -105,22 +99,13 @@ pub enum Request {
     /// A starting elder asks another for its own latest votes. Gives [`Response::Recalled`].
     Recall,
     /// Asks an elder to sign a [`Confirmation`] of its generation. Gives [`Response::Confirmed`].
-    Confirm {
-        nonce: Hash,
-    },
+    Confirm { nonce: Hash },
     /// A whole chunk or a range of it.
     /// Gives [`Response::Whole`], [`Response::Slice`] or [`Response::Absent`].
-    Read {
-        address: Address,
-        range: Option<Range<u32>>,
-    },
+    Read { address: Address, range: Option<Range<u32>> },
     /// Stores a chunk durably, and gives [`Response::Receipt`]. Without the chunk, it asks for a
     /// receipt for a sound copy that is there already, and may give [`Response::Absent`].
-    Write {
-        address: Address,
-        nonce: Hash,
-        chunk: Option<Chunk>,
-    },
+    Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
     /// Repair, and counting copies. Gives [`Response::Custody`].
     Custody(custody::Request),
     /// Would this adult have its section re-founded? Gives [`Response::Stance`].

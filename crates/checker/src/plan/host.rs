@@ -47,8 +47,9 @@ struct Host<'a> {
     joining: BTreeSet<usize>,
     /// What runs beside the phases.
     work: Vec<JoinHandle<Result<()>>>,
-    /// Started when it is first needed.
+    /// Started when they are first needed.
     client: Option<Client>,
+    observer: Option<Observer>,
     meter: Arc<Mutex<Meter>>,
     next_look: Millis,
 }
@@ -74,6 +75,7 @@ pub fn play(share: &Share) -> Result<()> {
         joining: BTreeSet::new(),
         work: Vec::new(),
         client: None,
+        observer: None,
         meter: Arc::default(),
         next_look: start,
     };
@@ -88,10 +90,14 @@ impl Host<'_> {
         for ((phase, span), round) in share.phases().zip(1..) {
             match phase.kind {
                 Doing::Fill => self.fill(0..pages, false)?,
-                Doing::Census => self.census(round),
+                Doing::Census => {
+                    self.census(round);
+                    self.collect_history(span.start, false)?;
+                }
                 Doing::Finish => {
                     self.fill(pages..pages + share.plan.nodes() / NODES_PER_PROBE, true)?;
-                    self.collect_history(span)?;
+                    // Late, for the entries that the last writes name.
+                    self.collect_history(span.end - phase.millis / 4, true)?;
                 }
                 _ => {}
             }
@@ -240,18 +246,20 @@ impl Host<'_> {
         }));
     }
 
-    /// Once at the start of `span`, and again near its end, for what the last writes may name.
-    fn collect_history(&mut self, span: Span) -> Result<()> {
-        let (recorder, slice) =
-            (self.share.recorder.clone(), self.share.plan.slice(self.share.number));
-        let observer = Observer::new(self.client()?, self.fleet.ticket.clone(), recorder.clone());
+    /// Fetches the slice's history `at` that time. After the `last`, the record is complete.
+    fn collect_history(&mut self, at: Millis, last: bool) -> Result<()> {
+        let Share { plan, number, .. } = *self.share;
+        let (recorder, slice) = (self.share.recorder.clone(), plan.slice(number));
+        let new = Observer::new(self.client()?, self.fleet.ticket.clone(), recorder.clone());
+        let observer = self.observer.get_or_insert(new).clone();
         self.work.push(tokio::spawn(async move {
-            observer.collect(slice.clone()).await;
-            eprintln!("the history is fetched, in {} s", (now() - span.start) / 1000);
-            tokio::time::sleep(until(span.end - (span.end - span.start) / 4)).await;
-            let time = now();
+            tokio::time::sleep(until(at)).await;
+            let start = now();
             observer.collect(slice).await;
-            recorder.add(Event::End(time));
+            eprintln!("the history is fetched, in {} s", (now() - start) / 1000);
+            if last {
+                recorder.add(Event::End(start));
+            }
             Ok(())
         }));
         Ok(())

@@ -174,11 +174,8 @@ async fn measure(load: Arc<Load>, recorder: Recorder, start: Millis) {
             }
         };
         let mut look = Look::at("Gateway", gateway.process.0.id());
-        let metric =
-            |name, end| (name, usage::after(&metrics, &format!("sectionstore_{name}{end}")));
-        look.levels.push(metric("sections", " "));
-        let counters = ["messages", "corrections", "hedges", "fetched_bytes"];
-        look.counters.extend(counters.map(|name| metric(name, "_total ")));
+        let count = |name| (name, usage::after(&metrics, &format!("sectionstore_{name}_total ")));
+        look.counters.extend(["messages", "corrections", "hedges", "fetched_bytes"].map(count));
         let line = meter.record(vec![look, Look::at_machine("Reader")], &recorder);
         eprintln!("{} s:{line}", now().saturating_sub(start) / 1000);
     }

@@ -21,12 +21,13 @@ The phases, each as KIND[=NUMBER]:SECONDS. A killed node is gone for good.
   storm=N  N nodes are killed
   loss=N   N nodes of the last zone are killed at once
   cut      the time in which you cut the last zone off, and bring it back
-  census   the disks are counted. End with one, within 180 s of the last fault
+  census   the disks are counted, and the history is fetched. One must follow the last
+           fault, and each must be over within 180 s of the fault before it
   rush=N   N gateways read records as fast as they can, and the others rest
   cold     a rush of all gateways, which have just started without a map
   stale    the gateways start again, with a map from after the first phase
-  finish   all that the load saved is read back, each section takes writes, and the
-           history is fetched. It must come last";
+  finish   all that the load saved is read back, and each section takes writes. It must
+           come last";
 
 /// At 25,000 nodes in ten minutes, that is a kill each second.
 const JOINS_PER_KILL: usize = 40;
