@@ -60,10 +60,11 @@ impl Client {
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
         let mut config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
         config.relays.extend(ticket.relays.clone());
-        let mut endpoints = Endpoints(vec![Transport::bind(config).await.map_err(cannot_start)?]);
+        let mut endpoints =
+            Endpoints::new(vec![Transport::bind(config).await.map_err(cannot_start)?]);
         for _ in 1..Endpoints::wanted() {
-            let sibling = endpoints.0[0].sibling(entropy()?.into()).await;
-            endpoints.0.push(sibling.map_err(cannot_start)?);
+            let sibling = endpoints.all[0].sibling(entropy()?.into()).await;
+            endpoints.all.push(sibling.map_err(cannot_start)?);
         }
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let (commands, queue) = mpsc::unbounded_channel();
@@ -187,7 +188,7 @@ impl Client {
         let count = adults.len().min(TICKET_PEERS);
         let peers = (0..count).map(|i| adults[i * adults.len() / count].clone()).collect();
         let (done, relays) = oneshot::channel();
-        self.send(|driver| answer(done, driver.endpoints.0[0].relays()))?;
+        self.send(|driver| answer(done, driver.endpoints.all[0].relays()))?;
         let relays = relays.await.map_err(|_| Error::Closed)?;
         Ok(Ticket {
             genesis: self.network.genesis().clone(),

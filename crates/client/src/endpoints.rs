@@ -13,9 +13,17 @@ const THREADS_EACH: usize = 3;
 /// Enough to fill 10 Gbit/s.
 const MOST: usize = 4;
 
-pub(crate) struct Endpoints(pub Vec<Transport>);
+pub(crate) struct Endpoints {
+    pub all: Vec<Transport>,
+    /// The one that is asked first. They take turns, or a busy client would never hear the last.
+    first: usize,
+}
 
 impl Endpoints {
+    pub fn new(all: Vec<Transport>) -> Self {
+        Self { all, first: 0 }
+    }
+
     /// How many this runtime has use for.
     pub fn wanted() -> usize {
         Handle::current().metrics().num_workers().div_ceil(THREADS_EACH).min(MOST)
@@ -24,21 +32,23 @@ impl Endpoints {
     pub fn execute(&mut self, op: NetOp) {
         match &op {
             NetOp::Call { to, .. } => self.towards(&to.key).execute(op),
-            _ => self.0.iter_mut().for_each(|transport| transport.execute(op.clone())),
+            _ => self.all.iter_mut().for_each(|transport| transport.execute(op.clone())),
         }
     }
 
     pub fn towards(&mut self, node: &PublicKey) -> &mut Transport {
-        let index = usize::from(node.0[0]) % self.0.len();
-        &mut self.0[index]
+        let index = usize::from(node.0[0]) % self.all.len();
+        &mut self.all[index]
     }
 
     /// Dropping the future loses nothing.
     pub async fn next(&mut self) -> Incoming {
-        select_all(self.0.iter_mut().map(|transport| Box::pin(transport.next()))).await.0
+        self.first = (self.first + 1) % self.all.len();
+        let (last, first) = self.all.split_at_mut(self.first);
+        select_all(first.iter_mut().chain(last).map(|transport| Box::pin(transport.next()))).await.0
     }
 
     pub async fn close(self) {
-        join_all(self.0.into_iter().map(Transport::close)).await;
+        join_all(self.all.into_iter().map(Transport::close)).await;
     }
 }
