@@ -35,6 +35,8 @@ const WRITES: usize = 64;
 const PAGES_PER_PROOF: usize = 32;
 /// At the end a page is saved for every so many nodes, which puts several in each section.
 const NODES_PER_PROBE: usize = 3;
+/// A census must be over in time, beside hundreds of busy nodes.
+const CENSUS_THREADS: usize = 32;
 
 struct Host<'a> {
     share: &'a Share<'a>,
@@ -240,10 +242,12 @@ impl Host<'_> {
 
     fn census(&mut self, round: u32) {
         let dirs = Vec::from_iter(self.fleet.running().map(|(_, node)| node.dir()));
-        let recorder = self.share.recorder.clone();
-        self.work.push(Handle::current().spawn_blocking(move || {
-            disks::census(round, dirs).map(|census| recorder.add(Event::Census(census)))
-        }));
+        for part in dirs.chunks(dirs.len() / CENSUS_THREADS + 1) {
+            let (part, recorder) = (part.to_vec(), self.share.recorder.clone());
+            self.work.push(Handle::current().spawn_blocking(move || {
+                disks::census(round, part).map(|census| recorder.add(Event::Census(census)))
+            }));
+        }
     }
 
     /// Fetches the slice's history `at` that time. After the `last`, the record is complete.
