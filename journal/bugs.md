@@ -110,6 +110,9 @@ entry. Any other vote still counts.
 
 ## Open
 
+**After fast growth, a few old nodes are everyone's leads** for some minutes: over 130 peers at 25,000 nodes, against a mean of
+10. See [scale.md](../docs/scale.md).
+
 **An elder that is alone in a height repeats itself** every 5 s (sweep seed 2007505). By our reading that ends with the next
 entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
 that return after a lost quorum, and a few small notes are not worth a risk to that.
@@ -306,7 +309,7 @@ See [not-found.md](not-found.md).
 split needs "ready" from all 14 elders-to-be, and the verdict on a dead one waited up to 11 s for other suspects, by which
 time another had died. Now a member that a split waits for is judged as fast as an elder. Doing so for handovers too made
 scenario 36 take five entries, and was dropped. Six runs afterwards took from 41 to 118 s.
-The wait still grows exponentially with the rate of deaths.
+The wait still grows exponentially with the rate of deaths, but is no matter at real rates ([simulator.md](simulator.md)).
 
 **Honest joiners were told that their invite was in use** (209 of 1,000). They had asked again before seeing their own
 admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_in_use`.

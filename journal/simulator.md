@@ -4,7 +4,7 @@
 
 The failures that matter need a split, a handover and a power cut within one second of each other, in one of 400 sections.
 Real processes reach that rarely and never twice. So the protocol is a pure state machine, and `crates/sim` is a second
-driver for it: one thread, one queue of events, one seed. What it has found is in [bugs.md](bugs.md).
+driver for it: one queue of events, one seed. What it has found is in [bugs.md](bugs.md).
 
     cargo run --profile sim --bin sim -- sweep --seeds 1000      # small networks, random faults
     cargo run --profile sim --bin sim -- sweep --seed 22 --trace  # one of them, as a story
@@ -70,9 +70,43 @@ from 35 µs an event (64 sections, before repair existed) to 13 µs (32 sections
 several times oversubscribed. The profile is now flat. An entry costs each member about 0.2 ms, so large runs are
 dominated by growth, and `churn` grows in waves to keep the entries few.
 
-The aim of 25,000 nodes for 30 simulated minutes in 20 minutes is not met yet, or even tried. The run below cost 8 µs an
-event and about 0.2 MB a node. At that rate, and five events a second for each node, it would take over half an hour
-before any growth, so the next step is probably to run sections on several threads.
+### 25,000 nodes
+
+The aim is growth and 30 simulated minutes in 20 real ones. At 11 µs an event (3,200 nodes, one thread) and five events a second
+for each node, that would have taken about 50. The profile was still flat, with no function over 7%, so we went for threads.
+
+| option | |
+|---|---|
+| Shards of hosts, each with its own queue and disks, that run 25 ms ahead | Not built. The checkers look at disks at the moment of a send, and would have seen the future. |
+| **Beats:** inputs wait for the next 5 ms, then only the machines run side by side | Built, in about 50 lines (`world/beat.rs`). The network, disks and checkers are untouched, and the trace does not depend on the threads. |
+
+The price is that the world's own thread keeps about 30% of the work, mostly cache misses, so more than 8 threads will gain little. Times
+also fall on multiples of 5 ms. The sweep and the scenarios have no beat. Three smaller changes went in unmeasured: the queue
+sorts only the next 17 ms, messages are measured without overflow checks, and chunks are 1 KiB.
+[Probing less often](failure-detection.md) helped too.
+
+| `sim scale`, seed 0 | events | threads | load of the 32 cores | minutes | processor minutes | GiB |
+|---|---|---|---|---|---|---|
+| before `3fa1517` was pushed, with 16 KiB chunks and twice as many | 256 million | 6 | 30 to 180 | 35 | 53 | 8.6 |
+| `f76034a` | 201 million | 8 | 20 to 130 | 26 | 51 | 9.2 |
+
+**So the aim is not shown to be met.** We had no quiet machine. In its first three minutes, at a load of 20, the second run took 27 s
+for a calm minute under reads, and at a load of 30 to 40 it took 34 to 41 s for a minute of churn. If a quiet machine misses too, the next step is to move
+the transport's bookkeeping into the beat.
+
+**Our wrong guess** was that the protocol would break somewhere on the way. The first full run passed, and no rule had to change
+([results](../docs/scale.md)). We had feared splits starved by deaths. But one death a second among 25,000 touches one of a split's 26
+elders-to-be only once in 16 minutes. At 9 to 25 times that rate (`sim scale --nodes 1000 --joins 4 --minutes 10 --reads 40`), 20 splits were decided, 10 of
+them within 20 s of a member's going, and nothing was still due 9 s after the churn.
+
+What we had not guessed is that fast growth makes a few old nodes everyone's leads, with 136 peers against a mean of 10. We left
+that: it fades as routes are checked, and moving each new route at once would cost a joiner about a hundred more handshakes (by reasoning).
+
+For a lost zone, "what the links allow" first came out at 4,348 s where repair took 2,360. It had let only the survivors send,
+and a node that has got a copy passes it on.
+
+`sim scale` has replaced `sim churn` and `sim maps`, which gave the older figures below and in [maps.md](maps.md). They last
+exist at `1467821`.
 
 ## Results
 

@@ -43,6 +43,32 @@ def json_lines(name):
     return [json.loads(line) for line in (HERE / name).read_text().splitlines()]
 
 
+def sim_tally(nodes):
+    """The output of `sim scale`, by names without the numbers of their steps."""
+    lines = (HERE / f"sim-scale-{nodes}.txt").read_text().splitlines()
+    pairs = (line.split(maxsplit=1) for line in lines)
+    return {name.lstrip("0123456789 "): int(count) for count, name in pairs}
+
+
+@plot
+def sim_scale():
+    figure, (reads, idle) = plt.subplots(1, 2, figsize=(8, 2.6))
+    phases, full = ["calm", "churn", "zone lost", "storm"], sim_tally(25000)
+    for shift, part, colour in [(-0.2, "99%", BLUE), (0.2, "99.9%", ORANGE)]:
+        times = [full[f"{phase}: reads: {part}, ms"] for phase in phases]
+        reads.bar([at + shift for at in range(len(phases))], times, 0.4, color=colour, label=part)
+    reads.axhline(1.25 * full["calm: reads: 99%, ms"], color=GREY, linestyle=":", label="aim")
+    reads.set_xticks(range(len(phases)), phases)
+    reads.set(title="Reads among 25,000 simulated nodes", ylabel="ms")
+    sizes = [100, 1000, 5000, 25000]
+    for name, colour in [("an adult: peers", BLUE), ("an elder: peers", GREEN), ("an elder: peers, at most", ORANGE)]:
+        idle.plot(sizes, [sim_tally(size)[f"idle: {name}"] for size in sizes], "o-", color=colour, label=name)
+    idle.set(title="Idle nodes, just after growth", xlabel="nodes", xscale="log", ylim=0)
+    idle.set_xticks(sizes, [f"{size:,}" for size in sizes])
+    reads.legend(), idle.legend()
+    return figure
+
+
 if __name__ == "__main__":
     for name in sys.argv[1:] or PLOTS:
         PLOTS[name]().savefig(HERE / f"{name}.svg", metadata={"Date": None, "Creator": None})
