@@ -317,6 +317,11 @@ admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_
 **In a test:** scenario 26 found only 29 nodes that could die within the promises, before any fault. Picking them in the
 order of their addresses falls short in about one network in thirty. It now falls back on a scattered choice.
 
+**A busy client never heard its last endpoint.** Of several that had something, it always took the first. Writes went on
+with the other holders and elders, and the unread replies piled up: `put` of 100,000 files grew to 1.1 GB. We first blamed the
+allocator, and then QUIC's wakers; with one endpoint it was gone. They now take turns, and 30,000 files take 27 MiB instead
+of 413. No test holds this one.
+
 **One dead relay stopped all relayed traffic** (`where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced`), **a list
 of only new relays could reach nobody**, and **a gateway never heard of a new list**. See [relays.md](relays.md).
 

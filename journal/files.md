@@ -31,8 +31,8 @@ to lie about. Manifests stop at 32 KiB whatever the chunk size, because a range 
 waits for one at each level (reasoned, not measured).
 
 A folder is a B-tree by name. Among 100,000 entries a lookup takes 2 reads with large chunks and 5
-with 1 KiB ones. Pages are filled greedily, which is deterministic but shifts all later pages when a
-name is added. Files are still shared between the two versions; only pages are not.
+with 1 KiB ones. Pages were filled greedily at first, which shifts all later pages when a
+name is added; [now the names decide](ingest.md#a-folder-of-100000-scans-again).
 
 Hashes rule out cycles but not sharing: 61 small chunks can stand for 2^60 folders, all empty. So a
 folder's link states its entries as well as its bytes, each page must add up to what its parent says,
@@ -46,6 +46,7 @@ second `put` of 2 GiB took 1.6 s against 14.8 s. The offer costs a first `put` a
 chunk. For 5,000 files of 16 KiB, three alternating runs took 5.7 to 7.0 CPU seconds without it and 6.2
 to 7.4 with it; wall times (4.1 to 12.2 s, and 6.0 to 8.3 s) were drowned in noise. A local record of what
 was sent would save that, but could never stand in for receipts. Uploads to a gateway make no offer.
+(Large folders [later got a note](ingest.md#a-folder-of-100000-scans-again) after all.)
 
 `get` hashes what it finds on disk. A second `get` of a finished 2 GiB file took 0.7 s.
 
