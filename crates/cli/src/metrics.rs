@@ -3,19 +3,28 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
-use tracing::info;
+use tokio::time::{sleep, timeout};
+use tracing::{debug, info, warn};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Whoever reaches the port must not use up the files and threads that the disk needs.
+const CONNECTIONS: usize = 4;
+/// Half of what Prometheus waits.
+const LONGEST_VISIT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[group(id = "Metrics")]
@@ -60,7 +69,28 @@ impl Args {
                 .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
         };
         let routes = axum::Router::new().route("/metrics", get(answer));
-        tokio::spawn(axum::serve(listener, routes).into_future());
+        let listener = Arc::new(listener);
+        for _ in 0..CONNECTIONS {
+            tokio::spawn(serve_in_turn(listener.clone(), routes.clone()));
+        }
         Ok(())
+    }
+}
+
+/// One request after another, each on a connection of its own.
+async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => TokioIo::new(stream),
+            Err(error) => {
+                warn!("cannot accept a connection for metrics: {error}");
+                sleep(LONGEST_VISIT).await;
+                continue;
+            }
+        };
+        let service = TowerToHyperService::new(routes.clone());
+        let visit = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+        let ended = timeout(LONGEST_VISIT, visit).await;
+        debug!("a request for metrics has ended: {ended:?}");
     }
 }

@@ -1,6 +1,8 @@
 //! Flags, the environment and the file.
 
-use anyhow::Result;
+use std::net::TcpStream;
+
+use anyhow::{Context, Result};
 use sectionstore_lab::wait_for;
 
 use crate::shell::{Shell, free_port};
@@ -39,4 +41,26 @@ fn a_mistake_in_the_file_is_named() {
         shell.write("s.toml", text);
         assert!(!shell.refuses("node --config s.toml", advice).contains("hush"));
     }
+}
+
+#[test]
+fn idle_connections_for_metrics_do_not_use_up_a_nodes_files() -> Result<()> {
+    let shell = Shell::new();
+    shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
+    let line = "ulimit -n 100; exec sectionstore node --dir founder --metrics 127.0.0.1:0";
+    let node = shell.start(shell.bash(line), "log");
+    let said = node.says("/metrics")?;
+    let socket = said.split('/').nth_back(1).context("no socket")?;
+    node.says("Elder")?;
+    let idle = (0..110).map(|_| TcpStream::connect(socket)).collect::<Result<Vec<_>, _>>()?;
+    // It must open a file to say so.
+    node.signal(rustix::process::Signal::USR1)?;
+    wait_for("a fresh status", || {
+        let status = shell.command("node status --dir founder --json").output()?.stdout;
+        let leaving = serde_json::from_slice::<serde_json::Value>(&status)?["leaving"] == true;
+        (leaving || node.count("stopped") > 0).then_some(()).context("it is stale")
+    })?;
+    assert_eq!(node.count("Too many open files"), 0);
+    drop(idle);
+    Ok(())
 }
