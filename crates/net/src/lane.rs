@@ -51,6 +51,8 @@ const PAUSE: Duration = Duration::from_secs(30);
 pub struct Lane {
     pub name: u64,
     stream: Arc<TcpStream>,
+    /// Taken for as long as the socket is open, which a call may keep it after its caller has gone.
+    _place: Arc<OwnedSemaphorePermit>,
 }
 
 impl Lane {
@@ -98,7 +100,6 @@ pub struct Pool {
 pub struct Dialled {
     pub lane: Lane,
     at: Instant,
-    _place: OwnedSemaphorePermit,
 }
 
 impl Pool {
@@ -140,10 +141,11 @@ impl Pool {
     async fn dial(self: Arc<Self>, node: SocketAddr, place: OwnedSemaphorePermit) {
         let named = async {
             let mut stream = socket(node)?.connect(node).await?;
-            io::Result::Ok(Lane { name: stream.read_u64().await?, stream: stream.into() })
+            let name = stream.read_u64().await?;
+            io::Result::Ok(Lane { name, stream: stream.into(), _place: place.into() })
         };
         match timeout(STALL, named).await.unwrap_or_else(|late| Err(late.into())) {
-            Ok(lane) => self.give_back(Dialled { lane, at: Instant::now(), _place: place }),
+            Ok(lane) => self.give_back(Dialled { lane, at: Instant::now() }),
             Err(error) => {
                 debug!(%node, "there is no lane: {error}");
                 self.pause();
@@ -196,11 +198,12 @@ async fn accept(hub: Arc<Hub>, listener: TcpListener) {
 }
 
 /// Names a lane, and knows it by that name until the caller drops it.
-async fn keep(hub: Arc<Hub>, mut stream: TcpStream, _place: OwnedSemaphorePermit) {
+async fn keep(hub: Arc<Hub>, mut stream: TcpStream, place: OwnedSemaphorePermit) {
     let name = getrandom::u64().expect("the system has entropy");
     if stream.write_u64(name).await.is_ok() {
         let stream = Arc::new(stream);
-        lock(&hub.lanes.0).insert(name, Lane { name, stream: stream.clone() });
+        lock(&hub.lanes.0)
+            .insert(name, Lane { name, stream: stream.clone(), _place: place.into() });
         let ended = timeout(LIFETIME, stream.ready(Interest::ERROR)).await;
         debug!(name, "a lane has ended: {ended:?}");
         lock(&hub.lanes.0).remove(&name);

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::net::Ipv4Addr;
 
 use sectionstore_net::Config;
-use sectionstore_protocol::Peer;
 use sectionstore_protocol::io::NetOp;
-use sectionstore_protocol::wire::Response;
+use sectionstore_protocol::wire::{self, Call, Priority, Response};
+use sectionstore_protocol::{Peer, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
+use crate::hostile::{dial, frame, rogue_with};
 use crate::party::*;
 
 /// A node's port is chosen for UDP, and another program may have that number for TCP.
@@ -22,6 +23,13 @@ async fn node_with_tcp_port() -> (Config, TcpListener) {
             return (Config { listen, ..config(1) }, listener);
         }
     }
+}
+
+/// A lane and its name, if the node gives one.
+async fn take_lane(node: &Peer) -> Option<(u64, TcpStream)> {
+    let mut lane = TcpStream::connect(node.reach.sockets[0]).await.ok()?;
+    lane.set_zero_linger().ok()?;
+    Some((lane.read_u64().await.ok()?, lane))
 }
 
 /// Passes over the results of calls that were given up.
@@ -112,11 +120,7 @@ async fn a_call_whose_lane_leads_nowhere_goes_without() {
 async fn a_stranger_who_takes_every_lane_only_makes_others_go_without() {
     let config = node_with_tcp_port().await.0;
     let node = Party::new(config).await.serve();
-    let lane = async || {
-        let mut lane = TcpStream::connect(node.reach.sockets[0]).await.ok()?;
-        lane.set_zero_linger().ok()?;
-        lane.read_u64().await.ok().map(|_| lane)
-    };
+    let lane = async || take_lane(&node).await;
     let mut taken = Vec::new();
     while let Some(lane) = lane().await {
         taken.push(lane);
@@ -132,4 +136,25 @@ async fn a_node_with_a_limit_offers_none() {
     let config = Config { upload: Some(1 << 30), ..node_with_tcp_port().await.0 };
     let node = Party::new(config).await;
     TcpStream::connect(node.peer.reach.sockets[0]).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn lanes_that_only_calls_still_hold_count_against_the_bound() {
+    let config = node_with_tcp_port().await.0;
+    let mut node = Party::new(config).await;
+    let (rogue, mut held) = (rogue_with(crate::party::config(2)).await, Vec::new());
+    let lines = [(); 2].map(|()| dial(&rogue, &node.peer, wire::VERSION));
+    let lines = futures_util::future::join_all(lines).await;
+    let call = codec::encode(&Call { known: Default::default(), request: read(1) });
+    let call = frame(Priority::Reader as u8, call.len(), 0, &call);
+    // Each is dropped while its call waits for the machine, but stays an open file in the node.
+    while let Some((name, _lane)) = take_lane(&node.peer).await {
+        let (mut to, from) = lines[held.len() % 2].as_ref().unwrap().open_bi().await.unwrap();
+        to.write_all(&[&[0xff][..], &name.to_le_bytes(), &call].concat()).await.unwrap();
+        to.finish().unwrap();
+        node.request().await;
+        held.push((to, from));
+        assert!(held.len() <= 128);
+    }
+    assert_eq!(held.len(), 128);
 }
