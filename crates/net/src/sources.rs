@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use iroh_relay::http::RELAY_PROBE_PATH;
 use sectionstore_protocol::PublicKey;
-use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::{Instant, timeout};
 use tracing::debug;
 
 use crate::hub::lock;
@@ -26,19 +26,23 @@ const KEEP_CONNECTION: Duration = Duration::from_secs(5);
 const PERIOD: Duration = Duration::from_secs(10);
 /// Keys asked about in one period. The relay lets one source bring an eighth of these.
 const MAX_KEYS: usize = 2048;
+/// Each question under way is a connection, and a relay shuts out an address that makes hundreds.
+/// It would then seem dead to us, at the will of any stranger with as many keys.
+const QUESTIONS_AT_ONCE: usize = 16;
 
 type Answer = Arc<OnceCell<Option<IpAddr>>>;
 
 pub struct Sources {
     relays: Known,
     http: OnceLock<reqwest::Client>,
+    turns: Semaphore,
     answers: Mutex<(Instant, HashMap<PublicKey, Answer>)>,
 }
 
 impl Sources {
     pub fn new(relays: Known) -> Self {
         let answers = Mutex::new((Instant::now(), HashMap::new()));
-        Self { relays, http: OnceLock::new(), answers }
+        Self { relays, http: OnceLock::new(), turns: Semaphore::new(QUESTIONS_AT_ONCE), answers }
     }
 
     /// What a relay has lately said of `key`.
@@ -55,6 +59,7 @@ impl Sources {
     /// The address from which `key` is connected to `relay`.
     pub async fn ask(&self, relay: SocketAddrV4, key: PublicKey) -> Option<IpAddr> {
         let fetch = async || {
+            let _turn = timeout(ASK_TIMEOUT, self.turns.acquire()).await.ok()?;
             let fetched = self.fetch(relay, key).await;
             fetched.inspect_err(|error| debug!(%relay, "a source stays unknown: {error}")).ok()?
         };
@@ -99,9 +104,49 @@ impl Sources {
                 .no_proxy()
                 .redirect(reqwest::redirect::Policy::none())
                 .pool_idle_timeout(KEEP_CONNECTION)
-                .pool_max_idle_per_host(1)
+                .pool_max_idle_per_host(QUESTIONS_AT_ONCE)
                 .build()
                 .expect("these settings are sound")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::relays::{Relay, Relays};
+    use sectionstore_protocol::testing::{Cast, key};
+
+    use super::*;
+    use crate::Config;
+
+    #[tokio::test]
+    async fn strangers_cannot_make_us_ask_until_the_relay_shuts_us_out() {
+        let (cast, listen) = (Cast::new(Params::default()), "127.0.0.1:0".parse().unwrap());
+        let (network, limits) = (cast.network.id(), Default::default());
+        let config = sectionstore_relay::Config { network, key: key("relay", 0), listen, limits };
+        // The port that TCP draws may be another test's for UDP.
+        let relay = loop {
+            if let Ok(relay) = sectionstore_relay::Relay::bind(config.clone()).await {
+                break relay;
+            }
+        };
+        let socket = SocketAddrV4::new(*listen.ip(), relay.port().unwrap());
+        let list = vec![Relay { socket, key: config.key.public() }];
+        let steward = cast.secret(&cast.network.genesis().steward);
+        let known = Known::new(&Config::node(cast.network.clone(), key("node", 0), listen.into()));
+        known.learn(Relays::issue(&cast.network, steward, None, list).ok());
+        let sources = Sources::new(known);
+        let flood = async {
+            // As many keys as one source may bring to the relay in a period.
+            join_all((0..256).map(|number| sources.ask(socket, key("k", number).public()))).await;
+            for _ in 0..2 {
+                let checks = [(); 2].map(|()| sources.answers(socket, Duration::from_secs(10)));
+                assert_eq!(join_all(checks).await, [true; 2]);
+            }
+            assert_eq!(relay.stats().refused, 0);
+        };
+        relay.run(flood).await;
     }
 }
