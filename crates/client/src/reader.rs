@@ -128,13 +128,26 @@ impl Reader {
 
     /// The same, but stops at `most`.
     pub async fn some_chunks(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
+        self.explore(link, most, &Err).await
+    }
+
+    /// The same, where `failed` says whether to go on without what lies under a manifest that
+    /// cannot be read.
+    pub async fn explore(
+        &self,
+        link: &Link,
+        most: usize,
+        failed: &(impl Fn(Error) -> Result<(), Error> + Sync),
+    ) -> Result<BTreeSet<Address>, Error> {
         // A file's bytes may equal a manifest, so having seen one says nothing of the other.
         let mut seen = BTreeSet::new();
         walk(self.roots(link)?, |node| {
             let visit = (seen.len() < most && seen.insert(node.identity())).then_some(node);
             async move {
                 match visit {
-                    Some(node) => self.below(node).await,
+                    Some(node) => {
+                        self.below(node).await.or_else(|e| failed(e).map(|()| Vec::new()))
+                    }
                     None => Ok(Vec::new()),
                 }
             }

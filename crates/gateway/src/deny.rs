@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ pub struct DenyList {
 #[derive(Default)]
 struct Denied {
     followed: HashMap<Place, BTreeSet<Address>>,
+    /// Those that have not been followed to the end.
     unfollowed: HashSet<Place>,
     /// Those of the followed lines, and those that the others name outright.
     chunks: HashSet<Address>,
@@ -86,13 +88,15 @@ impl DenyList {
         }
     }
 
-    /// Finds the chunks of the lines that have none yet.
+    /// Finds the chunks of the lines that lack some.
     async fn follow(&self, reader: &Reader) -> Infallible {
         let follow = async |line: Place| match chunks_of(&line, reader).await {
-            Ok(chunks) => self.change(|denied| {
+            Ok((chunks, are_all)) => self.change(|denied| {
                 denied.chunks.extend(&chunks);
-                denied.unfollowed.remove(&line);
-                denied.followed.insert(line, chunks);
+                if are_all {
+                    denied.unfollowed.remove(&line);
+                }
+                denied.followed.entry(line).or_default().extend(chunks);
             }),
             Err(cause) => warn!("cannot yet follow the denied {}: {cause}", line.url()),
         };
@@ -115,7 +119,7 @@ impl DenyList {
 impl Denied {
     fn replace(&mut self, lines: HashSet<Place>, keep_old: bool) {
         self.followed.retain(|line, _| keep_old || lines.contains(line));
-        self.unfollowed.retain(|_| keep_old);
+        self.unfollowed.retain(|line| keep_old || lines.contains(line));
         self.unfollowed.extend(lines.into_iter().filter(|line| !self.followed.contains_key(line)));
         let whole = self.unfollowed.iter().filter(|line| line.path.is_empty());
         let tops = whole.flat_map(|line| line.root.top());
@@ -123,8 +127,16 @@ impl Denied {
     }
 }
 
-async fn chunks_of(line: &Place, reader: &Reader) -> Result<BTreeSet<Address>, Error> {
-    reader.chunks(&reader.resolve(&line.root, &line.path).await?).await
+/// Those that can be found now, and whether they are all. One lost manifest must not free the rest.
+async fn chunks_of(line: &Place, reader: &Reader) -> Result<(BTreeSet<Address>, bool), Error> {
+    let (link, are_all) = (reader.resolve(&line.root, &line.path).await?, AtomicBool::new(true));
+    let failed = |cause| {
+        if are_all.swap(false, Relaxed) {
+            warn!("cannot yet follow all of the denied {}: {cause}", line.url());
+        }
+        Ok(())
+    };
+    Ok((reader.explore(&link, usize::MAX, &failed).await?, are_all.into_inner()))
 }
 
 /// What changes when the file does.

@@ -59,3 +59,19 @@ async fn a_line_holds_before_it_has_been_followed() {
     assert_eq!(site.get(&format!("/a/{root}//a"), &[]).await.status(), 451);
     assert_eq!(site.get(&format!("/a/{root}/ab"), &[]).await.status(), 200);
 }
+
+#[tokio::test]
+async fn one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let (folder, list) = (dir.path().join("box"), dir.path().join("denied"));
+    fs::create_dir_all(folder.join("lost")).unwrap();
+    fs::write(folder.join("secret"), "secret").unwrap();
+    let root = memory.publisher().put(&folder, |_| {}).await.unwrap();
+    let lost = memory.reader().resolve(&root, "lost").await.unwrap();
+    memory.state().unavailable.extend(lost.top());
+    fs::write(&list, root.to_string()).unwrap();
+    let deny = Arc::new(DenyList::open(list).unwrap());
+    let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
+    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    until(&site, &site.save(b"secret").await, 451).await;
+}
