@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use sectionstore_protocol::io::Source;
@@ -92,7 +95,7 @@ pub(crate) async fn accept(
                 Ok((stream, from)) => {
                     let source = Source::of(Some(from.ip()));
                     if crowd.make_way(source) {
-                        let conversation = converse(stream, router.clone(), budget.clone());
+                        let conversation = converse(stream, source, router.clone(), budget.clone());
                         crowd.insert(source, connections.spawn(conversation));
                     }
                 }
@@ -105,14 +108,24 @@ pub(crate) async fn accept(
     }
 }
 
-async fn converse(stream: TcpStream, router: Router, budget: Arc<Budget>) -> io::Result<()> {
+async fn converse(
+    stream: TcpStream,
+    source: Source,
+    router: Router,
+    budget: Arc<Budget>,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut socket = Socket::new(stream, budget);
+    let routes = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(source);
+        routes.call(request)
+    });
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(STALL)
         .max_buf_size(CONNECTION_BYTES)
-        .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(&mut socket), service)
         .await;
     // Closing with unread input sends a reset, which could destroy the refusal of an upload
     // before the uploader has read it.

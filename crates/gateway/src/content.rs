@@ -14,9 +14,9 @@ use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Source};
-use sectionstore_protocol::Hash;
+use sectionstore_protocol::{Hash, io};
 use tokio::time::timeout;
 use tracing::warn;
 
@@ -27,6 +27,7 @@ use crate::media::{self, SNIFF_BYTES};
 use crate::metrics::Metrics;
 use crate::place::Place;
 use crate::problem::Problem;
+use crate::shares::Shares;
 use crate::{pages, range};
 
 /// What one response fetches ahead: all of a typical record, and what a slow reader can tie up.
@@ -45,6 +46,7 @@ pub(crate) struct Content {
     most_held_bytes: u64,
     deny: Arc<DenyList>,
     budget: Arc<Budget>,
+    shares: Shares,
     metrics: Arc<Metrics>,
 }
 
@@ -53,13 +55,10 @@ pub(crate) async fn get(
     Path(path): Path<String>,
     request: Parts,
 ) -> Result<Response, Problem> {
-    let answer = content.answer(&path, &request);
-    let answer = if content.budget.is_overloaded() {
-        // What is in the cache costs the network nothing, and is still served.
-        answer.now_or_never().unwrap_or(Err(Problem::Busy))
-    } else {
-        timeout(HEADERS_WITHIN, answer).await.unwrap_or(Err(Problem::Late))
-    };
+    let from = request.extensions.get().copied().unwrap_or(io::Source::of(None));
+    let answer = content.shares.wait(from, &content.budget, content.answer(&path, &request));
+    let answer = timeout(HEADERS_WITHIN, answer).await.unwrap_or(Some(Err(Problem::Late)));
+    let answer = answer.unwrap_or(Err(Problem::Busy));
     answer.inspect_err(|problem| {
         if problem.status().is_server_error() {
             content.metrics.observe_read(None);
@@ -76,7 +75,7 @@ impl Content {
     ) -> Self {
         let most_held_bytes = (WINDOW_BYTES + source.chunk_bytes()) as u64;
         let reader = Reader::new(source).with_window(WINDOW_BYTES);
-        Self { reader, most_held_bytes, deny, budget, metrics }
+        Self { reader, most_held_bytes, deny, budget, shares: Shares::default(), metrics }
     }
 
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {

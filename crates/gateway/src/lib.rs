@@ -23,6 +23,7 @@ mod place;
 mod problem;
 mod range;
 mod routes;
+mod shares;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -62,3 +62,30 @@ async fn a_short_range_does_not_keep_its_whole_chunk_in_memory() {
     let state = site.memory.state();
     assert!(state.chunks.values().all(|chunk| !chunk.as_ptr_range().contains(&piece.as_ptr())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_source_that_asks_for_junk_gets_nobody_else_refused() {
+    let (site, elsewhere) = (Arc::new(Site::new(0, 1024).await), Site::new(0, 1).await);
+    let record = site.save(b"record").await;
+    site.memory.state().delay = Duration::from_millis(500);
+    // Anyone can make up a link, and each takes its turns until the network has denied it.
+    for stranger in 0..1000_u32 {
+        let junk =
+            (0..4).flat_map(|at| [stranger, at].map(u32::to_le_bytes).concat().repeat(CHUNK / 8));
+        let (site, junk) = (site.clone(), elsewhere.save(&Vec::from_iter(junk)).await);
+        tokio::spawn(async move {
+            loop {
+                let from = sectionstore_protocol::io::Source::of(Some([10, 0, 0, 1].into()));
+                let request = Request::get(&junk).extension(from).body(Body::empty());
+                site.router.clone().oneshot(request.unwrap()).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+    }
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_millis(170)).await;
+        let asked = tokio::time::Instant::now();
+        assert_eq!(site.get(&record, &[]).await.status(), 200);
+        assert!(asked.elapsed() < Duration::from_secs(2));
+    }
+}

@@ -1,0 +1,107 @@
+//! Who has to go without in an overload.
+//!
+//! Links cost nothing to make up, so one stranger can fill the queues of the [`Budget`]. A source may
+//! have any share of them while it holds up nobody else, as a proxy is one source too. But in an
+//! overload, the request of a modest source ends all that a greedy one has waiting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use sectionstore_protocol::io::Source;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::budget::Budget;
+
+/// A browser has six requests under way, and a mirroring tool a few more.
+const LEAST_GREEDY: usize = 16;
+/// A greedy source has this many times the requests of a modest one, so equals never take turns.
+const GREED: usize = 4;
+/// How soon a request that waits notices an overload.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// The requests that have no headers yet.
+#[derive(Default)]
+pub(crate) struct Shares(Mutex<Sources>);
+
+#[derive(Default)]
+struct Sources {
+    /// How many each has, and what ends them.
+    waiting: BTreeMap<Source, (usize, CancellationToken)>,
+    /// Those that have enough to be greedy, so that the others need not be looked at.
+    large: BTreeSet<Source>,
+}
+
+/// One request's place in the count.
+struct Counted<'a>(&'a Shares, Source);
+
+impl Shares {
+    /// Waits for `answer`, unless `source` is to go without.
+    pub async fn wait<T>(
+        &self,
+        source: Source,
+        budget: &Budget,
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        let has_room = || !budget.is_overloaded() || self.sources().end_the_greedy(source);
+        if !has_room() {
+            // What is in the cache costs the network nothing, and is still served.
+            return answer.now_or_never();
+        }
+        let (ended, _counted) = (self.sources().enter(source), Counted(self, source));
+        let mut answer = std::pin::pin!(answer);
+        loop {
+            tokio::select! {
+                biased;
+                answer = &mut answer => return Some(answer),
+                () = ended.cancelled() => return None,
+                () = sleep(LOOK_EVERY) => has_room(),
+            };
+        }
+    }
+
+    fn sources(&self) -> MutexGuard<'_, Sources> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Sources {
+    fn enter(&mut self, source: Source) -> CancellationToken {
+        let (count, ended) = self.waiting.entry(source).or_default();
+        *count += 1;
+        self.large.extend((*count >= LEAST_GREEDY).then_some(source));
+        ended.clone()
+    }
+
+    fn leave(&mut self, source: Source) {
+        let (count, _) = self.waiting.get_mut(&source).expect("it has entered");
+        *count -= 1;
+        if *count < LEAST_GREEDY {
+            self.large.remove(&source);
+        }
+        if *count == 0 {
+            self.waiting.remove(&source);
+        }
+    }
+
+    /// Says whether any source was greedy beside `source`.
+    fn end_the_greedy(&mut self, source: Source) -> bool {
+        let (own, mut any) = (self.waiting.get(&source).map_or(0, |(count, _)| *count), false);
+        for other in &self.large {
+            let (count, ended) = self.waiting.get_mut(other).expect("it has requests");
+            if *count >= GREED * own {
+                std::mem::take(ended).cancel();
+                any = true;
+            }
+        }
+        any
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.sources().leave(self.1);
+    }
+}
