@@ -124,7 +124,8 @@ pub async fn watch(hub: Arc<Hub>) {
         let bound = hub.socket.bound().await;
         let watched = bound.retired.run_until_cancelled(async {
             let dead = until_one_dies(&hub, &bound.endpoint, not_before).await;
-            warn!(relay = %dead, "a relay does not answer, so the others take its place");
+            let handshake = hub.dialler.usual();
+            warn!(relay = %dead, ?handshake, "a relay does not answer, so the others take its place");
             not_before = Instant::now() + REPLACE_AT_MOST_EVERY;
             hub.socket.spoiled.notify_one();
             std::future::pending::<()>().await;
