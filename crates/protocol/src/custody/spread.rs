@@ -86,8 +86,8 @@ impl Spreader {
         }
     }
 
-    /// A written chunk goes to all its keepers. A fetched one goes to the holders that lack it,
-    /// for which this node is now one more source.
+    /// A written chunk goes to all its keepers: those that have it are this node's wardens.
+    /// A fetched one goes to the holders that lack it, for which this node is now one more source.
     fn offer(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
         let mut sound: Vec<_> = neighbours.iter().filter(|(_, n)| n.is_sound()).collect();
         let mut offers = BTreeMap::<_, Vec<_>>::new();
@@ -97,7 +97,7 @@ impl Spreader {
             let mut others = if fresh { cx.network.params().copies() } else { HOLDERS } - 1;
             for (address, neighbour) in &sound {
                 let has = known.claims & neighbour.flag != 0;
-                if others > 0 && !has {
+                if others > 0 && (fresh || !has) {
                     offers.entry((**address, fresh)).or_default().push((chunk, known.len));
                 }
                 others = others.saturating_sub(usize::from(has || !neighbour.full));

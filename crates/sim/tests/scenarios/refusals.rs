@@ -102,9 +102,14 @@ fn s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for() {
 }
 
 /// One visit in twenty seconds, by each neighbour in an order of its own, once left gaps of minutes.
+/// So did a holder that was slower than the others to offer a chunk, in a third of all seeds.
 #[test]
 fn s32_every_holder_is_challenged_every_minute_by_several() {
-    let mut setup = Setup::new(32).one_section(4);
+    (32..38).for_each(count_challenges);
+}
+
+fn count_challenges(seed: u32) {
+    let mut setup = Setup::new(seed).one_section(4);
     setup.params.spares = 0;
     let mut world = World::grown(setup, 60);
     let client = world.add_client();
