@@ -5,9 +5,10 @@
 //! So the sections tile the space at every step, and each address has one chain.
 //!
 //! A side that dwindles before its merge can take its last entries with it. Such a [`Gap`] is no
-//! fault. What follows it on that side is certified and linked, but has no state to be judged by.
+//! fault if that side has been absorbed, as the absorb brings the state that the replay goes on with.
+//! What lies between has no state to be judged by, but must be certified and have no rival.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sectionstore_protocol::history::{
@@ -30,7 +31,7 @@ pub struct Histories {
     pub merges: usize,
     /// Entries that the steward ordered after a quorum was lost.
     pub refoundings: Vec<Refounding>,
-    /// Entries from before a merge that no member gives.
+    /// Entries of an absorbed side that no member gives.
     pub gaps: Vec<Gap>,
     /// Entries that follow a gap, and so could not be replayed. They are not among `entries`.
     pub unreplayed: usize,
@@ -90,15 +91,16 @@ pub(super) fn replay(
         owners: [(Prefix::ROOT, Section::genesis(network))].into(),
         terms: BTreeMap::new(),
         deposed: BTreeMap::new(),
-        unjudged: BTreeSet::new(),
+        unjudged: BTreeMap::new(),
+        places: BTreeMap::new(),
         found: Histories { sections: heads.len(), ..Histories::default() },
     };
     // An entry's generation is above that of all that it continues.
     let mut ordered = Vec::from_iter(entries.values());
     ordered.sort_by_key(|entry| entry.header().generation);
     let mut unknown = witnessed.iter().filter(|seen| !entries.contains_key(&seen.header.hash()));
-    let verdict = (replay.find_gaps(heads, entries))
-        .and_then(|()| ordered.into_iter().try_for_each(|entry| replay.apply(entry)))
+    replay.find_gaps(heads, entries);
+    let verdict = (ordered.into_iter().try_for_each(|entry| replay.apply(entry)))
         .and_then(|()| replay.ends_in(heads))
         .and_then(|()| unknown.try_for_each(|seen| replay.leaves_room_for(seen)));
     Histories { fault: verdict.err(), ..replay.found }
@@ -111,46 +113,33 @@ struct Replay<'a> {
     terms: BTreeMap<Hash, Generation>,
     /// For each authority that a re-founding has ended, the last generation that it left standing.
     deposed: BTreeMap<Hash, Generation>,
-    /// The gaps, and the entries that follow from them.
-    unjudged: BTreeSet<Hash>,
+    /// The gaps and the entries that follow from them, each with its gap.
+    unjudged: BTreeMap<Hash, Gap>,
+    /// What has been seen for each authority and generation that could not be replayed.
+    places: BTreeMap<(Hash, Generation), Hash>,
     found: Histories,
 }
 
 impl Replay<'_> {
-    /// Notes the missing entries. Only a later merge of its section excuses one.
-    fn find_gaps(
-        &mut self,
-        heads: &[Section],
-        entries: &BTreeMap<Hash, Entry>,
-    ) -> Result<(), Fault> {
-        let last_of = |section: &Section| (section.head(), section.prefix(), section.generation);
-        let (mut named, mut merges) = (Vec::from_iter(heads.iter().map(last_of)), Vec::new());
+    fn find_gaps(&mut self, heads: &[Section], entries: &BTreeMap<Hash, Entry>) {
+        let last_of = |section: &Section| Gap { prefix: section.prefix(), entry: section.head() };
+        let mut named = Vec::from_iter(heads.iter().map(last_of));
         for entry in entries.values() {
             let header = entry.header();
-            named.push((
-                header.parent,
-                header.authority.prefix,
-                header.generation.saturating_sub(1),
-            ));
+            named.push(Gap { prefix: header.authority.prefix, entry: header.parent });
             if let Change::Absorb { sealed, .. } = &*entry.change {
                 named.push(last_of(sealed));
-                merges
-                    .extend(header.outcomes.iter().map(|whole| (whole.prefix, header.generation)));
             }
         }
-        named.retain(|(hash, ..)| !entries.contains_key(hash) && *hash != self.network.id());
-        for (entry, prefix, generation) in named {
-            let merged = |&(whole, at): &(Prefix, _)| {
-                at > generation && whole != prefix && whole.contains(prefix)
-            };
-            if !merges.iter().any(merged) {
-                return Err(Fault::Withheld { prefix, entry });
-            }
-            if self.unjudged.insert(entry) {
-                self.found.gaps.push(Gap { prefix, entry });
-            }
-        }
-        Ok(())
+        named.retain(|gap| !entries.contains_key(&gap.entry) && gap.entry != self.network.id());
+        self.unjudged.extend(named.into_iter().map(|gap| (gap.entry, gap)));
+        self.found.gaps.extend(self.unjudged.values());
+    }
+
+    /// Takes a certified header that has no state to be judged by.
+    fn place(&mut self, header: &Header) -> Result<(), Fault> {
+        let (place, hash) = ((header.authority.id(), header.generation), header.hash());
+        if *self.places.entry(place).or_insert(hash) == hash { Ok(()) } else { Err(fork(header)) }
     }
 
     fn apply(&mut self, entry: &Entry) -> Result<(), Fault> {
@@ -163,10 +152,10 @@ impl Replay<'_> {
             consents: mandate.motion.consents.len(),
             adults: mandate.motion.parent().adults().count(),
         }));
-        if self.unjudged.contains(&header.parent) {
-            self.unjudged.insert(header.hash());
+        if let Some(&gap) = self.unjudged.get(&header.parent) {
+            self.unjudged.insert(header.hash(), gap);
             self.found.unreplayed += 1;
-            return Ok(());
+            return self.place(header);
         }
         let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
@@ -177,7 +166,8 @@ impl Replay<'_> {
             Change::Handover { .. } => self.found.handovers += 1,
             Change::Split { .. } => self.found.splits += 1,
             Change::Absorb { sealed, .. } => {
-                if self.unjudged.contains(&sealed.head()) {
+                if self.unjudged.contains_key(&sealed.head()) {
+                    sealed.certified.iter().try_for_each(|seal| self.place(&seal.header))?;
                     self.owners.retain(|owned, _| !sealed.prefix().contains(*owned));
                 } else {
                     self.take(sealed.prefix(), sealed.head()).ok_or_else(|| fork(header))?;
@@ -205,8 +195,8 @@ impl Replay<'_> {
     fn ends_in(&mut self, heads: &[Section]) -> Result<(), Fault> {
         heads.iter().try_for_each(|head| {
             let (prefix, entry) = (head.prefix(), head.head());
-            if self.unjudged.contains(&entry) {
-                return Ok(());
+            if let Some(&Gap { prefix, entry }) = self.unjudged.get(&entry) {
+                return Err(Fault::Withheld { prefix, entry });
             }
             let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);
             replayed.map(drop).ok_or(Fault::Fork { prefix, entry })
@@ -218,7 +208,9 @@ impl Replay<'_> {
         let header = &seen.header;
         let known = self.terms.get(&header.authority.id());
         let deposed = self.deposed.get(&header.authority.id()).filter(|_| seen.mandate.is_none());
-        if deposed.or(known).is_some_and(|known| header.generation <= *known)
+        let placed = self.places.get(&(header.authority.id(), header.generation));
+        if (deposed.or(known).is_some_and(|known| header.generation <= *known)
+            || placed.is_some_and(|hash| *hash != header.hash()))
             && seen.verify(self.network).is_ok()
         {
             return Err(fork(header));

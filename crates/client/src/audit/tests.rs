@@ -139,10 +139,10 @@ async fn each_entry_is_missed_if_nobody_has_it() {
         let (mut story, heads) = Story::eventful();
         let hash = story.entries.remove(index).header().hash();
         let found = story.audit(&heads).await;
-        // The first split, both pledges and the seal lead to sides that have merged since.
+        // Only the pledge and the seal of the absorbed side leave the rest to be replayed.
         let missed = match (found.fault, &found.gaps[..]) {
-            (None, [gap]) if (3..7).contains(&index) => gap.entry,
-            (Some(Fault::Withheld { entry, .. }), _) if !(3..7).contains(&index) => entry,
+            (None, [gap]) if (5..7).contains(&index) => gap.entry,
+            (Some(Fault::Withheld { entry, .. }), _) if !(5..7).contains(&index) => entry,
             _ => panic!("without entry {index}: {found:?}"),
         };
         assert_eq!(missed, hash);
@@ -155,6 +155,23 @@ async fn a_gap_in_an_absorbed_side_leaves_the_rest_to_be_replayed() {
     story.entries.remove(5);
     let found = story.audit(&heads).await;
     assert_eq!((found.fault, found.gaps.len(), found.unreplayed, found.entries), (None, 1, 1, 7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rival_is_a_fork_whichever_entry_is_withheld() {
+    for withheld in [5, 6] {
+        let (mut story, root) = Story::begin();
+        let halves = story.split(&root);
+        let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
+        let (sealed, rival) = (story.seal(&one), story.cast.decide(&one, Change::empty()).1);
+        let heads = [story.absorb(&zero, sealed)];
+        story.entries.remove(withheld);
+        let members = |section: &Section, key: PublicKey, request: Request| {
+            story.answer(if key == any_member(section) { &rival[0] } else { section }, &request)
+        };
+        let fault = check_histories(&members, &story.cast.network, &heads).await.fault;
+        assert!(matches!(fault, Some(Fault::Fork { .. })), "{fault:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
