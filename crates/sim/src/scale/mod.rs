@@ -48,16 +48,24 @@ pub struct Scale {
     /// A section with fewer adults merges.
     #[arg(long, default_value_t = Params::default().merge_at)]
     pub merge_at: u16,
+    /// Kill no elder whose section has already lost as many as the promises allow.
+    #[arg(long)]
+    pub within_f: bool,
 }
 
 impl Scale {
     /// Runs the seed. Panics if a promise is broken.
     pub fn run(&self, seed: u32, detail: Detail) -> Tally {
-        // From inside the pool, the world's own thread takes its part of each beat.
-        rayon::scope(|_| self.run_here(seed, detail))
+        self.run_after(seed, detail, |_| ())
     }
 
-    fn run_here(&self, seed: u32, detail: Detail) -> Tally {
+    /// The same, with something done to the calm network as the churn begins.
+    pub fn run_after(&self, seed: u32, detail: Detail, prepare: fn(&mut World)) -> Tally {
+        // From inside the pool, the world's own thread takes its part of each beat.
+        rayon::scope(|_| self.run_here(seed, detail, prepare))
+    }
+
+    fn run_here(&self, seed: u32, detail: Detail, prepare: fn(&mut World)) -> Tally {
         // A message waits half a beat on average, which is taken off its way.
         let conditions =
             Conditions { delay: Conditions::HOME.delay - BEAT / 2, ..Conditions::HOME };
@@ -69,18 +77,19 @@ impl Scale {
         run.stock();
         run.idle();
         if self.minutes > 0 {
-            self.churn(&mut run);
+            self.churn(&mut run, prepare);
         }
         run.end()
     }
 
-    fn churn(&self, run: &mut Run) {
+    fn churn(&self, run: &mut Run, prepare: fn(&mut World)) {
         let checkpoint = run.world.checkpoint().checkpoint;
         let gateways = run.warm_gateways();
         let old_map = run.world.client(gateways[0]).saved();
         run.phase("calm", SHORT_PHASE, &gateways, |_, _| {});
 
         let (start, whole) = (run.world.now(), self.minutes * 60);
+        prepare(&mut run.world);
         let short = SHORT_PHASE.min(whole / 10);
         let turn_over = |run: &mut Run, _| run.turn_over();
         run.phase("churn", whole - 7 * short, &gateways, turn_over);
@@ -113,8 +122,10 @@ impl Scale {
 /// As options on the command line.
 impl std::fmt::Display for Scale {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, minutes, joins, storm, reads, elders, split_at, merge_at } = self;
+        let Self { nodes, minutes, joins, storm, reads, elders, split_at, merge_at, within_f } =
+            self;
         write!(f, "--nodes {nodes} --minutes {minutes} --joins {joins} --storm {storm} ")?;
-        write!(f, "--reads {reads} --elders {elders} --split-at {split_at} --merge-at {merge_at}")
+        write!(f, "--reads {reads} --elders {elders} --split-at {split_at} --merge-at {merge_at}")?;
+        f.write_str(if *within_f { " --within-f" } else { "" })
     }
 }

@@ -157,6 +157,14 @@ impl Run {
     }
 
     pub fn kill(&mut self, node: HostId) {
+        if self.scale.within_f && self.world.is_elder(node) {
+            let section = self.world.section_of(node);
+            let elders = self.world.elders(section).into_iter();
+            let dead = elders.filter(|elder| self.world.node(*elder).is_none());
+            if dead.count() >= section.authority.tolerated() {
+                return;
+            }
+        }
         self.world.kill(node);
         self.gone.insert(node, self.world.now());
     }

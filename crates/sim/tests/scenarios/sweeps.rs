@@ -1,7 +1,10 @@
 //! Random runs. `sim sweep` runs many more.
 
+use sectionstore_protocol::wire::Notice;
 use sectionstore_sim::liar::NeverReady;
 use sectionstore_sim::{Batch, Detail, Load, Scale, Setup, Tally, World, chaos, millis, secs};
+
+use crate::words::*;
 
 /// Runs the seeds side by side, and demands that all pass.
 fn sweep(seeds: impl IntoIterator<Item = u32, IntoIter: Send>) -> Tally {
@@ -41,17 +44,34 @@ fn seeds_that_once_failed() {
     ]);
 }
 
+/// Has one promotion make both a split and a handover due, and holds the "ready" that both need
+/// back until the rest of their evidence is in.
+fn race_a_split_and_a_handover(world: &mut World) {
+    let (params, section) = (world.setup.params, world.sections().remove(0));
+    let mut halves = section.prefix().children().unwrap();
+    halves.sort_by_key(|half| nodes_under(world, *half).len());
+    fill(world, halves[0], usize::from(params.split_at) - 1);
+    fill(world, halves[1], params.split_at.into());
+    world.calm_down();
+    let section = world.sections().remove(0);
+    let last = world.add_node_where(|a| halves[0].covers(a) && would_sit(&section, &params, a));
+    let held_back =
+        world.drop_messages(move |e| e.from == last && matches!(notice(e), Some(Notice::Ready(_))));
+    world.run_until("it is promoted", secs(10), |w| w.is_adult(last));
+    world.run_for(millis(1500));
+    world.unfilter(held_back);
+    world.run_until("it has a seat", secs(10), |w| w.is_elder(last));
+}
+
 #[test]
 fn a_growing_network_under_churn_breaks_no_promise() {
-    let (elders, split_at, merge_at) = (13, 20, 16);
-    let scale =
-        Scale { nodes: 240, minutes: 1, joins: 4, storm: 3, reads: 20, elders, split_at, merge_at };
-    // One seed has only a handful of splits, and may have no overlap among them.
-    let overlaps = |seed| {
-        let tally = scale.run(seed, Detail::Nothing);
-        tally.get("11 all of the churn: split: while a handover was due")
-    };
-    assert!((0..3).map(overlaps).sum::<u64>() > 0);
+    let (nodes, minutes, joins, storm, reads) = (240, 1, 4, 3, 20);
+    let (elders, split_at, merge_at, within_f) = (13, 20, 16, true);
+    let scale = Scale { nodes, minutes, joins, storm, reads, elders, split_at, merge_at, within_f };
+    for seed in 0..3 {
+        let tally = scale.run_after(seed, Detail::Nothing, race_a_split_and_a_handover);
+        assert!(tally.get("11 all of the churn: split: while a handover was due") > 0);
+    }
 }
 
 #[test]
