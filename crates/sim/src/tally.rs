@@ -107,6 +107,7 @@ impl Tally {
         self.add("member: banned", batch.bans.len() as u64);
         let granted = batch.petitions.iter().map(|petition| match petition.wish {
             Wish::Promote => "member: promoted",
+            Wish::Vouch => "member: vouched",
             Wish::Leave => "member: let go",
         });
         let found = batch.findings.iter().map(|finding| match finding {

@@ -75,6 +75,7 @@ fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> 
         batch.joins.iter().map(|j| format!("admit {}", name(&j.invitation.address(network))));
     let petitions = batch.petitions.iter().map(|petition| match petition.wish {
         Wish::Promote => format!("promote {}", name(&petition.address)),
+        Wish::Vouch => format!("vouch {}", name(&petition.address)),
         Wish::Leave => format!("let go {}", name(&petition.address)),
     });
     let bans = batch.bans.iter().map(|ban| format!("ban key {:?}", ban.voter()));

@@ -129,6 +129,7 @@ impl Section {
             match petition.wish {
                 Wish::Promote => self.set_adult(petition.address, true),
                 Wish::Leave => drop(self.members.remove(&petition.address)),
+                Wish::Vouch => {}
             }
         }
         for finding in &batch.findings {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::messages::{Request, Response, said};
 use super::share::companions;
-use crate::history::Generation;
+use crate::history::{Generation, State, Vacancy};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
 use crate::{Address, PublicKey, Time, wire};
@@ -47,9 +47,7 @@ impl Mending {
                 (self.pause, self.next_pass) = (PAUSE.0, None);
             }
             let awaited = known.filter(|(_, awaited)| awaited.is_empty()).unwrap_or_else(|| {
-                let adults: Vec<_> = section.adults().map(|(adult, _)| (*adult, 0)).collect();
-                let heirs = companions(address, &adults, HOLDERS).into_iter();
-                let keys = heirs.map(|heir| section.members[&heir].key);
+                let keys = heirs(section, address, vacancy).map(|heir| section.members[&heir].key);
                 let is_awaited = |key: &_| self.words.get(key) < Some(&vacancy.since);
                 (vacancy.since, keys.filter(is_awaited).collect())
             });
@@ -60,11 +58,6 @@ impl Mending {
     /// The vacancies that are mended.
     pub fn mended(&self) -> impl Iterator<Item = Address> {
         self.awaited.iter().filter(|(_, (_, keys))| keys.is_empty()).map(|(address, _)| *address)
-    }
-
-    /// How many are not.
-    pub fn open(&self) -> usize {
-        self.awaited.len() - self.mended().count()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -105,4 +98,15 @@ impl Mending {
         }
         self.next_pass
     }
+}
+
+/// The adults that can share a chunk with the vacancy at `address`, and the novices that may have
+/// displaced it as a holder before they had heard it.
+fn heirs(section: &State, address: &Address, vacancy: &Vacancy) -> impl Iterator<Item = Address> {
+    let adults: Vec<_> = section.adults().map(|(adult, _)| (*adult, 0)).collect();
+    let by_age = section.adults().map(|(adult, member)| (*adult, member.since));
+    let by_age: Vec<_> = by_age.chain([(*address, vacancy.promoted)]).collect();
+    let novices = section.losses.novices.iter().copied();
+    let is_heir = move |novice: &Address| companions(novice, &by_age, HOLDERS).contains(address);
+    companions(address, &adults, HOLDERS).into_iter().chain(novices.filter(is_heir))
 }

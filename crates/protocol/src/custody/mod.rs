@@ -53,12 +53,11 @@
 //!
 //! 4. A split needs a quorum's word, and so an honest elder's, that each chunk on a possible anchor
 //!    in the other half has been anchored anew at four holders in its own. That is step 1 again.
-//! 5. At most three such anchors are passed over, as failed holders, so one of a chunk's four is
-//!    not. A node that has not reconciled by the split goes on asking them even then.
+//! 5. An anchor that keeps the split waiting too long is demoted, and so has failed.
 //!
-//! A leaver anchors its chunks anew before it goes. Where four holders have failed within one repair
-//! window, step 1 does not hold. The state [records](crate::history::Losses) those ranges, and
-//! nobody denies a chunk there.
+//! A leaver anchors its chunks anew before it goes. Where four holders may have failed within one
+//! repair window, step 1 does not hold. The state [records](crate::history::Losses) those ranges,
+//! and nobody denies a chunk there.
 
 mod bequest;
 mod catalog;
@@ -393,6 +392,11 @@ impl Custody {
             .is_some_and(|repair| repair.neighbours.is_adult() || repair.has_share())
     }
 
+    /// Whether the node is a novice, and may vouch for its place.
+    pub fn may_vouch(&self) -> bool {
+        self.repair.as_ref().is_some_and(|repair| repair.vouches_since.is_some())
+    }
+
     /// The node's owner wants it to leave.
     pub fn leave(&mut self, cx: &mut Context) {
         self.leaving = true;
@@ -411,14 +415,14 @@ impl Custody {
         self.repair.as_ref().and_then(|repair| repair.owed()).unwrap_or(all)
     }
 
-    /// The adults that this elder has itself found to answer but not store.
+    /// The adults that this elder has itself found to answer but not store, or not hand over.
     pub fn refusers(&self) -> Vec<Address> {
-        self.inquiries.refusers().collect()
+        self.inquiries.refusers().chain(self.strays.overdue()).collect()
     }
 
     /// Whether a split is due, and this elder has itself found each half to have its chunks.
     pub fn is_gathered(&self) -> bool {
-        self.strays.are_gathered(|| self.mending.open())
+        self.strays.are_gathered()
     }
 
     /// The vacancies that this elder has itself found to be mended.

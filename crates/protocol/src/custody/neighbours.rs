@@ -9,7 +9,7 @@ use super::messages::Doubt;
 use super::share::{Share, companions};
 use crate::history::{Generation, Role};
 use crate::io::{CallId, Context};
-use crate::network::HOLDERS;
+use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::Request;
 use crate::{Address, Peer, Prefix, PublicKey, Time};
 
@@ -180,6 +180,18 @@ impl Neighbours {
     /// Whether it knows of every chunk in its share, and none of their sources has fallen silent.
     pub fn is_informed(&self) -> bool {
         self.reconciled && self.table.values().all(|n| n.answers() || !n.close)
+    }
+
+    /// Whether four of its holders have each chunk that is here, by their own word.
+    pub fn have_all(&self, cx: &Context, catalog: &Catalog) -> bool {
+        let others = self.iter().filter(|(address, _)| cx.section.prefix().covers(address));
+        let duties: Vec<_> = others.map(|(a, n)| (n.flag, self.duty_of(cx, *a))).collect();
+        let mut held = catalog.under(cx.section.prefix(), None).filter(|(_, known)| known.held);
+        held.all(|(chunk, known)| {
+            let claimants = duties.iter().filter(|(flag, _)| known.claims & flag != 0);
+            let duties = claimants.map(|(_, duty)| duty).chain([&self.duty]);
+            duties.filter(|duty| duty.rank(chunk).is_some_and(acts_as_holder)).count() >= RECEIPTS
+        })
     }
 
     /// All that the node may want.

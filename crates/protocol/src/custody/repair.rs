@@ -50,6 +50,8 @@ pub struct Repair {
     pub scrubber: Scrubber,
     /// The latest generation in which the node has lacked nothing as a holder, or 0.
     pub complete: Generation,
+    /// The promotion for which the node vouches, for as long as it is a novice.
+    pub vouches_since: Option<Generation>,
     surveys: Surveys,
     probes: Probes,
     challenges: Challenges,
@@ -80,6 +82,7 @@ impl Repair {
             sweeper: Sweeper::default(),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
             complete: 0,
+            vouches_since: None,
             surveys: Surveys::default(),
             probes: Probes::default(),
             challenges: Challenges::default(),
@@ -179,9 +182,17 @@ impl Repair {
             bequest.plan(&shelf.catalog);
         }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
-        if self.shortfall().owed == 0 && self.neighbours.is_informed() {
+        let is_complete = self.shortfall().owed == 0 && self.neighbours.is_informed();
+        if is_complete {
             self.complete = cx.section.generation;
         }
+        let losses = &cx.section.losses;
+        let is_spread =
+            || !losses.misses(&cx.key.public()) || self.neighbours.have_all(cx, &shelf.catalog);
+        let promoted =
+            cx.member().filter(|_| losses.novices.contains(&cx.address)).map(|m| m.since);
+        self.vouches_since =
+            promoted.filter(|_| promoted == self.vouches_since || is_complete && is_spread());
     }
 
     fn plan_at(&self) -> Option<Time> {

@@ -8,8 +8,7 @@
 //! Otherwise it waits until four holders have each, as a writer would. Repair sees to that.
 //!
 //! Nobody can tell a senior that lies from one that is slow. So one that has not passed after
-//! [`PATIENCE`] counts as a failed holder, as one that has been removed does. Four of those could be
-//! all who have a chunk, and then the split waits however long it takes.
+//! [`PATIENCE`] is demoted. It keeps its chunks, and the state knows that a holder has failed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -96,11 +95,18 @@ impl Strays {
         }
     }
 
-    /// Whether a split is due, and no senior stands in its way. `vacancies` counts the open ones.
-    pub fn are_gathered(&self, vacancies: impl Fn() -> usize) -> bool {
-        let open = self.searches.values().filter(|search| !matches!(search.stage, Stage::Over));
-        let failed = |half| open.clone().filter(|search| search.half == half).count() + vacancies();
-        self.split_is_due && open.clone().all(|s| s.until.is_none() && failed(s.half) < RECEIPTS)
+    /// Whether a split is due, and no senior stands in its way.
+    pub fn are_gathered(&self) -> bool {
+        self.split_is_due && self.searches.values().all(Search::is_over)
+    }
+
+    /// The seniors that have held a split up for too long.
+    pub fn overdue(&self) -> impl Iterator<Item = Address> {
+        let is_overdue = |s: &Search| self.split_is_due && s.until.is_none() && !s.is_over();
+        self.searches
+            .iter()
+            .filter(move |(_, search)| is_overdue(search))
+            .map(|(senior, _)| *senior)
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -142,6 +148,10 @@ impl Search {
         let (began, until, stage) =
             (cx.section.generation, Some(cx.now + PATIENCE), Stage::Pause(cx.now));
         Self { senior, half, began, until, after: None, failures: 0, timeouts: 0, stage }
+    }
+
+    fn is_over(&self) -> bool {
+        matches!(self.stage, Stage::Over)
     }
 
     fn awaits(&self, id: CallId) -> bool {

@@ -127,7 +127,8 @@ impl Agenda {
         section: &Section,
         petition: Petition,
     ) -> Result<(), Invalid> {
-        if !petition.verify(network, &section.petitioner(&petition)?.key) {
+        let known = self.petitions.get(&petition.address) == Some(&petition);
+        if !known && !petition.verify(network, &section.petitioner(&petition)?.key) {
             return Err(Invalid::Forged);
         }
         self.petitions.insert(petition.address, petition);
@@ -257,6 +258,10 @@ impl Agenda {
         let granted = |petition: &&Petition| match petition.wish {
             Wish::Leave => room.take(petition.address, 1),
             Wish::Promote => room.name(petition.address),
+            Wish::Vouch => {
+                let member = section.members.get(&petition.address);
+                member.is_some_and(|m| section.losses.awaits(&m.key)) && room.name(petition.address)
+            }
         };
         batch.petitions = self.petitions.values().filter(granted).copied().collect();
         // Last of those that cost an adult, as the floor holds for the batch as a whole.
@@ -280,7 +285,14 @@ impl Agenda {
         let joins =
             self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
         batch.joins = joins.map(|(_, (join, _))| join.clone()).collect();
-        (batch.changes() > 0).then_some(Change::Batch(batch))
+        if batch.changes() == 0 {
+            return None;
+        }
+        // Nor is a vouch, unless a blind spot waits for it.
+        let vouches =
+            self.petitions.values().filter(|p| p.wish == Wish::Vouch && room.name(p.address));
+        batch.petitions.extend(vouches);
+        Some(Change::Batch(batch))
     }
 }
 

@@ -218,7 +218,7 @@ impl Elder {
 
     fn take_up(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         from: PublicKey,
         notice: Notice,
         liveness: &mut Liveness,
@@ -237,10 +237,14 @@ impl Elder {
             }
             Notice::Ready(signature) => self.agenda.add_ready(network, &from, signature),
             Notice::Petition(petition)
-                if petition.wish == Wish::Leave
+                if petition.wish != Wish::Promote
                     || self.promotions.allows(cx.now, &petition.address) =>
             {
-                self.agenda.add_petition(network, section, petition)
+                self.agenda.add_petition(network, section, petition)?;
+                if petition.wish == Wish::Vouch && section.authority.index_of(&from).is_none() {
+                    cx.notify_elders(&notice);
+                }
+                Ok(())
             }
             Notice::Equivocation(evidence) => self.agenda.add_ban(network, section, *evidence),
             _ => Err(Invalid::NotDue),

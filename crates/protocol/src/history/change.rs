@@ -49,7 +49,7 @@ impl Change {
 pub struct Batch {
     /// Admitted as newcomers.
     pub joins: Vec<Join>,
-    /// Promoted or let go at their own wish.
+    /// Promoted, taken at their word or let go, at their own wish.
     pub petitions: Vec<Petition>,
     /// Banned for good.
     pub bans: Vec<Equivocation>,
@@ -126,6 +126,8 @@ pub enum Wish {
     Promote,
     /// It is going.
     Leave,
+    /// It is a [novice](super::Losses), and has lacked nothing as a holder since its promotion.
+    Vouch,
 }
 
 /// A member's signed wish.

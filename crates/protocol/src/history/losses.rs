@@ -4,9 +4,14 @@
 //! has found it [mended](super::Finding::Mended), which is the end of its repair window. An adult
 //! that leaves by its own wish has handed its chunks over, and leaves none.
 //!
-//! Where four of an address's five holders are open vacancies, they may be the four that gave the
-//! receipts, and nobody who is left need ever have heard of the chunk. That range becomes a *blind
-//! spot*. No time and no number of entries ends it, only the return of those who are absent.
+//! A promoted adult is a *novice* until it [vouches](super::Wish::Vouch) for its place, as it may
+//! have missed the last writes before its promotion. One that has returned also vouches that what
+//! it brought is with its holders. Only that closes its own vacancy, and ends its absence.
+//!
+//! Of a chunk's five holders, vacancies included, at most one is neither and lacks it. So with two
+//! such the chunk is here. Where there are fewer, and four vacancies are open that may have given the
+//! receipts, nobody who is left need ever have heard of it. That range becomes a *blind spot*. No
+//! time and no number of entries ends it, only the return of all but three of those who are absent.
 //!
 //! A re-founding that a whole quorum of elders has missed makes all of its section a blind spot.
 
@@ -14,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Generation, Member};
+use super::Generation;
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::{Address, Prefix, PublicKey};
 
@@ -26,21 +31,25 @@ const FINEST_BITS: u8 = 8;
 pub struct Vacancy {
     /// The node key, which is lost if the disk is.
     pub key: PublicKey,
+    /// The generation that had made it an adult.
+    pub promoted: Generation,
     /// The generation that opened it.
     pub since: Generation,
 }
 
-/// A section's open vacancies and its blind spots.
+/// A section's open vacancies, its novices and its blind spots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
     /// By the address of the adult that failed.
     pub vacancies: BTreeMap<Address, Vacancy>,
-    /// Each with the keys of its holders that are absent.
+    /// The adults that have yet to vouch.
+    pub novices: BTreeSet<Address>,
+    /// Each with the keys of those who may have its chunks, and are absent.
     pub blind_spots: BTreeMap<Prefix, BTreeSet<PublicKey>>,
 }
 
-/// An adult, or a vacancy with its key.
-type Place = (Address, Option<PublicKey>);
+/// An adult or a vacancy, and whether it is in doubt.
+type Place = (Address, bool);
 
 impl Losses {
     /// Whether the members cannot know that `chunk` does not exist.
@@ -48,38 +57,52 @@ impl Losses {
         self.blind_spots.keys().any(|spot| spot.covers(chunk))
     }
 
+    /// Whether a blind spot waits for the node with `key`.
+    pub fn awaits(&self, key: &PublicKey) -> bool {
+        self.blind_spots.values().any(|absent| absent.contains(key))
+    }
+
+    /// Whether the node with `key` may have chunks that nobody else has.
+    pub fn misses(&self, key: &PublicKey) -> bool {
+        self.awaits(key) || self.vacancies.values().any(|vacancy| vacancy.key == *key)
+    }
+
     /// Opens the `failed` adults' vacancies in the section `prefix`, where `adults` remain.
     pub(super) fn open(
         &mut self,
         prefix: Prefix,
-        adults: &[(Address, Member)],
+        adults: &BTreeSet<Address>,
         failed: BTreeMap<Address, Vacancy>,
     ) {
+        self.novices.retain(|novice| adults.contains(novice));
         if failed.is_empty() {
             return;
         }
-        self.vacancies.extend(failed);
-        let present = adults.iter().filter(|(address, _)| !self.vacancies.contains_key(address));
-        let absent = self.vacancies.iter().map(|(address, vacancy)| (*address, Some(vacancy.key)));
-        let places: Vec<_> = present.map(|(address, _)| (*address, None)).chain(absent).collect();
-        self.search(prefix, FINEST_BITS, &[], &places);
+        for (address, vacancy) in failed {
+            // One that is still open keeps its key and its age: a successor may have had nothing.
+            self.vacancies.entry(address).or_insert(vacancy).since = vacancy.since;
+        }
+        if self.vacancies.len() >= RECEIPTS {
+            let present = adults.iter().map(|adult| (*adult, self.novices.contains(adult)));
+            let absent = self.vacancies.keys().map(|address| (*address, true));
+            let places: BTreeMap<_, _> = present.chain(absent).collect();
+            self.search(prefix, FINEST_BITS, &[], &Vec::from_iter(places));
+        }
     }
 
     /// Records the blind spots under `prefix`. All of it has the `holders`, and takes its other
     /// holders from the `rest`.
     fn search(&mut self, prefix: Prefix, bits: u8, holders: &[Place], rest: &[Place]) {
-        let absent = |places: &[Place]| places.iter().filter_map(|p| p.1).collect::<Vec<_>>();
-        let (certain, possible, seats) = (absent(holders), absent(rest), HOLDERS - holders.len());
-        if certain.len() + possible.len().min(seats) < RECEIPTS {
+        let doubtful = |places: &[Place]| places.iter().filter(|place| place.1).count();
+        let (certain, possible, seats) =
+            (doubtful(holders), doubtful(rest), HOLDERS - holders.len());
+        if certain + possible.min(seats) < RECEIPTS {
             return;
         }
-        let is_open = bits > 0 && rest.len() > seats && !possible.is_empty();
+        let is_open = bits > 0 && rest.len() > seats && certain < RECEIPTS && possible < rest.len();
         let Some(halves) = prefix.children().filter(|_| is_open) else {
-            return self
-                .blind_spots
-                .entry(prefix)
-                .or_default()
-                .extend([certain, possible].concat());
+            let absent = self.vacancies.values().map(|vacancy| vacancy.key);
+            return self.blind_spots.entry(prefix).or_default().extend(absent);
         };
         for half in halves {
             let sides = |p: &&Place| p.0.bit(prefix.depth()) == half.first().bit(prefix.depth());
@@ -92,29 +115,29 @@ impl Losses {
         }
     }
 
-    /// Takes note of those who are among the `adults` again, with their disks. In a blind spot that
-    /// counts only if one is among the `copies` keepers of all of it, whom readers ask.
-    pub(super) fn welcome(&mut self, adults: &[(Address, Member)], copies: usize) {
-        let home = |key: &PublicKey| adults.iter().find(|(_, m)| m.key == *key).map(|(a, _)| a);
-        self.vacancies.retain(|_, vacancy| home(&vacancy.key).is_none());
-        self.blind_spots.retain(|spot, absent| {
-            let distance =
-                |a: &Address| Prefix::of(a, spot.depth()).first().distance(&spot.first());
-            let keeps = |own| adults.iter().filter(|(a, _)| distance(a) <= distance(own)).count();
-            absent.retain(|key| home(key).is_none_or(|own| keeps(own) > copies));
+    /// The novice at `address` has vouched.
+    pub(super) fn vouch(&mut self, address: &Address, key: &PublicKey) {
+        self.novices.remove(address);
+        self.vacancies.retain(|_, vacancy| vacancy.key != *key);
+        self.blind_spots.retain(|_, absent| {
+            absent.remove(key);
             absent.len() >= RECEIPTS
         });
     }
 
-    /// Keeps what concerns one child of a split.
+    /// Keeps what concerns one child of a split. A vacancy in the other may have had its chunks.
     pub(super) fn restrict(&mut self, prefix: Prefix) {
-        self.vacancies.retain(|address, _| prefix.covers(address));
+        self.novices.retain(|address| prefix.covers(address));
         self.blind_spots.retain(|spot, _| spot.overlaps(prefix));
     }
 
     /// Adds those of the other side of a merge.
     pub(super) fn absorb(&mut self, other: &Self) {
-        self.vacancies.extend(&other.vacancies);
+        for (address, vacancy) in &other.vacancies {
+            let own = self.vacancies.entry(*address).or_insert(*vacancy);
+            own.since = own.since.max(vacancy.since);
+        }
+        self.novices.extend(&other.novices);
         for (spot, absent) in &other.blind_spots {
             self.blind_spots.entry(*spot).or_default().extend(absent);
         }
@@ -127,31 +150,28 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Zone;
-    use crate::history::Role;
 
     proptest! {
         #[test]
-        fn a_blind_spot_is_where_four_holders_are_absent_until_they_return(
-            nodes in vec((any::<u8>(), any::<bool>()), 5..40), chunks in vec(any::<[u8; 32]>(), 100),
+        fn a_blind_spot_is_where_four_holders_are_absent_or_novices_until_the_absent_return(
+            nodes in vec((any::<u8>(), any::<(bool, bool)>()), 5..40),
+            chunks in vec(any::<[u8; 32]>(), 100),
         ) {
             // They differ within the first byte, so nothing is rounded.
-            let nodes: BTreeMap<_, _> = nodes.into_iter().map(|(n, gone)| ([n; 32], gone)).collect();
-            let (role, since, zone) = (Role::Adult, 0, Zone::Unknown);
-            let adult = |n: &[u8; 32]| (Address(*n), Member { key: PublicKey(*n), role, since, zone });
-            let all: Vec<_> = nodes.keys().map(adult).collect();
-            let (gone, left): (Vec<_>, Vec<_>) = all.iter().copied().partition(|(a, _)| nodes[&a.0]);
-            let failed = gone.iter().map(|(a, member)| (*a, Vacancy { key: member.key, since }));
-            let mut losses = Losses::default();
-            losses.open(Prefix::ROOT, &left, failed.collect());
+            let nodes: BTreeMap<_, _> = nodes.into_iter().map(|(n, is)| (Address([n; 32]), is)).collect();
+            let (gone, left): (BTreeSet<Address>, _) = nodes.keys().partition(|node| nodes[node].0);
+            let vacancy = |a: &Address| (*a, Vacancy { key: PublicKey(a.0), promoted: 0, since: 1 });
+            let novices = nodes.keys().filter(|node| nodes[node].1).copied().collect();
+            let mut losses = Losses { novices, ..Losses::default() };
+            losses.open(Prefix::ROOT, &left, gone.iter().map(vacancy).collect());
 
             for chunk in chunks.into_iter().map(Address) {
                 let mut closest: Vec<_> = nodes.iter().collect();
-                closest.sort_by_key(|(node, _)| Address(**node).distance(&chunk));
-                let absent = closest.iter().take(HOLDERS).filter(|(_, gone)| **gone).count();
-                prop_assert_eq!(losses.may_hide(&chunk), absent >= RECEIPTS);
+                closest.sort_by_key(|(node, _)| node.distance(&chunk));
+                let doubtful = closest.iter().take(HOLDERS).filter(|(_, is)| is.0 || is.1).count();
+                prop_assert_eq!(losses.may_hide(&chunk), doubtful.min(gone.len()) >= RECEIPTS);
             }
-            losses.welcome(&all, HOLDERS);
+            nodes.keys().for_each(|node| losses.vouch(node, &PublicKey(node.0)));
             prop_assert_eq!(losses, Losses::default());
         }
     }

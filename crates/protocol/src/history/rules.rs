@@ -245,7 +245,12 @@ impl State {
     pub fn petitioner(&self, petition: &Petition) -> Result<&Member, Invalid> {
         let member = self.members.get(&petition.address).ok_or(Invalid::NoSuchMember)?;
         ensure(member.since == petition.since, Invalid::Stale)?;
-        ensure(petition.wish == Wish::Leave || member.role == Role::Newcomer, Invalid::Stale)?;
+        let applies = match petition.wish {
+            Wish::Promote => member.role == Role::Newcomer,
+            Wish::Vouch => self.losses.novices.contains(&petition.address),
+            Wish::Leave => true,
+        };
+        ensure(applies, Invalid::Stale)?;
         Ok(member)
     }
 
@@ -293,10 +298,14 @@ impl State {
             self.members.insert(address, member);
         }
         for petition in &batch.petitions {
-            parent.petitioner(petition)?;
+            let (key, address) = (parent.petitioner(petition)?.key, once(petition.address)?);
             match petition.wish {
-                Wish::Promote => self.set_role(once(petition.address)?, Role::Adult),
-                Wish::Leave => self.depart(once(petition.address)?),
+                Wish::Promote => {
+                    self.set_role(address, Role::Adult);
+                    self.losses.novices.insert(address);
+                }
+                Wish::Vouch => self.losses.vouch(&address, &key),
+                Wish::Leave => self.depart(address),
             }
         }
         for evidence in &batch.bans {
@@ -326,22 +335,21 @@ impl State {
                 _ => return Err(Invalid::NoSuchMember),
             }
         }
-        self.record_losses(network.params(), parent, batch);
+        self.record_losses(parent, batch);
         ensure(self.adults().count() >= floor, Invalid::TooFewAdults)
     }
 
     /// Each adult of `parent` that is none now has failed, unless it asked to leave.
-    fn record_losses(&mut self, params: &Params, parent: &Self, batch: &Batch) {
-        let adults: Vec<_> = self.adults().map(|(address, member)| (*address, *member)).collect();
+    fn record_losses(&mut self, parent: &Self, batch: &Batch) {
+        let adults: BTreeSet<_> = self.adults().map(|(address, _)| *address).collect();
         let has_failed = |address: &Address| {
-            self.members.get(address).is_none_or(|member| member.role != Role::Adult)
+            !adults.contains(address)
                 && batch.petitions.iter().all(|petition| petition.address != *address)
         };
+        let since = self.generation;
         let failed = parent.adults().filter(|(address, _)| has_failed(address));
-        let failed = failed.map(|(a, m)| (*a, Vacancy { key: m.key, since: self.generation }));
-        let failed = failed.collect();
-        self.losses.welcome(&adults, params.copies());
-        self.losses.open(self.prefix(), &adults, failed);
+        let failed = failed.map(|(a, m)| (*a, Vacancy { key: m.key, promoted: m.since, since }));
+        self.losses.open(self.prefix(), &adults, failed.collect());
     }
 
     fn set_role(&mut self, address: Address, role: Role) {

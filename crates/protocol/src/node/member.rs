@@ -6,7 +6,7 @@ use crate::custody::Custody;
 use crate::history::{Petition, Ready, Role, Wish};
 use crate::io::Context;
 use crate::wire::Notice;
-use crate::{Hash, Time};
+use crate::{Hash, PublicKey, Time};
 
 /// Notices get lost, so each is repeated while it matters.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
@@ -45,12 +45,16 @@ impl Member {
     pub fn set_wish(&mut self, now: Time, leaving: bool, custody: &Custody) {
         let wish = match leaving {
             true => custody.may_leave().then_some(Wish::Leave),
+            false if custody.may_vouch() => Some(Wish::Vouch),
             false => custody.has_share().then_some(Wish::Promote),
         };
         let wanted = (wish, leaving && wish.is_none());
         if (self.wish, self.handing_over) != wanted {
             (self.wish, self.handing_over) = wanted;
             self.next = Some(now);
+            if wish == Some(Wish::Vouch) {
+                self.pause = Duration::ZERO;
+            }
         }
     }
 
@@ -58,7 +62,21 @@ impl Member {
         self.next
     }
 
-    /// What to tell the elders now.
+    /// Its vouch, and the elder who is to pass it on: that saves a dozen handshakes after a restart.
+    /// Elders keep it until there is an entry anyway, so it is said only twice in each slot, unless
+    /// a blind spot waits for it.
+    pub fn vouch(&self, cx: &Context, rng: &mut fastrand::Rng) -> Option<(PublicKey, Notice)> {
+        let member = cx.member().filter(|_| self.is_vouching(cx))?;
+        let petition = Petition::new(cx.network, cx.key, cx.address, member.since, Wish::Vouch);
+        Some((rng.choice(&cx.section.authority.seats)?.key, Notice::Petition(petition)))
+    }
+
+    fn is_vouching(&self, cx: &Context) -> bool {
+        self.wish == Some(Wish::Vouch)
+            && (self.pause <= REPEAT_EVERY || cx.section.losses.awaits(&cx.key.public()))
+    }
+
+    /// What to tell all the elders now.
     pub fn statements(&mut self, cx: &Context) -> Vec<Notice> {
         let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
         if let (Some(wish), Some(member)) = (self.wish, cx.member())
@@ -73,7 +91,7 @@ impl Member {
             notices.push(Notice::Ready(cx.network.sign(cx.key, &Ready(slot))));
         }
         self.pause = (self.pause + REPEAT_EVERY / 4).clamp(REPEAT_EVERY, REPEAT_AT_LEAST_EVERY);
-        self.next = (!notices.is_empty()).then_some(cx.now + self.pause);
+        self.next = (!notices.is_empty() || self.is_vouching(cx)).then_some(cx.now + self.pause);
         notices
     }
 }

@@ -381,7 +381,14 @@ impl Node {
                 applicant.ask(cx, self.directory.own());
             }
             Phase::Member(member) => {
-                for notice in member.statements(cx) {
+                let vouch = member.vouch(cx, &mut self.rng);
+                let mut notices = member.statements(cx);
+                match vouch {
+                    Some((_, notice)) if self.elder.is_some() => notices.push(notice),
+                    Some((elder, notice)) => cx.notify(elder, notice),
+                    None => {}
+                }
+                for notice in notices {
                     cx.notify_elders(&notice);
                     if let Some(elder) = &mut self.elder {
                         let note = Note { mark: cx.section.mark(), notice };

@@ -5,7 +5,7 @@ use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Change, State};
 use sectionstore_protocol::wire::{Notice, Request, Response};
 use sectionstore_protocol::{Address, Prefix};
-use sectionstore_sim::{HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{FilterId, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
@@ -214,4 +214,92 @@ fn a_holder_with_an_old_disk_denies_nothing_until_it_has_reconciled() {
     assert!(world.is_adult(holder) && !world.disk(holder).has(&address));
     world.unfilter(cut);
     world.settle();
+}
+
+/// Reads `chunk`, whose every copy is away, and again after the section has forgotten all that it
+/// knew only in memory.
+fn assert_unavailable(world: &mut World, client: HostId, chunk: Address) {
+    for _ in 0..2 {
+        world.run_for(secs(10));
+        assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
+        world.nodes().into_iter().for_each(|node| world.restart(node));
+        world.calm_down();
+    }
+}
+
+/// From now on nobody can get a chunk from `nodes`, or hear which they have.
+fn isolate(world: &mut World, nodes: &[HostId]) -> FilterId {
+    let nodes = nodes.to_vec();
+    world.drop_messages(move |e| {
+        e.kind == Kind::Custody && (nodes.contains(&e.from) || nodes.contains(&e.to))
+    })
+}
+
+/// Saves a chunk with four receipts, and promotes `count` newcomers next to it that never hear of
+/// it. Gives the four.
+fn displace_receipts(world: &mut World, client: HostId, count: usize) -> (Address, Vec<HostId>) {
+    let (address, chunk) = world.new_chunk(1024);
+    let holders = world.holders(&address);
+    let petitions = world.drop_messages(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let near = |_| world.add_node_under(Prefix::of(&address, 10));
+    let newcomers: Vec<_> = (0..count).map(near).collect();
+    world.run_for(secs(4));
+    let (closest, witnesses) = (holders[0], holders[1..].to_vec());
+    isolate(world, &witnesses);
+    world.drop_messages(move |e| e.kind == Kind::Write && e.to == closest);
+    world.write(client, (address, chunk)).unwrap();
+    world.unfilter(petitions);
+    world.run_until("they are promoted", secs(30), |w| newcomers.iter().all(|n| w.is_adult(*n)));
+    (address, witnesses)
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_its_holders_fail_just_after_newcomers_have_displaced_them() {
+    for newcomers in [1, 2, 7] {
+        let mut world = one_section(5, 13, 40);
+        let client = world.add_client();
+        let (chunk, witnesses) = displace_receipts(&mut world, client, newcomers);
+        witnesses.iter().for_each(|node| world.kill(*node));
+        await_removal(&mut world, &witnesses);
+        assert_unavailable(&mut world, client, chunk);
+    }
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_its_displaced_holders_fail_in_turn_before_anyone_has_heard_them() {
+    let mut world = one_section(5, 13, 40);
+    let client = world.add_client();
+    let (chunk, witnesses) = displace_receipts(&mut world, client, 7);
+    for node in witnesses {
+        world.kill(node);
+        await_removal(&mut world, &[node]);
+        world.run_for(secs(40));
+    }
+    assert_unavailable(&mut world, client, chunk);
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_a_holder_returns_and_fails_again_before_anyone_has_heard_it() {
+    let mut world = one_section(3, 13, 60);
+    let client = world.add_client();
+    let (chunk, keepers) = remove_all_keepers(&mut world, client);
+    let passer_by = world.add_node_under(Prefix::of(&chunk.flip(0), 1));
+    world.run_for(secs(20));
+    world.kill(passer_by);
+    await_removal(&mut world, &[passer_by]);
+    for &node in &keepers {
+        // It hears its neighbours, but they get nothing from it.
+        let mute = world.drop_messages(move |e| {
+            e.kind == Kind::Custody && e.to == node && e.message.request().is_some()
+        });
+        let hands = world.drop_messages(move |e| e.kind == Kind::Write && e.from == node);
+        world.restart(node);
+        world.run_until("it is back", secs(60), |w| w.is_adult(node));
+        world.run_for(secs(10));
+        world.kill(node);
+        await_removal(&mut world, &[node]);
+        [mute, hands].into_iter().for_each(|filter| world.unfilter(filter));
+        world.run_for(secs(10));
+        assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
+    }
 }

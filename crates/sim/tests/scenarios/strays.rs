@@ -155,3 +155,41 @@ fn a_dead_adult_stops_a_split_only_until_it_is_removed() {
     fill(&mut world, away, 7);
     world.run_until("the split", secs(60), |w| w.sections().len() == 2);
 }
+
+#[test]
+fn any_number_of_adults_that_lie_about_strays_do_not_stop_a_split_for_good() {
+    let (mut world, away) = lopsided(3);
+    adults(&world).into_iter().for_each(|node| world.corrupt(node, Hoarder));
+    fill(&mut world, away, 7);
+    world.run_until("the split", secs(1200), |w| w.sections().len() == 2);
+    assert_works(&mut world);
+}
+
+/// Always says that it lacks chunks, so that no vacancy near it is ever mended.
+#[derive(Debug)]
+struct Incomplete(Hoarder);
+
+impl Liar for Incomplete {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        if let Response::Custody(custody::Response::Complete(generation)) = &mut reply.response {
+            *generation = 0;
+        }
+        self.0.reply(cx, request, reply)
+    }
+}
+
+#[test]
+fn one_adult_that_keeps_vacancies_open_does_not_stop_a_split_for_good() {
+    let (mut world, away) = lopsided(3);
+    let liar = adults(&world)[0];
+    world.corrupt(liar, Incomplete(Hoarder));
+    let near = Prefix::of(&world.address(liar), 6);
+    for _ in 0..3 {
+        let passer_by = add_ranked(&mut world, near, false);
+        world.calm_down();
+        world.kill(passer_by);
+        await_removal(&mut world, &[passer_by]);
+    }
+    fill(&mut world, away, 7);
+    world.run_until("the split", secs(1200), |w| w.sections().len() == 2);
+}
