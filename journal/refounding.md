@@ -24,6 +24,11 @@ adult is the founder, whose key the steward made. So it takes three consents at 
 and no merge. Anything else is the usual alarm. A second re-founding of one slot is the same case, as the first has moved
 the generation on by a thousand million. That is why a consent names only the slot, and need not be written to disk.
 
+That was too little, as a review showed. The 64 were counted from the parent, and whoever has a retired term's keys can date a
+parent as late as it likes. With the founder's key and three invites of its own, the steward alone could replace any history,
+and no map raised an alarm. Now the parent must lie within its term, and the founder's term cannot be re-founded. What remains:
+a reader that has never seen the later history follows the steward and most adults of any past generation, with no alarm.
+
 ## What "long" means
 
 Most adults never talk to most elders, so they cannot know that a quorum is gone. Watching for it would cost every idle node

@@ -21,7 +21,7 @@ use crate::{Address, Hash, Network, SecretKey, Signature};
 /// number repeats, and it outranks them all.
 pub const JUMP: Generation = 1_000_000_000;
 
-/// The steward has held the founder's key, and the founder was once a majority by itself.
+/// In a section that has dwindled, one or two adults must not be enough.
 const FEWEST_CONSENTS: usize = 3;
 
 /// An adult's statement that it has long failed to reach a quorum of those who decide this slot.

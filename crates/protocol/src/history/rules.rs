@@ -372,6 +372,8 @@ impl State {
         parent: &Self,
         consenting: &BTreeSet<Address>,
     ) -> Result<Vec<Seat>, Invalid> {
+        // The steward has held the founder's key, and so could have made any state of that term.
+        ensure(parent.authority.since > 0, Invalid::NotDue)?;
         let mut present = parent.clone();
         present.members.retain(|address, _| consenting.contains(address));
         ensure(present.adults().count() == consenting.len(), Invalid::NoSuchMember)?;

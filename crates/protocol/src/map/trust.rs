@@ -314,10 +314,15 @@ impl Map {
     }
 
     /// The accepted entry, if any, that the re-founding `header` cannot abandon: one that is too
-    /// far on, as another re-founding is, or that has merged the section with its sibling.
+    /// far on, as another re-founding is, or that has merged the section with its sibling. Nor may
+    /// its parent be later than the end of its term, or retired keys could reach any generation.
     fn outlived_by(&self, header: &Header) -> Option<Hash> {
-        let prefix = header.authority.prefix;
-        let limit = header.generation.saturating_sub(JUMP) + MAX_ABANDONED;
+        let (prefix, parent) = (header.authority.prefix, header.generation.saturating_sub(JUMP));
+        if let Some(end) = self.ended.get(&header.authority.id()).filter(|e| e.generation <= parent)
+        {
+            return Some(end.entry);
+        }
+        let limit = parent + MAX_ABANDONED;
         let stands =
             |(part, a): &(&Prefix, &Anchor)| a.generation > limit || !prefix.contains(**part);
         self.overlapping(prefix).find(stands).map(|(_, anchor)| anchor.head)

@@ -106,3 +106,23 @@ fn a_re_founding_is_an_alarm_after_another_a_long_history_or_a_merge() {
         assert_eq!(late.show(&mut first.map(), one), Err(Rejected::Rival));
     }
 }
+
+#[test]
+fn retired_elders_cannot_date_a_re_founding_after_their_term() {
+    let (mut real, mut forged) = (Past::new(), Past::new());
+    real.hand_over(ROOT);
+    (0..100).for_each(|_| real.idle(ROOT));
+    (0..200).for_each(|_| forged.idle(ROOT));
+    forged.refound(ROOT, 4);
+    assert_eq!(forged.show(&mut real.map(), ROOT), Err(Rejected::Rival));
+}
+
+/// The steward has held the founder's key, and can invite whom it likes.
+#[test]
+fn the_founders_term_cannot_be_re_founded() {
+    let mut past = Past::new();
+    past.sections.insert(ROOT, Section::genesis(past.network()));
+    past.grow(ROOT);
+    let order = past.motion(ROOT, 99).order(past.network(), &key("steward", 0));
+    assert_eq!(order.err(), Some(Invalid::NotDue));
+}
