@@ -4,8 +4,9 @@
 //! handshakes make more doubts. So a node keeps what it hears at no cost, and looks only at those
 //! whom it would have to stand in for if all of it were true. Only a few looks at a time may be in
 //! vain, and fewer while the node is slow. One that bears the doubt out frees its turn at once.
+//! The tellers take turns, so that a liar cannot drown a true doubt in false ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::messages::Doubt;
@@ -13,7 +14,7 @@ use super::neighbours::{DOUBT_LASTS, Neighbour, Neighbours};
 use super::share::companions;
 use crate::history::Role;
 use crate::io::Context;
-use crate::{Address, Time};
+use crate::{Address, PublicKey, Time};
 
 /// Looks that have not borne their doubt out, in any such time. A chunk's other keepers fit in one.
 const LOOKS: (usize, Duration) = (6, Duration::from_secs(20));
@@ -27,8 +28,10 @@ struct Rumour {
 
 #[derive(Debug, Default)]
 pub struct Hearsay {
-    /// At most one for each adult.
-    rumours: BTreeMap<Address, Rumour>,
+    /// At most one about each adult from each member.
+    rumours: BTreeMap<(Address, PublicKey), Rumour>,
+    /// The looks that each teller has had, for as long as more of its doubts wait.
+    spent: BTreeMap<PublicKey, u64>,
     /// When each look that still takes up a turn began.
     looks: BTreeMap<Address, Time>,
     /// Whether something has happened that may make a look due.
@@ -36,11 +39,12 @@ pub struct Hearsay {
 }
 
 impl Hearsay {
-    pub fn hear(&mut self, cx: &Context, Doubt { member, chunk }: Doubt) {
+    pub fn hear(&mut self, cx: &Context, teller: PublicKey, Doubt { member, chunk }: Doubt) {
         let is_adult = cx.section.members.get(&member).is_some_and(|m| m.role == Role::Adult);
         if is_adult && member != cx.address {
             let (first, last) = (cx.now, cx.now);
-            let rumour = self.rumours.entry(member).or_insert(Rumour { chunk, first, last });
+            let rumour =
+                self.rumours.entry((member, teller)).or_insert(Rumour { chunk, first, last });
             (rumour.chunk, rumour.last) = (chunk.or(rumour.chunk), last);
             self.stirred = true;
         }
@@ -56,7 +60,7 @@ impl Hearsay {
         self.looks.values().min().filter(|_| !self.rumours.is_empty()).map(|at| *at + LOOKS.1)
     }
 
-    /// The doubts to look into now, the oldest first. Their members are taken into view.
+    /// The doubts to look into now. Their members are taken into view.
     pub fn take_due(&mut self, cx: &Context, all: &mut Neighbours, strain: u32) -> Vec<Doubt> {
         if !std::mem::take(&mut self.stirred) && !cx.now.reached(self.poll_timeout()) {
             return Vec::new();
@@ -67,13 +71,25 @@ impl Hearsay {
         let is_sound = |adult: &_| all.get(adult).is_some_and(Neighbour::is_sound);
         let is_news =
             |adult: &_, r: &Rumour| is_usable(adult) || is_sound(adult) && r.chunk.is_some();
-        self.rumours.retain(|member, r| cx.now - r.last < DOUBT_LASTS && is_news(member, r));
-        if self.rumours.is_empty() {
+        self.rumours.retain(|(member, _), r| cx.now - r.last < DOUBT_LASTS && is_news(member, r));
+        let tellers: BTreeSet<_> = self.rumours.keys().map(|(_, teller)| teller).collect();
+        self.spent.retain(|teller, _| tellers.contains(teller));
+        let turns = LOOKS.0.div_ceil(1 + strain as usize).saturating_sub(self.looks.len());
+        if self.rumours.is_empty() || turns == 0 {
             return Vec::new();
         }
+        let mut due = self.weighty(cx, all);
+        let doubts = std::iter::from_fn(|| self.take_next(cx.now, &mut due)).take(turns);
+        doubts.filter(|doubt| all.doubt(cx, doubt.member)).collect()
+    }
+
+    /// The doubted members that this node may have to stand in for, and is not looking at.
+    fn weighty(&self, cx: &Context, all: &Neighbours) -> BTreeSet<Address> {
+        let mut doubted: BTreeSet<_> = self.rumours.keys().map(|(member, _)| *member).collect();
+        let is_usable = |adult: &_| all.get(adult).is_none_or(Neighbour::takes_copies);
         let adults = cx.section.adults().map(|(adult, _)| (*adult, 0));
-        let trusted = adults.filter(|(a, _)| is_usable(a) && !self.rumours.contains_key(a));
-        let trusted: Vec<_> = trusted.collect();
+        let trusted: Vec<_> =
+            adults.filter(|(a, _)| is_usable(a) && !doubted.contains(a)).collect();
         // This node would be a keeper without the member, so it is at most the next after them.
         let reach = cx.network.params().copies() + 1;
         let matters = |member: &Address| {
@@ -81,16 +97,20 @@ impl Hearsay {
             all.get(member).is_some_and(|neighbour| neighbour.close)
                 || companions(&cx.address, &adults, reach).contains(member)
         };
-        let mut due: Vec<_> = self.rumours.iter().map(|(member, r)| (r.first, *member)).collect();
-        due.sort_unstable();
-        let turns = LOOKS.0.div_ceil(1 + strain as usize).saturating_sub(self.looks.len());
-        let is_due = |member: &_| !self.looks.contains_key(member) && matters(member);
-        let due: Vec<_> = due.into_iter().map(|r| r.1).filter(is_due).take(turns).collect();
-        let look = |member| {
-            let chunk = self.rumours.remove(&member)?.chunk;
-            self.looks.insert(member, cx.now);
-            all.doubt(cx, member).then_some(Doubt { member, chunk })
-        };
-        due.into_iter().filter_map(look).collect()
+        doubted.retain(|member| !self.looks.contains_key(member) && matters(member));
+        doubted
+    }
+
+    /// Begins a look at one of the `due`, for the oldest doubt of those who have had the fewest.
+    fn take_next(&mut self, now: Time, due: &mut BTreeSet<Address>) -> Option<Doubt> {
+        let waiting = self.rumours.iter().filter(|((member, _), _)| due.contains(member));
+        let (&(member, teller), &Rumour { chunk, .. }) =
+            waiting.min_by_key(|((_, teller), rumour)| (self.spent.get(teller), rumour.first))?;
+        // One that names another chunk may still be true if this one is not.
+        self.rumours.retain(|(m, _), r| *m != member || r.chunk.is_some() && r.chunk != chunk);
+        *self.spent.entry(teller).or_default() += 1;
+        self.looks.insert(member, now);
+        due.remove(&member);
+        Some(Doubt { member, chunk })
     }
 }

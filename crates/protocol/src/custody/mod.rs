@@ -243,7 +243,7 @@ impl Custody {
             }
             Request::Compare { share, prefix, salt, doubts } if share.is_modest() => {
                 if let Some(repair) = self.repair.as_mut().filter(|_| cx.section.knows(&from)) {
-                    repair.handle_doubts(cx, doubts);
+                    repair.handle_doubts(cx, from, doubts);
                 }
                 let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();

@@ -215,8 +215,8 @@ impl Repair {
     }
 
     /// Takes note of what another member has found.
-    pub fn handle_doubts(&mut self, cx: &Context, doubts: Vec<Doubt>) {
-        doubts.into_iter().take(MAX_DOUBTS).for_each(|doubt| self.hearsay.hear(cx, doubt));
+    pub fn handle_doubts(&mut self, cx: &Context, from: PublicKey, doubts: Vec<Doubt>) {
+        doubts.into_iter().take(MAX_DOUBTS).for_each(|doubt| self.hearsay.hear(cx, from, doubt));
     }
 
     fn look_into_doubts(&mut self, cx: &mut Context) {

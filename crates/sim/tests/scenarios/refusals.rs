@@ -246,3 +246,49 @@ fn a_huge_chunk_that_does_not_exist_makes_nobody_full() {
     let room = world.ask(victim, custody::Request::Room.into()).unwrap().response;
     assert_eq!(room, custody::Response::Noted { full: false }.into());
 }
+
+/// Withholds its chunks, and keeps every member busy with doubts about all, which name no real chunk.
+#[derive(Debug, Default)]
+struct Gossip(Option<custody::Request>);
+
+impl Liar for Gossip {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        if let Request::Custody(survey @ custody::Request::Compare { .. }) = message.request()? {
+            self.0 = Some(survey.clone());
+        }
+        let (section, mut survey) = (cx.section?, self.0.clone()?);
+        for member in section.keys() {
+            if let custody::Request::Compare { doubts, .. } = &mut survey {
+                let doubt = |a: &Address| custody::Doubt { member: *a, chunk: Some(*a) };
+                *doubts = cx.rng.choose_multiple(section.members.keys().map(doubt), 16);
+            }
+            cx.send(
+                member,
+                Message::Call(Call { known: cx.mark(), request: survey.clone().into() }),
+            );
+        }
+        None
+    }
+
+    fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        Corrupter.reply(cx, request, reply)
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn s32_a_liar_cannot_drown_the_doubts_about_itself_in_false_ones() {
+    for seed in 0..3 {
+        let mut setup = Setup::new(seed).one_section(4);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 60);
+        let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+        world.corrupt(world.holders(&chunk.0)[0], Gossip::default());
+        world.run_for(secs(60));
+        world.write(client, chunk).unwrap();
+        assert!(world.await_repair() < secs(60), "seed {seed}");
+    }
+}
