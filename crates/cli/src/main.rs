@@ -37,7 +37,7 @@ const IDLE_THREAD: Duration = Duration::from_secs(1);
 
 /// Keeps files on volunteers' machines, and gives readers exactly the bytes that were saved.
 #[derive(Parser)]
-#[command(name = "sectionstore", version)]
+#[command(name = "sectionstore", version = version())]
 #[command(after_help = "To try it all on this machine: sectionstore dev")]
 struct Cli {
     /// Print results as JSON
@@ -148,4 +148,10 @@ fn main() -> ExitCode {
         Ok(cli) => run(cli).map_or_else(|error| console::failure(&error), |()| ExitCode::SUCCESS),
         Err(error) => console::misuse(&error),
     }
+}
+
+/// With the number that must be the same on all machines of a network.
+fn version() -> &'static str {
+    let (own, protocol) = (env!("CARGO_PKG_VERSION"), sectionstore_protocol::wire::VERSION);
+    format!("{own} (protocol {protocol})").leak()
 }

@@ -77,5 +77,4 @@ fn commands_are_taken_from_indented_blocks_alone() {
     assert!(shell.script(&guide.take("version")).unwrap().starts_with("sectionstore "));
     assert_eq!(guide.fenced("toml").trim(), "a = 1");
     guide.finish();
-    assert!(!Guide::open("README.md").left.is_empty());
 }

@@ -10,9 +10,11 @@ mod guide;
 mod internet;
 mod mirrors;
 mod nat;
+mod readme;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]
 mod shell;
+mod staff;
 mod village;
 mod volunteers;
 

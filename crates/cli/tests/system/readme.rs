@@ -1,0 +1,35 @@
+//! The README's two commands.
+
+use std::fs;
+
+use anyhow::Result;
+use rustix::process::Signal;
+use sectionstore_lab::wait_for;
+
+use crate::guide::Guide;
+use crate::shell::Shell;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+#[test]
+fn the_first_command_starts_a_network_with_a_collection_and_the_second_is_what_ci_runs() -> Result<()> {
+    let (mut readme, shell) = (Guide::open("README.md"), Shell::new());
+    // Built beforehand, as nothing else that a test waits for takes so long on a small machine.
+    let cargo = |line: &str| {
+        let mut command = shell.bash(line);
+        command.envs(std::env::vars_os()).current_dir(ROOT);
+        command
+    };
+    crate::shell::printed(cargo("cargo build --release --bin sectionstore"))?;
+    let line = format!("{} --dir {}", readme.take("cargo run"), shell.path("dev").display());
+    let dev = shell.start(cargo(&line), "log");
+    dev.says("Ctrl-C stops it")?;
+    let collection = dev.says("/a/link1")?;
+    let about = wait_for("a record", || shell.script(&format!("curl -sf {collection}About.txt")))?;
+    assert!(about.contains("census"));
+    assert!(dev.end(Signal::INT)?.success());
+
+    assert!(fs::read_to_string(format!("{ROOT}/.ci/run"))?.contains(&readme.take("cargo test")));
+    readme.finish();
+    Ok(())
+}

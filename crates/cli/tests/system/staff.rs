@@ -1,0 +1,123 @@
+//! The archive's staff follow `docs/staff.md`, each command on the machine that it names.
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use sectionstore_lab::{wait_for, wait_until};
+use serde_json::Value;
+
+use crate::guide::Guide;
+use crate::internet::{Internet, Machine, Nat};
+use crate::village::Host;
+
+/// With the founder, seven elders and one more: five adults are left when the quorum is lost.
+const VOLUNTEERS: usize = 7;
+/// In place of an hour.
+const IMPATIENT: &str = "SECTIONSTORE_REFOUND_AFTER=5";
+
+#[test]
+fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Result<()> {
+    let (internet, mut guide) = (Internet::new()?, Guide::open("docs/staff.md"));
+    let (office, first, relay) = (internet.home(Nat::Preserving)?, internet.server()?, internet.server()?);
+    guide.fill("192.0.2.7", first.ip);
+    guide.fill("192.0.2.8", relay.ip);
+    for part in ["steward init", "tar -czf", "mkdir trial"] {
+        office.run(&guide.take(part))?;
+    }
+
+    send(&office, "mv founder", &first)?;
+    let found = format!("{IMPATIENT} {}", guide.take("--dir founder"));
+    let mut nodes = vec![Host { job: first.spawn(&found, "log"), machine: first }];
+    send(&office, "cp ticket", &relay)?;
+    let relaying = relay.spawn(&guide.take("sectionstore relay"), "log");
+    guide.fill("RELAY", relaying.says("relay1")?);
+    office.run(&guide.take("steward relays"))?;
+    office.run(&guide.take("status"))?;
+
+    office.run(&guide.take("--count 100"))?;
+    let join = format!("{IMPATIENT} {}", guide.take("INVITE"));
+    for invite in office.run("cat invites")?.lines().take(VOLUNTEERS) {
+        let machine = internet.home(Nat::Preserving)?;
+        nodes.push(Host { job: machine.spawn(&join.replace("INVITE", invite), "log"), machine });
+    }
+    nodes[1..].iter().try_for_each(|node| node.await_adult().map(drop))?;
+    office.run(&guide.take("--fresh-ticket"))?;
+    office.run(&guide.take("invite --ticket"))?;
+
+    office.run("mkdir scans; head -c 3000000 /dev/urandom > scans/page; date > scans/private")?;
+    office.run(&guide.take("steward grant"))?;
+    let (put, audit) = (guide.take("put scans"), guide.take("audit"));
+    office.run(&put)?;
+    wait_for("every copy", || office.run(&audit))?;
+    office.run(&guide.take("sha256sum"))?;
+    guide.fill("LINK", office.run("cat link")?);
+    serve_behind_https(&mut guide, &office, &internet.server()?)?;
+
+    assert!(office.run(&guide.take("--version"))?.contains("protocol"));
+    let Host { job, machine } = nodes.pop().unwrap();
+    assert!(job.end(Signal::TERM)?.success());
+    let again = format!("{IMPATIENT} sectionstore node --dir node");
+    nodes.push(Host { job: machine.spawn(&again, "log"), machine });
+    nodes[VOLUNTEERS].await_adult()?;
+
+    let refound = guide.take("refound");
+    assert!(office.run(&refound).is_err(), "it has a quorum");
+    kill_three_elders(&office, &mut nodes)?;
+    wait_for("the adults' consent", || office.run(&refound))?;
+    office.run("date > scans/new")?;
+    wait_for("writes to resume", || office.run(&put))?;
+    wait_for("every copy", || office.run(&audit))?;
+    guide.finish();
+    Ok(())
+}
+
+/// `copy` is `cp FILE` or `mv FILE`.
+fn send(from: &Machine, copy: &str, to: &Machine) -> Result<()> {
+    from.run(&format!("{copy} {}", to.shell.path("").display())).map(drop)
+}
+
+fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> Result<()> {
+    send(office, "cp ticket", server)?;
+    server.shell.write("sectionstore.toml", guide.fenced("toml"));
+    server.run(&guide.take("touch"))?;
+    let gateway = server.spawn(&guide.take("gateway --config"), "log");
+    gateway.says("http://")?;
+
+    let here = server.shell.path("").display().to_string();
+    guide.fill("/etc/ssl/archive/", &here);
+    let site = guide.fenced("nginx");
+    server.shell.write("nginx.conf", format!("pid pid; events {{}} http {{ access_log off; {site} }}"));
+    server.run(
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=archive.example \
+         -keyout privkey.pem -out fullchain.pem",
+    )?;
+    let nginx = format!("nginx -p {here} -c nginx.conf -e stderr -g 'daemon off; master_process off;'");
+    let _nginx = server.spawn(&nginx, "nginx.log");
+    send(server, "cp fullchain.pem", office)?;
+    office.shell.write(".curlrc", format!("cacert fullchain.pem\nresolve archive.example:443:{}", server.ip));
+
+    let list = guide.take("curl");
+    assert!(wait_for("the listing", || office.run(&list))?.contains(">private<"));
+    office.run(&format!("{list}page | cmp - scans/page"))?;
+    office.run(&format!("{list}private"))?;
+    server.run(&guide.take("denied"))?;
+    let refusal = || office.run(&format!("{list}private")).err().map(|error| error.to_string());
+    wait_until("451", || Ok(refusal().is_some_and(|error| error.contains("error: 451"))))?;
+
+    let unit = concat!(env!("CARGO_MANIFEST_DIR"), "/../../dist/sectionstore@.service");
+    let here = "s|/usr/local/bin/sectionstore|$(command -v sectionstore)|";
+    let verify = "systemd-analyze verify ./sectionstore@gateway.service 2>&1";
+    assert_eq!(server.run(&format!("sed \"{here}\" {unit} > sectionstore@gateway.service; {verify}"))?, "");
+    Ok(())
+}
+
+fn kill_three_elders(office: &Machine, nodes: &mut Vec<Host>) -> Result<()> {
+    let elders = wait_for("seven elders", || {
+        let map: Value = serde_json::from_str(&office.run("sectionstore status --ticket ticket --json")?)?;
+        let elders = map["sections"][0]["elders"].as_array().cloned();
+        elders.filter(|elders| elders.len() == 7).context("there are fewer")
+    })?;
+    let is_doomed = |node: &Host| node.status().is_ok_and(|s| elders[..4].contains(&s["address"]));
+    let doomed = Vec::from_iter((1..nodes.len()).rev().filter(|index| is_doomed(&nodes[*index])));
+    doomed.into_iter().take(3).for_each(|index| drop(nodes.remove(index)));
+    Ok(())
+}
