@@ -12,7 +12,8 @@ use crate::shell::Shell;
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 #[test]
-fn the_first_command_starts_a_network_with_a_collection_and_the_second_is_what_ci_runs() -> Result<()> {
+fn the_first_command_starts_a_network_with_a_collection_and_the_second_is_what_ci_runs()
+-> Result<()> {
     let (mut readme, shell) = (Guide::open("README.md"), Shell::new());
     // Built beforehand, as nothing else that a test waits for takes so long on a small machine.
     let cargo = |line: &str| {

@@ -12,12 +12,13 @@ use crate::village::Host;
 /// With the founder, seven elders and one more: five adults are left when the quorum is lost.
 const VOLUNTEERS: usize = 7;
 /// In place of an hour.
-const IMPATIENT: &str = "SECTIONSTORE_REFOUND_AFTER=5";
+const IMPATIENT: &str = "SECTIONSTORE_NODE_REFOUND_AFTER=5";
 
 #[test]
 fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Result<()> {
     let (internet, mut guide) = (Internet::new()?, Guide::open("docs/staff.md"));
-    let (office, first, relay) = (internet.home(Nat::Preserving)?, internet.server()?, internet.server()?);
+    let (office, first, relay) =
+        (internet.home(Nat::Preserving)?, internet.server()?, internet.server()?);
     guide.fill("192.0.2.7", first.ip);
     guide.fill("192.0.2.8", relay.ip);
     for part in ["steward init", "tar -czf", "mkdir trial"] {
@@ -85,15 +86,21 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     let here = server.shell.path("").display().to_string();
     guide.fill("/etc/ssl/archive/", &here);
     let site = guide.fenced("nginx");
-    server.shell.write("nginx.conf", format!("pid pid; events {{}} http {{ access_log off; {site} }}"));
+    server
+        .shell
+        .write("nginx.conf", format!("pid pid; events {{}} http {{ access_log off; {site} }}"));
     server.run(
         "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=archive.example \
          -keyout privkey.pem -out fullchain.pem",
     )?;
-    let nginx = format!("nginx -p {here} -c nginx.conf -e stderr -g 'daemon off; master_process off;'");
+    let nginx =
+        format!("nginx -p {here} -c nginx.conf -e stderr -g 'daemon off; master_process off;'");
     let _nginx = server.spawn(&nginx, "nginx.log");
     send(server, "cp fullchain.pem", office)?;
-    office.shell.write(".curlrc", format!("cacert fullchain.pem\nresolve archive.example:443:{}", server.ip));
+    office.shell.write(
+        ".curlrc",
+        format!("cacert fullchain.pem\nresolve archive.example:443:{}", server.ip),
+    );
 
     let list = guide.take("curl");
     assert!(wait_for("the listing", || office.run(&list))?.contains(">private<"));
@@ -106,13 +113,17 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     let unit = concat!(env!("CARGO_MANIFEST_DIR"), "/../../dist/sectionstore@.service");
     let here = "s|/usr/local/bin/sectionstore|$(command -v sectionstore)|";
     let verify = "systemd-analyze verify ./sectionstore@gateway.service 2>&1";
-    assert_eq!(server.run(&format!("sed \"{here}\" {unit} > sectionstore@gateway.service; {verify}"))?, "");
+    assert_eq!(
+        server.run(&format!("sed \"{here}\" {unit} > sectionstore@gateway.service; {verify}"))?,
+        ""
+    );
     Ok(())
 }
 
 fn kill_three_elders(office: &Machine, nodes: &mut Vec<Host>) -> Result<()> {
     let elders = wait_for("seven elders", || {
-        let map: Value = serde_json::from_str(&office.run("sectionstore status --ticket ticket --json")?)?;
+        let map: Value =
+            serde_json::from_str(&office.run("sectionstore status --ticket ticket --json")?)?;
         let elders = map["sections"][0]["elders"].as_array().cloned();
         elders.filter(|elders| elders.len() == 7).context("there are fewer")
     })?;
