@@ -9,9 +9,11 @@
 //! sends only stripes may never do. Its bursts then overflow a home router. So the pace is kept
 //! within reach of the bandwidth that has been measured.
 //!
-//! Nor can BBR3 measure a link with bursts that last one round trip: each measures less than the
-//! pace that it was sent at. But the [`Gauge`] knows the uplink from all connections. So a path
-//! that shows no congestion may always send at that rate, up to a home link's, also when it is new.
+//! Nor can BBR3 measure a link with short bursts and random loss. Each burst measures less than the
+//! pace that it was sent at, until a quarter of the link is left. So a path that shows no congestion
+//! may always send as fast as a home link, also when it is new.
+//!
+//! Every path also reports to the [`Gauge`].
 
 use std::any::Any;
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
-use crate::gauge::{BestTrip, Gauge, HOME_RATE, NEAR};
+use crate::gauge::{BestTrip, Gauge, HOME_RATE, NEAR, QUEUED};
 
 /// Ten packets, the burst that any QUIC sender may begin with.
 const UNPACED_BYTES: u64 = 14_720;
@@ -48,7 +50,7 @@ impl ControllerFactory for Factory {
             best: BestTrip::new(now),
             acked: (0, Duration::MAX),
             loss: 0.0,
-            pace: HOME_RATE as u64,
+            delay: Duration::ZERO,
             floor: None,
         };
         Box::new(Bbr { inner: Arc::new(config).build(now, mtu), path })
@@ -70,9 +72,9 @@ struct Path {
     /// The bytes of the acknowledgment at hand, and their shortest round trip.
     acked: (u64, Duration),
     loss: f64,
-    /// In bytes a second, what needs no measurement of the path's own.
-    pace: u64,
-    /// The window for that pace, unless the path is congested.
+    /// How long the last packets have spent in queues.
+    delay: Duration,
+    /// The window for a home link's pace, unless the path is congested.
     floor: Option<u64>,
 }
 
@@ -82,26 +84,28 @@ impl Path {
             return;
         };
         let best = self.best.after(now, trip);
+        self.delay = trip - best;
         if best >= NEAR {
-            self.gauge.acknowledged(now, bytes, trip - best);
+            self.gauge.acknowledged(now, bytes, self.delay);
         }
         self.loss /= 1.0 + bytes as f64 / LOSS_MEMORY_BYTES;
-        let pace = (1.5 * self.gauge.rate()).min(HOME_RATE);
-        let is_clear = self.loss < LOSSY && trip - best < DELAYED;
-        self.pace = pace as u64;
-        self.floor = is_clear.then_some((2.0 * pace * best.as_secs_f64()) as u64);
+        let is_clear = self.loss < LOSSY && self.delay < DELAYED;
+        self.floor = is_clear.then_some((2.0 * HOME_RATE * best.as_secs_f64()) as u64);
     }
 }
 
 impl Controller for Bbr {
     fn metrics(&self) -> ControllerMetrics {
-        let (mut metrics, Path { in_flight, pace, floor, .. }) = (self.inner.metrics(), &self.path);
+        let (mut metrics, Path { in_flight, delay, floor, .. }) =
+            (self.inner.metrics(), &self.path);
         let measured = metrics.bandwidth_estimate.unwrap_or(0) / 8;
         metrics.congestion_window = self.window();
         metrics.pacing_rate = if *in_flight < UNPACED_BYTES {
             metrics.pacing_rate.max(Some(UNPACED_RATE))
         } else {
-            metrics.pacing_rate.min(Some((2 * measured).max(*pace))).max(floor.and(Some(*pace)))
+            let reach = if *delay < QUEUED { measured + measured / 2 } else { measured };
+            let home = HOME_RATE as u64;
+            metrics.pacing_rate.min(Some(reach.max(home))).max(floor.and(Some(home)))
         };
         metrics
     }

@@ -1,10 +1,10 @@
 //! Finds how fast the uplink can send without filling its router's queue.
 //!
 //! Hardly any volunteer says how fast their link is, and priorities mean nothing in a router's
-//! queue. So every connection reports its acknowledgments here, each with how much longer it took
-//! than its path's best. If even the promptest is late, look after look, the queue is one
-//! that all paths share, and what was delivered meanwhile is the speed of the link. The rate is set
-//! a little below that, and rises for as long as it is used and no queue shows.
+//! queue. So every connection reports its acknowledgments here, and whether each took longer than
+//! its path's best. If most bytes are late, look after look, the link is full, and what was delivered
+//! meanwhile is its speed. The rate is set a little below that, and rises for as long as it is used
+//! and no queue shows.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -19,10 +19,11 @@ pub const NEAR: Duration = Duration::from_millis(5);
 const LEAST_RATE: f64 = 125_000.0;
 /// More than a round trip on most paths, so that one look shows the effect of the one before last.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A look waits for about ten packets, as the acknowledgment of a lone one is held back.
+/// A look that finds fewer packets than about ten shows no queue of ours, but at most one on the way
+/// back, or that the acknowledgment of a lone packet is held up.
 const LEAST_BYTES: u64 = 14_000;
 /// A queue of this length is no jitter, and not yet felt by a reader.
-const QUEUED: Duration = Duration::from_millis(15);
+pub const QUEUED: Duration = Duration::from_millis(15);
 /// The share of a full link that the rate falls to. The rest drains the queue.
 const BACK_OFF: f64 = 0.85;
 /// The rate rises only while this share of it is delivered, so it never gets far beyond the link.
@@ -43,26 +44,24 @@ struct State {
     rate: f64,
     /// Since the last queue, the looks at which the rate was in use.
     clear_looks: u32,
-    /// At the last look. The link may have been idle for part of the first that shows a queue.
-    is_queued: bool,
+    last: Look,
     looked: Instant,
     bytes: u64,
-    least_delay: Duration,
+    late_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Look {
+    /// In bytes a second.
+    delivered: f64,
+    is_queued: bool,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
-        let (looked, least_delay) = (Instant::now(), Duration::MAX);
+        let (last, looked) = (Look::default(), Instant::now());
         Self(
-            State {
-                rate: HOME_RATE,
-                clear_looks: 0,
-                is_queued: false,
-                looked,
-                bytes: 0,
-                least_delay,
-            }
-            .into(),
+            State { rate: HOME_RATE, clear_looks: 0, last, looked, bytes: 0, late_bytes: 0 }.into(),
         )
     }
 }
@@ -77,25 +76,27 @@ impl Gauge {
     pub fn acknowledged(&self, now: Instant, bytes: u64, delay: Duration) {
         let mut state = lock(&self.0);
         state.bytes += bytes;
-        state.least_delay = state.least_delay.min(delay);
-        if now >= state.looked + LOOK_EVERY && state.bytes >= LEAST_BYTES {
+        state.late_bytes += if delay >= QUEUED { bytes } else { 0 };
+        if now >= state.looked + LOOK_EVERY {
             state.look(now);
         }
     }
 }
 
 impl State {
+    /// It takes two looks to be sure, as acknowledgments come in bunches.
     fn look(&mut self, now: Instant) {
         let delivered = self.bytes as f64 / (now - self.looked).as_secs_f64();
-        let was_queued = std::mem::replace(&mut self.is_queued, self.least_delay >= QUEUED);
-        if self.is_queued && was_queued {
+        let is_queued = self.bytes >= LEAST_BYTES && 2 * self.late_bytes > self.bytes;
+        let last = std::mem::replace(&mut self.last, Look { delivered, is_queued });
+        if is_queued && last.is_queued {
             (self.rate, self.clear_looks) = (self.rate / 2.0, 0);
-        } else if !self.is_queued && delivered >= IN_USE * self.rate {
+        } else if !is_queued && delivered >= IN_USE * self.rate {
             self.clear_looks += 1;
             self.rate *= (1.0 + GROWTH * f64::from(self.clear_looks)).min(1.25);
         }
-        self.rate = self.rate.max(BACK_OFF * delivered).max(LEAST_RATE);
-        (self.looked, self.bytes, self.least_delay) = (now, 0, Duration::MAX);
+        self.rate = self.rate.max(BACK_OFF * delivered.midpoint(last.delivered)).max(LEAST_RATE);
+        (self.looked, self.bytes, self.late_bytes) = (now, 0, 0);
     }
 }
 

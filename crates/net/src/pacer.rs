@@ -29,8 +29,6 @@ const BULK_BYTES: usize = 20 * 1024;
 const PIECES_PER_SECOND: f64 = 100.0;
 /// Smaller pieces would waste packets.
 const MIN_PIECE_BYTES: usize = 1200;
-/// How much unused time is saved up, to make up for late timers.
-const BURST: Duration = Duration::from_millis(50);
 /// How far those who never wait can push back those who do.
 const MAX_DEBT: Duration = Duration::from_secs(2);
 /// Packet headers add about a twentieth, and the limit is meant for the wire.
@@ -70,6 +68,11 @@ impl Rate {
             Self::Set(_) => priority != Priority::Agreement && len > TINY_BYTES,
             Self::Gauged(_) => priority > Priority::Reader && len > BULK_BYTES,
         }
+    }
+
+    /// How much unused time is saved up, to make up for late timers. It may then fill a queue.
+    fn burst(&self) -> Duration {
+        Duration::from_millis(if matches!(self, Self::Set(_)) { 50 } else { 10 })
     }
 
     /// How many of the `bytes` that did not wait are taken from those who do.
@@ -247,7 +250,7 @@ impl Schedule {
     }
 
     fn charge(&mut self, bytes: usize) {
-        let earliest = Instant::now().checked_sub(BURST).unwrap_or(self.free_at);
+        let earliest = Instant::now().checked_sub(self.rate.burst()).unwrap_or(self.free_at);
         let time = Duration::from_secs_f64(bytes as f64 * OVERHEAD / self.rate.per_second());
         self.free_at = self.free_at.max(earliest) + time;
     }
