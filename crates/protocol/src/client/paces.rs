@@ -61,9 +61,10 @@ impl Deliveries {
         three.max(self.quickest.unwrap_or_default() * 3 / 2)
     }
 
-    /// These deliveries may have shown that everything is slower than expected.
+    /// The read's own deliveries are the best witness. They may show that everything is slower than
+    /// expected; and what is expected of a node that has often been late is no reason to wait longer.
     fn pace(&self, load: Load, expected: Duration) -> Duration {
-        (self.took / self.total_kib.max(1)).max(expected / load.total_kib)
+        self.took.checked_div(self.total_kib).unwrap_or(expected / load.total_kib)
     }
 }
 
@@ -76,6 +77,8 @@ struct Node {
     measured: Time,
     /// How many samples `pace` stands for, up to [`SAMPLES`].
     samples: u32,
+    /// Until when it is remembered to have lacked a chunk.
+    lacking: Time,
 }
 
 impl Node {
@@ -121,7 +124,9 @@ impl Paces {
     /// `key` is asked for `bytes`. The load must be given back to [`Self::end`].
     pub fn begin(&mut self, now: Time, key: PublicKey, bytes: u32) -> Load {
         if self.nodes.len() > self.sweep_at {
-            self.nodes.retain(|_, node| node.owed_kib > 0 || node.freshness(now) > 0.0);
+            self.nodes.retain(|_, node| {
+                node.owed_kib > 0 || node.freshness(now) > 0.0 || now < node.lacking
+            });
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }
         let load = self.load(&key, bytes);
@@ -145,6 +150,16 @@ impl Paces {
         self.learn(now, key, pace).moved = now;
         // One node that has been frozen for seconds says little about the rest.
         self.mean = (self.mean * (SAMPLES - 1) + pace.min(4 * self.mean.max(FAST))) / SAMPLES;
+    }
+
+    /// `key` has no copy of a chunk that it should have.
+    pub fn lacked(&mut self, now: Time, key: PublicKey) {
+        self.nodes.entry(key).or_default().lacking = now + FADE;
+    }
+
+    /// Whether that has lately been so.
+    pub fn is_lacking(&self, now: Time, key: &PublicKey) -> bool {
+        self.nodes.get(key).is_some_and(|node| now < node.lacking)
     }
 
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.

@@ -2,7 +2,8 @@
 //!
 //! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
 //! each from the copy that is expected to deliver it first, behind what that copy owes this read
-//! and all others. So a fast copy gets many stripes, and a slow one few or none.
+//! and all others. So a fast copy gets many stripes, and a slow one few or none. A spare
+//! that is waiting for its copies looks idle, so it gets only an even share until it delivers.
 //!
 //! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
 //! loser is cancelled; but only from a copy that owes this read nothing. So when all copies are
@@ -24,6 +25,7 @@ use super::read::{CALL_TIMEOUT, copies, verify};
 use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
+use crate::network::HOLDERS;
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
@@ -48,6 +50,8 @@ pub(super) struct Stripes {
     stripes: Vec<Stripe>,
     /// The copies that have not let this read down.
     copies: Vec<PublicKey>,
+    /// The spares that have lately lacked a chunk, and have yet to show that they have this one.
+    unproved: Vec<PublicKey>,
     delivered: Deliveries,
 }
 
@@ -79,12 +83,19 @@ impl Stripes {
             cx.nudge();
         }
         let shared = &mut *cx.shared;
+        let spares = copies.iter().skip(HOLDERS).copied();
+        let unproved = spares.filter(|key| shared.paces.is_lacking(shared.now, key)).collect();
         copies.retain(|key| {
             !shared.speeds.has_failed(shared.now, key) && shared.navigator.book().get(key).is_some()
         });
         // Or all new clients would give the same copies the most.
         shared.rng.shuffle(&mut copies);
-        Some(Self { stripes: stripes.collect(), copies, delivered: Deliveries::default() })
+        Some(Self {
+            stripes: stripes.collect(),
+            copies,
+            unproved,
+            delivered: Deliveries::default(),
+        })
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Step {
@@ -98,11 +109,7 @@ impl Stripes {
         if self.copies.len() < 2 {
             return ControlFlow::Break(None);
         }
-        for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
-            if let Some(best) = stripe.best(cx, &self.copies) {
-                stripe.ask(cx, best);
-            }
-        }
+        self.hand_out(cx);
         let busy: BTreeSet<_> = cx.op.calls.values().map(|sent| sent.to).collect();
         let silence = busy.iter().map(|key| cx.shared.paces.silence(cx.shared.now, key)).min();
         if silence.is_some_and(|silence| silence >= GIVE_UP) {
@@ -117,6 +124,18 @@ impl Stripes {
         ControlFlow::Continue(())
     }
 
+    /// Asks for the stripes that nobody owes.
+    fn hand_out(&mut self, cx: &mut Cx) {
+        let share = self.stripes.len() / self.copies.len();
+        for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
+            let mut open = self.copies.clone();
+            open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < share);
+            if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
+                stripe.ask(cx, best);
+            }
+        }
+    }
+
     fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) {
         let (sent, now) = (cx.receive(id, &result), cx.shared.now);
         let stripe = (self.stripes.iter_mut())
@@ -125,12 +144,14 @@ impl Stripes {
         stripe.calls.retain(|(call, _)| *call != id);
         match result.map(|reply| reply.response) {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
-            Ok(Response::Refused(_) | Response::Absent { .. }) => {}
+            Ok(Response::Refused(_)) => {}
+            Ok(Response::Absent { .. }) => cx.shared.paces.lacked(now, sent.to),
             Ok(response) => match verify(cx.op.address, Some(&stripe.range), response) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {
                     cx.shared.paces.delivered(now, sent.to, sent.load, now - sent.at);
                     self.delivered.add(sent.load, now - sent.at);
+                    self.unproved.retain(|key| *key != sent.to);
                     cx.shared.speeds.earn_hedge();
                     return stripe.finish(cx, bytes, sent.at);
                 }
@@ -157,7 +178,7 @@ impl Stripe {
         let (id, expected) = *self.calls.last()?;
         let (sent, now) = (cx.op.calls[&id], cx.shared.now);
         let (waited, mut patience) = (now - sent.at, delivered.patience(sent.load, expected));
-        if cx.op.calls.values().filter(|other| other.to == sent.to).count() > 1 {
+        if owed(cx, &sent.to) > 1 {
             let heard = waited.saturating_sub(cx.shared.paces.silence(now, &sent.to));
             patience = patience.min(heard + delivered.patience_with_silence(sent.load, expected));
         }
@@ -184,4 +205,9 @@ impl Stripe {
             }
         }
     }
+}
+
+/// How many stripes `key` owes this read.
+fn owed(cx: &Cx, key: &PublicKey) -> usize {
+    cx.op.calls.values().filter(|sent| sent.to == *key).count()
 }

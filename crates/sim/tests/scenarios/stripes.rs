@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sectionstore_protocol::Address;
 use sectionstore_protocol::client::{Outcome, ReadError};
+use sectionstore_protocol::wire::Priority;
 use sectionstore_sim::liar::{Corrupter, Trickler};
 use sectionstore_sim::{Bandwidth, Conditions, HostId, Kind, Setup, World, millis, secs};
 
@@ -74,6 +75,31 @@ fn stripes_pass_by_copies_that_lie_trickle_freeze_or_are_damaged() {
         let (took, ..) = cost(&mut world, client, chunk);
         assert!(took < 2 * FROM_ONE, "{took:?}");
     }
+}
+
+#[test]
+fn a_frozen_copy_costs_less_than_a_second_read_however_often_it_is_tried() {
+    let (mut world, client, chunk) = stocked(Setup::new(9));
+    let calm = (0..5).map(|_| cost(&mut world, client, chunk).0).max().expect("there are five");
+    world.pause(world.holders(&chunk)[0]);
+    let costs = Vec::from_iter((0..20).map(|_| cost(&mut world, client, chunk).0));
+    assert!(costs.iter().all(|took| *took < 2 * calm), "{calm:?}, and then {costs:?}");
+}
+
+#[test]
+fn spares_that_wait_for_their_copies_do_not_draw_the_stripes() {
+    let (mut world, client, chunk) = stocked(Setup::new(10));
+    for spare in &world.keepers(&chunk)[5..] {
+        world.damage(*spare, chunk);
+    }
+    world.drop_messages(|envelope| envelope.priority == Priority::Spare);
+    cost(&mut world, client, chunk);
+    // The holders are busy with these, so the spares look like the better choice.
+    let before = world.sent_by(client).of(Kind::Read).messages;
+    let reads = Vec::from_iter((0..3).map(|_| world.begin_read(client, chunk, None)));
+    reads.into_iter().for_each(|read| _ = world.finish(read));
+    let calls = world.sent_by(client).of(Kind::Read).messages - before;
+    assert!(calls <= 3 * 48, "{calls}");
 }
 
 #[test]
