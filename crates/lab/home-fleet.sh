@@ -6,14 +6,14 @@
 #     host NUMBER IP          starts its node
 #     shape NUMBER IP [MBIT]  puts that behind a home link, with MBIT up on every fifth machine
 #     fill                    saves its part of the data that a storm has to move
-#     faults NUMBER IP        its part in a run with nodes killed, frozen and joining
-#     storm NUMBER IP         its part in a repair storm
+#     faults|drop|storm NUMBER IP    plays its part in the run of that name
 #   On the gateway's machine:
 #     save                    waits for all nodes, and saves the records
-#     measure FIGURE IP       calm, slow, faults, storm, ranges, cold, crowd or ceiling
+#     measure FIGURE IP       calm, slow, faults, drop, storm, ranges, cold, crowd or ceiling
 #
 # Machines share nothing but $KIT and their clocks: a run begins at the Unix time $START.
 # Networks with different ports can share machines. Delay and loss are left to the fleet.
+# Needs Linux, iproute2, curl and jq, and root for `shape`.
 set -eu
 : "${BIN:=$PWD/target/release}" "${SECTIONSTORE:=$BIN/sectionstore}" "${NODE_FLAGS:=}"
 : "${KIT:=$PWD/kit}" "${WORK:=$PWD/work}" "${PORT:=4919}" "${MACHINES:=60}" "${SEED:=1}"
@@ -107,26 +107,32 @@ start_gateway() {
 
 # Options: records or scans, and those of `lab load`.
 load() {
-    local which=(--records "$RECORDS")
-    [ "$1" = records ] || which=(--records 6 --kib 20480)
+    local which=(--records "$RECORDS" --ranges 0)
+    [ "$1" = records ] || which=(--records 6 --kib 20480 --ranges 1)
     "$BIN/lab" load --gateway "$url" --token lab --keep "$WORK/$1" "${which[@]}" --same-size \
-        --writes 0 --first-reads 0 --ranges "$([ "$1" = records ]; echo $?)" "${@:2}" |
-        grep -v '^[a-z]* *\(popular\|range\) '
+        --writes 0 --first-reads 0 "${@:2}" 2>&1 | grep -v '^[a-z]* *\(popular\|range\|for\) '
 }
 
-# Options: a word for what is awaited, and the pattern of `audit` that shows it.
-await() {
-    until "$SECTIONSTORE" audit --quick --json 2>/dev/null | tr -d ' \n' | grep -q "$2"; do sleep 2; done
-    echo "$1 at $(($(date +%s) - START)) s"
+# Prints the time, the chunks, those that a holder lacks and the copies that spares lack, again and
+# again until $1 seconds are over and nothing is missing.
+follow_repair() {
+    local found='' time=0
+    until ((time >= $1)) && [[ $found = *,0,0 ]]; do
+        sleep 5
+        found=$("$SECTIONSTORE" audit --quick --json 2>/dev/null |
+            jq -r '.copies | "\(.chunks),\(.short | length),\(.missing_spares)"')
+        time=$(($(date +%s) - START)) && echo "$time,$found"
+    done
 }
 
 save() {
-    until (($("$SECTIONSTORE" status --json | tr -d ' \n' | grep -o '"adults":[^]]*' |
-        grep -o '[0-9a-f]\{64\}' | wc -l) >= MACHINES)); do sleep 2; done
+    until "$SECTIONSTORE" status --json | jq -e "[.sections[].adults[]] | length >= $MACHINES" >/dev/null; do
+        sleep 2
+    done
     start_gateway "$PORT" --cache-mib 0 --token lab --grant "$KIT/grant"
     for which in records scans; do load $which --phases calm:0 >/dev/null; done
     kill $gateway
-    await 'all seven copies' '"missing_spares":0,'
+    follow_repair 0
 }
 
 received() { cat "/sys/class/net/$(device "$1")/statistics/rx_bytes"; }
@@ -135,8 +141,9 @@ measure() {
     local before samples=$WORK/$1.csv
     rm -f "$samples"
     start_gateway "$PORT" --cache-mib "$([ "$1" = crowd ] && echo 512 || echo 0)"
-    case $1 in crowd | cold) ;; *) load records --rate "$RATE" --seed 2 --phases calm:10 >/dev/null ;; esac
+    [ "$1" = crowd ] || load records --rate "$RATE" --seed 0 --phases calm:10 >/dev/null
     at 0 && before=$(received "$2") && metrics before
+    case $1 in faults | drop | storm) follow_repair "$LENGTH" >"$WORK/$1-repair.csv" & ;; esac
     case $1 in
     ranges) load scans --rate "$RATE" --seed "$SEED" --phases "calm:$LENGTH" --samples "$samples" ;;
     crowd) RECORDS=1 load records --clients 1000 --phases calm:0.2 ;;
@@ -147,20 +154,22 @@ measure() {
     echo "bytes received: $(($(received "$2") - before))"
     metrics after
     kill $gateway
-    await 'five holders' '"short":\[\]'
-    await 'all seven copies' '"missing_spares":0,'
+    wait
 }
 
-metrics() { echo "$1:" $(curl -s "$url/metrics" | grep '^sectionstore_\(served\|fetched\|hedges\|cache_m\)' | sed s/sectionstore_//); }
+metrics() {
+    curl -s "$url/metrics" | awk -v line="$1:" -F '[_ ]' '
+        /^sectionstore_(served|fetched|hedges)/ { line = line " " $2 " " $NF } END { print line }'
+}
 
 # Each read has a new gateway, which knows the map and nothing else.
 cold() {
-    local count=$((RATE * LENGTH))
-    for number in $(seq $count); do
+    for number in $(seq $((RATE * LENGTH))); do
         at "$number / $RATE"
         (
             start_gateway $((20000 + number % 500)) --cache-mib 0
-            load records --clients 1 --seed "$number" --phases calm:0.02 --samples "$1" | grep -i '^miss\|^violation' || true
+            load records --clients 1 --seed "$number" --phases calm:0.02 --samples "$1" |
+                grep -i '^miss\|^violation' || true
             kill $gateway
         ) &
     done
