@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
-use noq_proto::congestion::CubicConfig;
+use noq_proto::congestion::Bbr3Config;
 
 use crate::gauge::{BestTrip, Gauge, HOME_RATE, NEAR, QUEUED};
 
@@ -42,7 +42,7 @@ pub struct Factory(pub Arc<Gauge>);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let mut config = CubicConfig::default();
+        let mut config = Bbr3Config::default();
         config.initial_window(INITIAL_WINDOW);
         let path = Path {
             gauge: self.0.clone(),
@@ -96,9 +96,6 @@ impl Path {
 
 impl Controller for Bbr {
     fn metrics(&self) -> ControllerMetrics {
-        if metrics_are_plain() {
-            return self.inner.metrics();
-        }
         let (mut metrics, Path { in_flight, delay, floor, .. }) =
             (self.inner.metrics(), &self.path);
         let measured = metrics.bandwidth_estimate.unwrap_or(0) / 8;
@@ -176,7 +173,7 @@ impl Controller for Bbr {
     }
 
     fn window(&self) -> u64 {
-        self.inner.window()
+        self.inner.window().max(self.path.floor.unwrap_or(0))
     }
 
     fn initial_window(&self) -> u64 {
@@ -190,9 +187,4 @@ impl Controller for Bbr {
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
     }
-}
-
-/// A trial: Cubic as it comes, but still reporting to the gauge.
-fn metrics_are_plain() -> bool {
-    true
 }
