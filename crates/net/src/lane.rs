@@ -10,7 +10,7 @@
 //! checks it against its address; and only private addresses have lanes.
 //!
 //! Lanes are only ever a gain: a call that finds none free goes without, and so does one whose
-//! lane has failed. One more is dialled whenever many bytes have had to go without. A party with
+//! lane has failed. One more is dialled when a large transfer ends and none is free. A party with
 //! a limit has none, as the kernel's buffers know no priorities.
 
 use std::collections::BTreeMap;
@@ -34,11 +34,11 @@ const NEAR: Duration = Duration::from_millis(20);
 /// Fewer bytes cost less than the rest of their call.
 const WORTHWHILE_BYTES: usize = 64 * 1024;
 /// A caller's lanes to one node: about as many chunks as the node has room to send it.
-const MAX_DIALLED: usize = 16;
-/// A node's lanes, enough for eight busy gateways.
-const MAX_OFFERED: usize = 8 * MAX_DIALLED;
-/// The kernel's buffer in each direction. Linux doubles it, so a node's come to 128 MiB at most.
-const BUFFER_BYTES: u32 = 256 * 1024;
+const MAX_DIALLED: usize = 24;
+/// A node's lanes, enough for a few busy gateways and its neighbours.
+const MAX_OFFERED: usize = 128;
+/// The kernel's buffer in each direction, which then takes a chunk in one write. Linux doubles it.
+const BUFFER_BYTES: u32 = 1 << 20;
 /// A node then forgets a lane, in case its caller has vanished. A caller stops at half of it.
 const LIFETIME: Duration = Duration::from_secs(600);
 /// A lane that moves nothing for this long has failed. It outlasts three lost packets in a row.
@@ -114,9 +114,10 @@ impl Pool {
         free.pop()
     }
 
-    /// A call has moved `bytes` without a lane.
-    pub fn missed(self: &Arc<Self>, hub: &Hub, node: SocketAddr, bytes: usize) {
+    /// A call has moved `bytes`. If they were many, the next such call should find a lane free.
+    pub fn keep_one_spare(self: &Arc<Self>, hub: &Hub, node: SocketAddr, bytes: usize) {
         if bytes >= WORTHWHILE_BYTES
+            && lock(&self.free).is_empty()
             && *lock(&self.dial_from) <= Instant::now()
             && let Ok(place) = self.places.clone().try_acquire_owned()
         {

@@ -85,15 +85,19 @@ async fn converse_near(
     node: SocketAddr,
     frame: &Frame,
 ) -> Result<Reply, Fault> {
-    if let Some(dialled) = line.lanes.take() {
-        match converse(hub, &line.connection, Some(&dialled.lane), frame).await {
-            Err(Fault::Lost | Fault::Abandoned) => line.lanes.fail(),
-            outcome => return outcome.inspect(|_| line.lanes.give_back(dialled)),
-        }
+    let mut dialled = line.lanes.take();
+    let lane = dialled.as_ref().map(|dialled| &dialled.lane);
+    let mut outcome = converse(hub, &line.connection, lane, frame).await;
+    if matches!(outcome, Err(Fault::Lost | Fault::Abandoned)) && dialled.take().is_some() {
+        line.lanes.fail();
+        outcome = converse(hub, &line.connection, None, frame).await;
     }
-    let mut reply = converse(hub, &line.connection, None, frame).await?;
+    let mut reply = outcome?;
     let received = reply.payload().map_or(0, |bytes| bytes.len());
-    line.lanes.missed(hub, node, frame.header.payload_len + received);
+    line.lanes.keep_one_spare(hub, node, frame.header.payload_len + received);
+    if let Some(dialled) = dialled {
+        line.lanes.give_back(dialled);
+    }
     Ok(reply)
 }
 
