@@ -55,6 +55,7 @@ impl Args {
         let (uploads, collection) = (self.uploads()?, self.collection.clone());
         let config = Config { cache_mib, buffer_mib, uploads, deny: deny.into(), collection };
         allow_many_connections();
+        sectionstore_node::keep_some_free();
         std::thread::spawn(keep_giving_back);
         let listener = self.bind()?;
         let url = format!("http://{}", listener.local_addr()?);

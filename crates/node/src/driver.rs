@@ -61,6 +61,7 @@ pub async fn run_tapped<T: Tap>(
     stop: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     memory::use_one_arena();
+    memory::keep_some_free();
     let mut driver = Driver::start(&config, tap).await?;
     let publisher = tokio::spawn(status::publish(config.dir, driver.status.subscribe()));
     let outcome = driver.drive(leave, stop).await;

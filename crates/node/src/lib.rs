@@ -14,7 +14,7 @@ mod tap;
 
 pub use config::Config;
 pub use driver::{Error, run, run_tapped};
-pub use memory::give_back;
+pub use memory::{give_back, keep_some_free};
 pub use sectionstore_store::{Store, StoreError};
 pub use status::Status;
 pub use tap::Tap;
