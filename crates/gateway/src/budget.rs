@@ -18,6 +18,9 @@ use crate::problem::Problem;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A wait this long means overload. A busy machine's hiccups are shorter.
 const OVERLOAD: Duration = Duration::from_millis(500);
+/// So does this wait for a turn, once three quarters of the memory are taken. The rest is then left
+/// for what is in the cache.
+const CROWDED_OVERLOAD: Duration = Duration::from_millis(100);
 /// The most stalled readers that one request ends. Usually the first makes room enough.
 const RECLAIMS: u32 = 20;
 /// What any request counts as: a manifest, decoded, and the calls to fetch it.
@@ -73,7 +76,7 @@ impl Budget {
         let kib = bytes.div_ceil(1024).max(LEAST_KIB).min(self.total_kib.into()) as u32;
         tokio::select! {
             biased;
-            permit = self.queue(&self.free, kib) => Ok(Lease { _permit: Arc::new(permit) }),
+            permit = self.queue(&self.free, kib, sleep(OVERLOAD)) => Ok(Lease { _permit: Arc::new(permit) }),
             () = self.reclaim() => Err(Problem::Busy),
         }
     }
@@ -81,7 +84,13 @@ impl Budget {
     /// Runs a `fetch` of about `len` bytes in its turn.
     pub async fn in_turn<T>(&self, len: u32, fetch: impl Future<Output = T>) -> T {
         let share = LEAST_FETCH_BYTES.max(len as usize).div_ceil(self.nodes.load(Relaxed));
-        let turn = self.queue(&self.turns, share.min(BYTES_PER_NODE) as u32).await;
+        let too_long = async {
+            sleep(CROWDED_OVERLOAD).await;
+            if self.free.available_permits() >= self.total_kib as usize / 4 {
+                sleep(OVERLOAD - CROWDED_OVERLOAD).await;
+            }
+        };
+        let turn = self.queue(&self.turns, share.min(BYTES_PER_NODE) as u32, too_long).await;
         let mut fetch = std::pin::pin!(fetch);
         let early = timeout(LONGEST_TURN, &mut fetch).await;
         drop(turn);
@@ -91,11 +100,17 @@ impl Budget {
         }
     }
 
-    async fn queue(&self, semaphore: &Arc<Semaphore>, permits: u32) -> OwnedSemaphorePermit {
+    async fn queue(
+        &self,
+        semaphore: &Arc<Semaphore>,
+        permits: u32,
+        too_long: impl Future<Output = ()>,
+    ) -> OwnedSemaphorePermit {
         let mut granted = std::pin::pin!(semaphore.clone().acquire_many_owned(permits));
-        let granted = match timeout(OVERLOAD, &mut granted).await {
-            Ok(granted) => granted,
-            Err(_) => {
+        let granted = tokio::select! {
+            biased;
+            granted = &mut granted => granted,
+            () = too_long => {
                 let _overdue = self.overdue.clone();
                 granted.await
             }

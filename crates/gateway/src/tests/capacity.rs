@@ -38,6 +38,28 @@ async fn past_its_capacity_it_refuses_at_once_serves_what_it_can_and_recovers() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_that_queue_for_the_network_leave_memory_for_what_is_cached() {
+    // There is memory for 2,048 of these, and turns for 1,024. They come 4,000 a second.
+    let site = Arc::new(Site::new(64, 256).await);
+    let popular = site.save(b"popular").await;
+    body(site.get(&popular, &[]).await).await;
+    let mut paths = Vec::new();
+    for number in 0..4000u32 {
+        paths.push(site.save(&number.to_le_bytes()).await);
+    }
+    site.memory.state().delay = Duration::from_millis(1500);
+    for wave in paths.chunks(40) {
+        for (site, path) in wave.iter().map(|path| (site.clone(), path.clone())) {
+            tokio::spawn(async move { site.get(&path, &[]).await.status() });
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let asked = tokio::time::Instant::now();
+        let status = site.get(&popular, &[]).await.status().as_u16();
+        assert_eq!((status, asked.elapsed()), (200, Duration::ZERO));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn chunks_that_never_come_do_not_keep_their_turns() {
     let site = Site::new(0, 1024).await;
     let (large, small) = (site.save(&random(5 * MIB)).await, site.save(b"record").await);
