@@ -140,6 +140,8 @@ pub enum Response {
     /// With a digest of the node's contacts for its section, so that members notice a difference.
     Pong {
         contacts: u64,
+        /// Whether it is still fetching entries that it has skipped.
+        filling: bool,
     },
     Map(Correction),
     Leads(Vec<Lead>),

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 /// Far longer than anything takes, yet shorter than QUIC needs to give up on a connection.
 pub const PATIENCE: Duration = Duration::from_secs(14);
 pub const MIB: usize = 1 << 20;
-pub const PONG: Response = Response::Pong { contacts: 7 };
+pub const PONG: Response = Response::Pong { contacts: 7, filling: false };
 
 pub fn config(number: u32) -> Config {
     let network = Cast::new(Params::default()).network;

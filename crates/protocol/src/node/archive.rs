@@ -48,8 +48,8 @@ pub struct Archive {
     gaps: BTreeSet<Hash>,
     /// The members of the sides that have been absorbed since there was last no gap.
     absorbed: BTreeSet<PublicKey>,
-    /// The elders of the last such side.
-    sealers: BTreeSet<PublicKey>,
+    /// The elders of the last such side, and those who have decided a skipped head since, and left.
+    deciders: BTreeSet<PublicKey>,
     task: Task,
     page_bytes: u32,
     failures: u32,
@@ -59,8 +59,8 @@ pub struct Archive {
 impl Archive {
     pub fn new(gaps: BTreeSet<Hash>) -> Self {
         let task = Task::Waiting(Time::default());
-        let (absorbed, sealers, serving) = Default::default();
-        Self { gaps, absorbed, sealers, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving }
+        let (absorbed, deciders, serving) = Default::default();
+        Self { gaps, absorbed, deciders, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving }
     }
 
     /// Whether entries are missing that there is still hope of.
@@ -69,10 +69,14 @@ impl Archive {
     }
 
     /// The records that go with a new head, which came with its `entry` or without.
-    pub fn extend(&mut self, head: Hash, entry: Option<&Entry>) -> Vec<Record> {
+    pub fn extend(&mut self, head: &Section, entry: Option<&Entry>) -> Vec<Record> {
         let opened = match entry {
             Some(entry) => absorbed(entry).is_some_and(|sealed| self.open_side(sealed)),
-            None => self.gaps.insert(head),
+            None => {
+                let deciders = head.certified.iter().flat_map(|last| &last.header.authority.seats);
+                self.deciders.extend(deciders.map(|seat| seat.key).filter(|key| !head.knows(key)));
+                self.gaps.insert(head.head())
+            }
         };
         let gaps = opened.then(|| self.gaps.clone());
         entry.cloned().map(Record::Entry).into_iter().chain(gaps.map(Record::Gaps)).collect()
@@ -81,7 +85,7 @@ impl Archive {
     /// Notes the gap that an absorbed side makes, and says whether it is new.
     fn open_side(&mut self, sealed: &Section) -> bool {
         self.absorbed.extend(sealed.keys());
-        self.sealers = sealed.authority.seats.iter().map(|seat| seat.key).collect();
+        self.deciders = sealed.authority.seats.iter().map(|seat| seat.key).collect();
         self.failures = 0;
         self.gaps.insert(sealed.head())
     }
@@ -151,10 +155,10 @@ impl Archive {
 
     /// An elder, to whom there may be a connection already. After a few failures anyone, as the
     /// entries before a split are in other sections too. An absorbed side gets every other try,
-    /// and half of those go to elders that had left it, as they may alone have its seal.
+    /// and every fourth goes to elders that have left, as they may alone have what they decided.
     fn source(&self, cx: &Context, routes: &Routes, rng: &mut fastrand::Rng) -> Option<Peer> {
         let keys = cx.section.keys();
-        let (absorbed, parted) = (&self.absorbed & &keys, &self.sealers - &keys);
+        let (absorbed, parted) = (&self.absorbed & &keys, &self.deciders - &keys);
         let mut peers: Vec<_> = match self.failures {
             tries if tries % 4 == 2 && !parted.is_empty() => parted,
             tries if tries % 2 == 0 && !absorbed.is_empty() => absorbed,
@@ -206,7 +210,7 @@ impl Archive {
         }
         if self.gaps.is_empty() {
             self.absorbed.clear();
-            self.sealers.clear();
+            self.deciders.clear();
         }
         let records = page.into_iter().map(Record::Entry).chain([Record::Gaps(self.gaps.clone())]);
         cx.out.disk(DiskOp::Append(records.collect()));

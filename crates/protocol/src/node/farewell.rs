@@ -4,20 +4,21 @@
 //! the old elders may be left to decide it again. So the node shows its mark to its successors
 //! until a quorum of them has caught up. A seal has no successors, and is safe once it is absorbed.
 //! But the absorb carries only its header, so the node then stays a little, to be asked for the rest.
+//! So it does if a successor has caught up by a proof, and is still fetching the entries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult, Context};
-use crate::wire::Request;
+use crate::wire::{Reply, Request, Response};
 use crate::{PublicKey, Time};
 
 /// Time for a successor to pull the entry after it has seen the mark.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time for each of the absorber's elders to ask two or three times for a seal.
-const AFTER_ABSORB: Duration = Duration::from_secs(15);
+/// Time for each successor to ask two or three times for an entry.
+const LINGER: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 pub struct Farewell {
@@ -25,6 +26,7 @@ pub struct Farewell {
     generation: Generation,
     informed: BTreeSet<PublicKey>,
     calls: BTreeMap<CallId, PublicKey>,
+    began: Time,
     next: Time,
     stays_until: Time,
 }
@@ -34,7 +36,8 @@ impl Farewell {
     pub fn owed(now: Time, section: &Section, key: &PublicKey) -> Option<Self> {
         section.certified.as_ref()?.header.authority.index_of(key)?;
         let (informed, calls) = Default::default();
-        Some(Self { generation: section.generation, informed, calls, next: now, stays_until: now })
+        let generation = section.generation;
+        Some(Self { generation, informed, calls, began: now, next: now, stays_until: now })
     }
 
     /// Whether the node may stop. A later entry shows that others have this one.
@@ -43,7 +46,7 @@ impl Farewell {
         (known || section.generation > self.generation) && !self.lingers(now)
     }
 
-    /// Whether it is staying for the sake of a seal.
+    /// Whether it is staying to be asked for entries.
     pub fn lingers(&self, now: Time) -> bool {
         now < self.stays_until
     }
@@ -62,7 +65,7 @@ impl Farewell {
         }
         self.next = cx.now + ASK_EVERY;
         if cx.section.sealed && cx.section.generation == self.generation {
-            self.stays_until = self.next + AFTER_ABSORB;
+            self.stays_until = self.next + LINGER;
         }
     }
 
@@ -71,6 +74,9 @@ impl Farewell {
     }
 
     pub fn handle_reply(&mut self, id: CallId, result: &CallResult) {
+        if let Ok(Reply { response: Response::Pong { filling: true, .. }, .. }) = result {
+            self.stays_until = self.stays_until.max(self.began + LINGER);
+        }
         let has_entry = result.as_ref().is_ok_and(|reply| reply.mark.generation >= self.generation);
         self.informed.extend(self.calls.remove(&id).filter(|_| has_entry));
     }

@@ -162,7 +162,10 @@ impl Node {
         let Self { chain, routes, .. } = self;
         let leads = |to| Response::Leads(routes.leads(&chain.section, chain.navigator.book(), to));
         Some(match request {
-            Request::Ping => Response::Pong { contacts: self.directory.digest() },
+            Request::Ping => Response::Pong {
+                contacts: self.directory.digest(),
+                filling: self.archive.is_filling(),
+            },
             Request::Map { .. } if chain.section.generation == 0 && !chain.is_member() => {
                 Response::Refused(Refusal::Starting)
             }
@@ -267,7 +270,8 @@ impl Node {
         if self.liveness.awaits(id) {
             let member = self.liveness.handle_reply(&mut chain.cx(now), id, result.is_ok());
             if let (Some(member), Ok(Reply { mark, response })) = (member, result) {
-                if let (Response::Pong { contacts }, true) = (response, mark == chain.out.mark) {
+                if let (Response::Pong { contacts, .. }, true) = (response, mark == chain.out.mark)
+                {
                     self.directory.compare(&mut chain.cx(now), member, contacts);
                 }
                 self.notice_mark(now, member, mark);
@@ -540,7 +544,10 @@ impl Node {
         let before = self.chain.advance();
         if before.is_some() {
             let head = self.chain.section.head();
-            records.extend(self.archive.extend(head, entry.filter(|e| e.header().hash() == head)));
+            records.extend(
+                self.archive
+                    .extend(&self.chain.section, entry.filter(|e| e.header().hash() == head)),
+            );
             records.push(Record::Head(self.chain.section.clone()));
         }
         if !records.is_empty() {

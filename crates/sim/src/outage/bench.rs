@@ -252,7 +252,7 @@ impl Bench {
         let (id, from) = (RequestId(self.issued), self.nodes[call.0].disk.identity.key.public());
         self.asked.insert(id, (call, request.priority()));
         self.act(to, |custody, cx| match request {
-            Request::Ping => cx.out.reply(id, Response::Pong { contacts: 0 }),
+            Request::Ping => cx.out.reply(id, Response::Pong { contacts: 0, filling: false }),
             request => custody.handle_request(cx, id, Origin { key: from, ip: None }, request),
         });
     }

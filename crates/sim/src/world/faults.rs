@@ -82,10 +82,15 @@ impl World {
 
     /// Restarts the node with a fresh ticket if no chain of running nodes leads from it to a
     /// member, as its owner would have to. Nothing else can help one that has outlived them all.
+    /// A member counts for itself only if some other node can reach it, or there is no other.
     pub fn rescue_if_lost(&mut self, node: HostId) {
+        let is_found = || {
+            let mut others = self.nodes().into_iter().filter(|other| *other != node).peekable();
+            others.peek().is_none() || others.any(|o| self.acquaintances(o).any(|a| a == node))
+        };
         let (mut reached, mut todo) = (BTreeSet::from([node]), vec![node]);
         while let Some(next) = todo.pop() {
-            if self.is_member(next) {
+            if self.is_member(next) && (next != node || is_found()) {
                 return;
             }
             todo.extend(self.acquaintances(next).filter(|host| reached.insert(*host)));

@@ -1,7 +1,7 @@
 //! Nodes that have lost touch with their section, and sections that have lost touch with each other.
 
 use sectionstore_protocol::Prefix;
-use sectionstore_protocol::history::Change;
+use sectionstore_protocol::history::{Change, VoteKind};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::Notice;
 use sectionstore_sim::{HostId, Kind, Setup, World, secs};
@@ -177,4 +177,43 @@ fn a_seal_outlives_elders_that_had_left_before_they_decided_it() {
         let mut entries = w.history().decisions().iter().map(|d| d.entry.header().hash());
         entries.all(|hash| w.nodes().iter().all(|node| w.disk(*node).has_entry(&hash)))
     });
+}
+
+/// Sweep seed 1007100123.
+#[test]
+fn a_member_that_has_moved_while_all_its_contacts_did_comes_back_with_a_fresh_ticket() {
+    let mut world = one_section(0, 4, 8);
+    let lost = adults(&world)[0];
+    world.kill(lost);
+    world.nodes().into_iter().chain([lost]).for_each(|node| world.move_home(node));
+    world.run_for(secs(2));
+    world.nodes().into_iter().chain([lost]).for_each(|node| world.restart(node));
+    assert!(world.is_member(lost));
+    world.nodes().into_iter().for_each(|node| world.rescue_if_lost(node));
+    world.run_for(secs(60));
+    assert!(world.is_adult(lost) && world.is_up_to_date(lost));
+}
+
+/// Sweep seed 1009300338.
+#[test]
+fn a_handover_outlives_the_leaver_that_alone_had_it() {
+    let mut world = one_section(0, 4, 10);
+    let leaver = elders(&world)[0];
+    world.leave(leaver);
+    let is_let_go =
+        |w: &World| !w.is_member(leaver) && w.nodes().iter().all(|node| w.is_up_to_date(*node));
+    world.step_until("it is let go", secs(30), is_let_go);
+    // Only the leaver hears the precommits. The others get the handover's header from its proof.
+    let unheard = world.drop_messages(move |e| {
+        let precommits = votes(e).iter().any(|v| v.vote.kind == VoteKind::Precommit);
+        (precommits || e.kind == Kind::Decided) && e.to != leaver
+    });
+    world.step_until("it has left", secs(60), |w| w.standing(leaver) == Some(Standing::Left));
+    world.kill(leaver);
+    world.unfilter(unheard);
+    world.run_for(secs(30));
+    for decision in world.history().decisions() {
+        let hash = decision.entry.header().hash();
+        assert!(world.nodes().iter().any(|node| world.disk(*node).has_entry(&hash)));
+    }
 }
