@@ -8,13 +8,18 @@ use bytes::Bytes;
 use sectionstore_protocol::chunk::{self, Chunk, Slice};
 use sectionstore_protocol::client::{Client, Saved};
 use sectionstore_protocol::map::Map;
+use sectionstore_protocol::relays::{Relay, Relays};
+use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{self, Call, Note, Priority, Reply};
-use sectionstore_protocol::{Address, Grant, Invite, Network, Prefix, Ticket, Time, Zone, codec};
+use sectionstore_protocol::{
+    Address, Grant, Invite, Network, Prefix, PublicKey, Ticket, Time, Zone, codec,
+};
 use sectionstore_sim::Message;
 
 use crate::private::file::Shape;
 use crate::private::folder::{self, Page, Run};
 use crate::private::frame::{self, Frame, Header};
+use crate::private::place::Place;
 use crate::private::{chunk_file, range};
 use crate::stage::{STAGE, Task};
 use crate::{Entry, FileLink, Link, manifest::Manifest, pick};
@@ -22,9 +27,9 @@ use crate::{Entry, FileLink, Link, manifest::Manifest, pick};
 /// Gives none for input that it refuses.
 type Decoder = fn(&[u8]) -> Option<()>;
 
-const DECODERS: [Decoder; 11] = [
+const DECODERS: [Decoder; 14] = [
     framed::<Call>,
-    framed::<Reply>,
+    reply,
     framed::<Note>,
     words,
     invite,
@@ -34,12 +39,23 @@ const DECODERS: [Decoder; 11] = [
     chunk_file,
     slice,
     http_range,
+    lane_name,
+    relay_list,
+    deny_list,
 ];
 
 /// A chunk of three leaves, with its address.
 static DATA: LazyLock<(Address, Vec<u8>)> = LazyLock::new(|| {
     let bytes: Vec<u8> = (0..40_000).map(|at| (at % 251) as u8).collect();
     (Address::of_chunk(&bytes), bytes)
+});
+
+/// A network, and the one list of relays that its steward has signed.
+static RELAYS: LazyLock<(Network, Relays)> = LazyLock::new(|| {
+    let cast = Cast::new(Default::default());
+    let steward = cast.secret(&cast.network.genesis().steward);
+    let list = vec![Relay { socket: "192.0.2.1:4920".parse().unwrap(), key: steward.public() }];
+    (cast.network.clone(), Relays::issue(&cast.network, steward, None, list).unwrap())
 });
 
 pub fn run(input: &[u8]) {
@@ -62,13 +78,29 @@ fn framed<M: frame::Message + Clone + Debug + PartialEq>(input: &[u8]) -> Option
     Some(())
 }
 
+fn reply(input: &[u8]) -> Option<()> {
+    let reply = input.get(Header::BYTES..).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    assert!(!matches!(reply, Some(Reply { response: wire::Response::Verified(_), .. })));
+    framed::<Reply>(input)
+}
+
 fn words(input: &[u8]) -> Option<()> {
     fn reads<T: FromStr + ToString>(word: &str) -> bool {
         let again = |value: T| assert!(value.to_string().parse::<T>().is_ok());
         word.parse().map(again).is_ok()
     }
     let word = str::from_utf8(input).ok()?;
-    let kinds = [reads::<Ticket>, reads::<Invite>, reads::<Grant>, reads::<Link>, reads::<Address>];
+    let kinds = [
+        reads::<Ticket>,
+        reads::<Invite>,
+        reads::<Grant>,
+        reads::<Link>,
+        reads::<Address>,
+        reads::<Relay>,
+        reads::<Relays>,
+        reads::<PublicKey>,
+        reads::<Prefix>,
+    ];
     _ = Zone::labelled(word);
     kinds.iter().any(|reads| reads(word)).then_some(())
 }
@@ -144,9 +176,36 @@ fn http_range(input: &[u8]) -> Option<()> {
     Some(())
 }
 
+/// No call's first bytes are both a lane's name and a header.
+fn lane_name(input: &[u8]) -> Option<()> {
+    let first = *input.first_chunk()?;
+    assert_eq!(frame::naming(frame::named(first)?), first);
+    assert!(Header::decode(&first, usize::MAX).is_err());
+    Some(())
+}
+
+/// What is behind its word's checksum, and in a swap. Only the one that was signed is taken.
+fn relay_list(input: &[u8]) -> Option<()> {
+    let (relays, (network, signed)): (Relays, _) = (codec::decode(input).ok()?, &*RELAYS);
+    assert_eq!(relays.replaces(None, network), relays == *signed);
+    Some(())
+}
+
+/// `/copies` reads its link as one such line. A line denies the URL under which it is served.
+fn deny_list(input: &[u8]) -> Option<()> {
+    // A mutation would never keep a word's checksum, so `@` stands for a link.
+    let link = Link::File(FileLink { bytes: 1, top: vec![DATA.0] }).to_string();
+    let text = str::from_utf8(input).ok()?.replace('@', &link);
+    let check = |line: Place| {
+        let served = Place::pasted(&line.url()).unwrap();
+        assert!(served == line && line.covers(&served));
+    };
+    Place::listed(&text).filter_map(|(line, _)| line.ok()).map(check).reduce(|(), ()| ())
+}
+
 /// Each sample, for every decoder that takes it. Every decoder must take one.
 pub fn seeds() -> Vec<Vec<u8>> {
-    let samples = [frames(), files(), outsiders()].concat();
+    let samples = [frames(), files(), outsiders(), relays()].concat();
     let seeds = |(number, decode): (u8, Decoder)| {
         let taken = samples.iter().filter(|sample| decode(sample).is_some());
         let seeds: Vec<_> = taken.map(|sample| [&[number], &sample[..]].concat()).collect();
@@ -178,6 +237,8 @@ fn files() -> Vec<Vec<u8>> {
         [codec::encode(&file), children.encode().into()].concat(),
         [codec::encode(&((data.len() + tail.len()) as u64, 0..10u32)), tail].concat(),
         b"\x64bytes=10-19".to_vec(),
+        b"# A remark\n@/a b\nhttps://archive.example/a/@/a%20b/?x\n".to_vec(),
+        frame::naming(7),
     ];
     for range in [0..10, 16_000..17_000, 39_990..50_000] {
         let slice = Slice::cut(*address, &data[..], len, &chunk::tree(data), &range).unwrap();
@@ -207,4 +268,14 @@ fn outsiders() -> Vec<Vec<u8>> {
         samples.push(map.checkpoint(network).concat());
     }
     samples
+}
+
+/// The simulated network has none.
+fn relays() -> Vec<Vec<u8>> {
+    let (relays, mark) = (&RELAYS.1, Default::default());
+    let call = Call { known: mark, request: wire::Request::Relays(Some(relays.clone())) };
+    let reply = Reply { mark, response: wire::Response::Relays(Some(relays.clone())) };
+    let frames = [Frame::new(Priority::Agreement, call), Frame::new(Priority::Agreement, reply)];
+    let words = [relays.to_string(), relays.list[0].to_string()].map(String::into_bytes);
+    [&frames.map(|frame| frame.parts.concat())[..], &words, &[codec::encode(relays)]].concat()
 }

@@ -26,9 +26,12 @@ mod private {
     pub mod link;
     #[path = "client/src/manifest.rs"]
     pub mod manifest;
+    #[path = "gateway/src/place.rs"]
+    pub mod place;
     #[path = "gateway/src/range.rs"]
     pub mod range;
 }
+extern crate self as sectionstore_client;
 use private::error::{Error, Flaw};
 use private::folder::Entry;
 use private::link::{FileLink, FolderLink, Link};

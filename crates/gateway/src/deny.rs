@@ -152,11 +152,8 @@ fn read(file: &Path) -> (HashSet<Place>, Vec<String>) {
         mistakes.push(format!("cannot read the deny list {name}: {cause}"));
         String::new()
     });
-    for (text, number) in text.lines().map(str::trim).zip(1..) {
-        if text.is_empty() || text.starts_with('#') {
-            continue;
-        }
-        match Place::pasted(text) {
+    for (line, number) in Place::listed(&text) {
+        match line {
             Ok(line) => drop(lines.insert(line)),
             Err(cause) => mistakes.push(format!("line {number} of {name}: {cause}")),
         }

@@ -34,6 +34,13 @@ impl Place {
         }
     }
 
+    /// Those of a deny list, each with the number of its line.
+    pub fn listed(text: &str) -> impl Iterator<Item = (Result<Self, WordError>, usize)> {
+        let lines = text.lines().map(str::trim).zip(1..);
+        let lines = lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+        lines.map(|(line, number)| (Self::pasted(line), number))
+    }
+
     /// Whether `other` is this, or lies in it.
     pub fn covers(&self, other: &Self) -> bool {
         let rest = other.path.strip_prefix(&self.path).filter(|_| self.root == other.root);

@@ -22,7 +22,18 @@ use crate::fault::Fault;
 pub const SMALL_BYTES: usize = 1024;
 
 /// In the place of a header's priority, it says that the other eight bytes are a lane's name.
-pub const LANE_MARK: u8 = 0xff;
+const LANE_MARK: u8 = 0xff;
+
+/// What a call that has the lane `name` begins with.
+pub fn naming(name: u64) -> Vec<u8> {
+    [&[LANE_MARK][..], &name.to_le_bytes()].concat()
+}
+
+/// The lane that a call's first bytes name, unless they are its header.
+pub fn named(first: [u8; Header::BYTES]) -> Option<u64> {
+    let [mark, name @ ..] = first;
+    (mark == LANE_MARK).then(|| u64::from_le_bytes(name))
+}
 
 /// What travels in a frame.
 pub trait Message: Serialize + DeserializeOwned {

@@ -6,7 +6,7 @@ use iroh::endpoint::{RecvStream, SendStream, VarInt};
 use tokio::time::{Instant, timeout};
 
 use crate::fault::{ABANDONED, Fault};
-use crate::frame::{self, Frame, Header, LANE_MARK, Message, SMALL_BYTES};
+use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
 use crate::lane::{Lane, Offered};
 use crate::pacer::Pacer;
 
@@ -52,7 +52,7 @@ impl Sender {
 
     /// Begins a call that has `lane`.
     pub async fn name(&mut self, lane: &Lane) -> Result<(), Fault> {
-        Ok(self.stream.write_all(&[&[LANE_MARK][..], &lane.name.to_le_bytes()].concat()).await?)
+        Ok(self.stream.write_all(&frame::naming(lane.name)).await?)
     }
 
     /// Hands over the whole frame, as fast as `pacer` allows.
@@ -132,12 +132,10 @@ impl Receiver {
         max_bytes: usize,
         lanes: &Offered,
     ) -> Result<(Header, Option<Lane>), Fault> {
-        match self.header_bytes().await? {
-            [LANE_MARK, name @ ..] => {
-                let lane = lanes.get(u64::from_le_bytes(name))?;
-                Ok((self.header(max_bytes).await?, Some(lane)))
-            }
-            bytes => Ok((Header::decode(&bytes, max_bytes)?, None)),
+        let first = self.header_bytes().await?;
+        match frame::named(first).map(|name| lanes.get(name)).transpose()? {
+            Some(lane) => Ok((self.header(max_bytes).await?, Some(lane))),
+            None => Ok((Header::decode(&first, max_bytes)?, None)),
         }
     }
 
