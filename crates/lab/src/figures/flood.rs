@@ -40,10 +40,10 @@ pub struct Flood {
     /// How long the flood lasts
     #[arg(long, default_value_t = 90)]
     pub seconds: u64,
-    /// Strangers of each kind: with new connections, requests, proofs and junk for the gateway
+    /// Strangers of each kind: with new connections, requests, proofs, lanes and junk for the gateway
     #[arg(long, default_value_t = 32)]
     pub strangers: usize,
-    /// Connections to the gateway that never finish their request
+    /// Connections to the gateway that never finish their request; a quarter as many sit on lanes
     #[arg(long, default_value_t = 9000)]
     pub slow: usize,
 }
@@ -54,8 +54,8 @@ struct Target {
     node: Peer,
     gateway: SocketAddr,
     chunk: Address,
-    /// Connections, requests, proofs, and connections to the gateway.
-    sent: [AtomicU64; 4],
+    /// Connections, requests, proofs, and TCP connections to the gateway and to the node.
+    sent: [AtomicU64; 5],
 }
 
 impl Flood {
@@ -82,22 +82,24 @@ impl Flood {
         let evicted = network.evicted_since(&before)?;
         ensure!(evicted.is_empty() && network.map()? == before, "the section changed: {evicted:?}");
         network.audit(&[])?;
-        figures["sent"] = json!({ "connections": sent[0], "requests": sent[1], "proofs": sent[2], "http": sent[3] });
+        figures["sent"] = json!({ "connections": sent[0], "requests": sent[1], "proofs": sent[2], "http": sent[3], "lanes": sent[4] });
         figures["node_peak_mib"] = rounded(victim.peak_rss_mib()?).into();
         figures["gateway_peak_mib"] = rounded(gateway.peak_rss_mib()?).into();
         Ok(figures)
     }
 
     fn unleash(&self, runtime: &Runtime, target: &Arc<Target>) {
-        let kinds = [Kind::Connections, Kind::Requests, Kind::Proofs, Kind::Junk];
-        let slow = std::iter::repeat_n(Kind::Slow, self.slow);
+        let kinds = [Kind::Connections, Kind::Requests, Kind::Proofs, Kind::Junk, Kind::Lanes];
+        let slow = std::iter::repeat_n(Kind::Slow, self.slow)
+            .chain(std::iter::repeat_n(Kind::IdleLanes, self.slow / 4));
         for kind in kinds.repeat(self.strangers).into_iter().chain(slow) {
             let target = target.clone();
             runtime.spawn(async move {
                 loop {
                     // A stranger expects to be turned away.
                     target.attack(kind).await.ok();
-                    sleep(if kind == Kind::Slow { PATIENCE } else { PAUSE }).await;
+                    let is_slow = matches!(kind, Kind::Slow | Kind::IdleLanes);
+                    sleep(if is_slow { PATIENCE } else { PAUSE }).await;
                 }
             });
         }
@@ -143,6 +145,8 @@ enum Kind {
     Proofs,
     Junk,
     Slow,
+    Lanes,
+    IdleLanes,
 }
 
 impl Target {
@@ -186,6 +190,8 @@ impl Target {
                 self.send_http(from, &Vec::from_iter((0..9999).map(|_| fastrand::u8(..)))).await
             }
             Kind::Slow => self.send_http(from, b"GET /healthz HTTP/1.1\r\nHost: ").await,
+            Kind::Lanes => self.fill_lane(from, PAUSE).await,
+            Kind::IdleLanes => self.fill_lane(from, PATIENCE).await,
         }
     }
 
@@ -228,12 +234,21 @@ impl Target {
     }
 
     async fn send_http(&self, from: Ipv4Addr, bytes: &[u8]) -> Result<()> {
-        let socket = TcpSocket::new_v4()?;
-        socket.bind((from, 0).into())?;
-        let mut stream: TcpStream = timeout(PATIENCE, socket.connect(self.gateway)).await??;
+        let mut stream = connect(from, self.gateway).await?;
         self.sent[3].fetch_add(1, Relaxed);
         stream.write_all(bytes).await?;
         Ok(stream.read_to_end(&mut Vec::new()).await.map(drop)?)
+    }
+
+    /// Sends what no call asks for, until the node's buffers are full, and stays for `hold`.
+    async fn fill_lane(&self, from: Ipv4Addr, hold: Duration) -> Result<()> {
+        let mut lane = connect(from, self.node.reach.sockets[0]).await?;
+        lane.set_zero_linger()?;
+        self.sent[4].fetch_add(1, Relaxed);
+        timeout(PATIENCE, lane.read_u64()).await??;
+        Ok(timeout(hold, tokio::io::copy(&mut tokio::io::repeat(0xff), &mut lane))
+            .await?
+            .map(drop)?)
     }
 
     /// With a new key.
@@ -255,4 +270,10 @@ impl Target {
             other => anyhow::bail!("a client was sent {other:?}"),
         }
     }
+}
+
+async fn connect(from: Ipv4Addr, to: SocketAddr) -> Result<TcpStream> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((from, 0).into())?;
+    Ok(timeout(PATIENCE, socket.connect(to)).await??)
 }
