@@ -261,11 +261,15 @@ impl Link {
         let rtt = line.rtt();
         loop {
             let silence = SILENCE + 3 * rtt.max(2 * hub.dialler.usual());
-            sleep(silence).await;
-            if line.heard() != heard {
-                return;
+            // Checking the relays costs no handshake with the peer, so that need not wait as long.
+            let quiet = SILENCE + 3 * rtt;
+            for pause in [quiet, silence - quiet] {
+                sleep(pause).await;
+                if line.heard() != heard {
+                    return;
+                }
+                hub.lookout.doubt();
             }
-            hub.lookout.doubt();
             // While a connection is open, iroh sends a new dial only along its path.
             let moved = !reach.sockets.is_empty()
                 && line.remote.is_some_and(|remote| !reach.sockets.contains(&remote));

@@ -13,10 +13,10 @@ use std::net::SocketAddrV4;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use iroh::{Endpoint, RelayUrl};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{info, warn};
 
 use crate::hub::{Hub, lock};
@@ -34,7 +34,6 @@ const REPLACE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Lookout {
     relays: Known,
-    doubt: Notify,
     seen: Mutex<Seen>,
 }
 
@@ -48,12 +47,12 @@ struct Seen {
 
 impl Lookout {
     pub fn new(relays: Known) -> Self {
-        Self { relays, doubt: Notify::new(), seen: Mutex::default() }
+        Self { relays, seen: Mutex::default() }
     }
 
     /// Something is silent, and a relay may be why.
     pub fn doubt(&self) {
-        self.doubt.notify_one();
+        self.relays.doubts.send_replace(());
     }
 
     /// Where to dial a peer that says that it is at `home`, unless that is dead or not named.
@@ -83,15 +82,21 @@ impl Lookout {
         let mut sockets = lock(&self.seen).used.clone();
         sockets.extend(self.relays.list().iter().map(|relay| relay.socket));
         let patience = CHECK_TIMEOUT + 4 * hub.dialler.usual();
-        let answers = join_all(sockets.into_iter().map(async |socket| {
-            let answers = hub.sources.answers(socket, patience).await;
-            lock(&self.seen).alive.extend(answers.then_some((socket, true)));
-            (socket, answers)
-        }));
-        let answers = answers.await;
-        answers.iter().find(|(_, answers)| *answers)?;
+        let ask = async |socket| hub.sources.answers(socket, patience).await.then_some(socket);
+        let asked = FuturesUnordered::from_iter(sockets.iter().copied().map(ask));
+        let (mut answering, began) = (asked.filter_map(std::future::ready), Instant::now());
+        let mut next = answering.next().await;
+        next?;
+        // The first answer shows how slow we are now. Our dials have also waited for dead peers.
+        let deadline = began + CHECK_TIMEOUT + 4 * began.elapsed();
+        let mut alive = BTreeMap::from_iter(sockets.iter().map(|socket| (*socket, false)));
+        while let Some(socket) = next {
+            alive.insert(socket, true);
+            lock(&self.seen).alive.insert(socket, true);
+            next = timeout_at(deadline, answering.next()).await.ok().flatten();
+        }
         let mut seen = lock(&self.seen);
-        seen.alive = answers.into_iter().collect();
+        seen.alive = alive;
         seen.used.iter().copied().find(|used| seen.alive.get(used) == Some(&false))
     }
 
@@ -137,6 +142,7 @@ pub async fn watch(hub: Arc<Hub>) {
 
 async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant) -> SocketAddrV4 {
     let (lookout, mut changes) = (&hub.lookout, hub.relays.changes());
+    let mut doubts = hub.relays.doubts.subscribe();
     let mut home = Home { socket: None, since: Instant::now() };
     lookout.settle(endpoint, &mut home, None).await;
     loop {
@@ -149,7 +155,7 @@ async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant
             let idle = if home.socket.is_some() { REHOME_AFTER } else { Duration::MAX };
             let doubted = async {
                 sleep(CHECK_AT_MOST_EVERY).await;
-                timeout(idle, lookout.doubt.notified()).await.is_ok()
+                timeout(idle, doubts.changed()).await.is_ok()
             };
             let is_doubted = tokio::select! {
                 is_doubted = doubted => is_doubted,

@@ -29,13 +29,15 @@ pub struct Known {
     /// From loopback, only loopback is dialled.
     local: bool,
     latest: watch::Sender<Option<Relays>>,
+    /// Wakes when something is silent. A client's endpoints would else each find out in turn.
+    pub doubts: watch::Sender<()>,
 }
 
 impl Known {
     pub fn new(config: &Config) -> Self {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
-        let known =
-            Self { network, key: config.key.public(), local, latest: watch::Sender::new(None) };
+        let (latest, doubts) = Default::default();
+        let known = Self { network, key: config.key.public(), local, latest, doubts };
         for relays in &config.relays {
             known.learn(Some(relays.clone()));
         }
