@@ -14,7 +14,7 @@ use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::history::{Change, Entry, Mark};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::wire::{Call, Note, Notice, Request, Response};
-use sectionstore_protocol::{Address, Hash, Peer, Prefix, Reach, Ticket, custody};
+use sectionstore_protocol::{Address, Hash, Peer, Prefix, Reach, Ticket, codec, custody};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -43,7 +43,8 @@ pub struct Flood {
     /// Strangers of each kind: with new connections, requests, proofs, lanes and junk for the gateway
     #[arg(long, default_value_t = 32)]
     pub strangers: usize,
-    /// Connections to the gateway that never finish their request; a quarter as many sit on lanes
+    /// Connections to the gateway that never finish their request. A quarter as many sit on the
+    /// node's lanes, and a sixteenth ask for links that do not exist
     #[arg(long, default_value_t = 9000)]
     pub slow: usize,
 }
@@ -92,7 +93,8 @@ impl Flood {
         let kinds = [Kind::Connections, Kind::Requests, Kind::Proofs, Kind::Junk, Kind::Lanes];
         let slow = std::iter::repeat_n(Kind::Slow, self.slow)
             .chain(std::iter::repeat_n(Kind::IdleLanes, self.slow / 4));
-        for kind in kinds.repeat(self.strangers).into_iter().chain(slow) {
+        let links = std::iter::repeat_n(Kind::Links, self.slow / 16);
+        for kind in kinds.repeat(self.strangers).into_iter().chain(slow).chain(links) {
             let target = target.clone();
             runtime.spawn(async move {
                 loop {
@@ -147,6 +149,7 @@ enum Kind {
     Slow,
     Lanes,
     IdleLanes,
+    Links,
 }
 
 impl Target {
@@ -190,6 +193,15 @@ impl Target {
                 self.send_http(from, &Vec::from_iter((0..9999).map(|_| fastrand::u8(..)))).await
             }
             Kind::Slow => self.send_http(from, b"GET /healthz HTTP/1.1\r\nHost: ").await,
+            Kind::Links => {
+                let top = Vec::from_iter(
+                    (0..4).map(|_| Address::of_chunk(&fastrand::u64(..).to_le_bytes())),
+                );
+                let link =
+                    codec::to_word("link", &(0_u8, 4 * self.network.params().chunk_bytes(), top));
+                let request = format!("GET /a/{link} HTTP/1.0\r\n\r\n");
+                self.send_http(from, request.as_bytes()).await
+            }
             Kind::Lanes => self.fill_lane(from, PAUSE).await,
             Kind::IdleLanes => self.fill_lane(from, PATIENCE).await,
         }
