@@ -136,7 +136,7 @@ detector and its lookups then still reach two thirds of the section. See [starve
 **A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
 That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
 
-**Losing a relay stalls the homes that depend on relays for 4 to 22 s**, and makes each party that used it close its direct
+**Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
 connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
 
 ## Leaving, lying and denying
@@ -243,6 +243,29 @@ sealed side took no writes meanwhile. Every other look now goes to one of that s
 leaving, so each had nobody to wait for, and their requests were granted just after the merge that brought others. A merge
 now voids those requests, and the handing over starts again. Test:
 `a_side_that_leaves_at_once_merges_first`. That fix was too little, and [another](leaving.md) has replaced it.
+
+## Found in a review of lanes, relays and the gateway
+
+All were found by reading, and reproduced before their fix. None lost data or gave wrong bytes.
+
+**One stranger could get a gateway's readers refused**, by asking for links that it had made up. Each took its turns in the
+queue until the network denied it, and an overload refused everyone alike. Tests:
+`one_source_that_asks_for_junk_gets_nobody_else_refused`, and `lab flood`.
+
+**Idle connections to the metrics port used up a node's files**, after which it could not write its status, nor open any other
+file. Test: `idle_connections_for_metrics_do_not_use_up_a_nodes_files`.
+
+**So could lanes, from a private address.** A lane's place was freed when its caller dropped it, but a call that had named it kept
+the socket open, and there may be 2,048 calls. Test: `lanes_that_only_calls_still_hold_count_against_the_bound`.
+
+**A stranger could get a node shut out of its relay.** Each relayed key made the node open a connection to ask for its source,
+and the relay counted those against the node. It would then take the relay for dead. Test:
+`strangers_cannot_make_us_ask_until_the_relay_shuts_us_out`.
+
+**One unreadable manifest left all else in a denied folder served** by its own link, for as long as it stayed so. Test:
+`one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied`.
+
+**Slow dials delayed finding a dead relay.** No test holds this one, as it is about speed. See [relays.md](relays.md).
 
 ## In the simulator
 

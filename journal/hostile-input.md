@@ -16,6 +16,7 @@ recorded messages, with the fuzzer's in between: 506 of its 679 seeds get it to 
 | `proofs` | 10,000,000 | 2,437; 4,296 | none |
 | `client` | 10,000,000 | 4,331; 8,509 | none |
 | `node` | 4,784,517, and 6,762,800 on a later build (727b684) | 13,002; 18,950 | none |
+| `decoders`, with lanes' names, lists of relays and deny lists | 10,000,000 | 3,139; 6,638 | none |
 
 An input counts even if it does not decode, and many do not. Of the source lines that begin an instrumented block, derived
 `Debug` and panics included, `node` alone reached 80% in `node/`, 77% in `elder/`, 75% in the voter, 76% in `custody/`, 73%
@@ -72,6 +73,13 @@ removed. A read from the elder took 0.41 s in the median and 2.6 s at worst; thr
 **The second row is a leak**, which a first run of 45 s had hidden: about 95 bytes for each request. noq keeps an entry for
 every stream whose end we have waited for, and drops it only if the stream finishes or the peer stops it afterwards, not
 if we reset it. A peer can always bring that about, so a connection is now closed after 2,048 failed calls.
+
+**Lanes and made-up links** were added later: junk and 2,250 idle connections for the node's TCP port, and 562 requests at a
+time for links that do not exist. The last got honest readers 503 from the gateway's new queue (30 s, `--strangers 8`). A
+limit for each source would cripple a gateway behind a proxy, so a greedy source loses its requests only while a modest one
+is held up (`gateway/shares.rs`; the limit was not built). Then a whole `lab flood` had no failure in 114 reads, with 157,000
+lanes and 933,000 HTTP connections. The node peaked at 139 MiB and the gateway at 300. A read from the elder took 1.2 s in
+the median and 2.1 s at worst, under a load of 45 to 75. Most of the gateway's reads were from its cache, and its worst took 79 ms.
 
 ## The gateway's memory
 

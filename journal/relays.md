@@ -51,9 +51,29 @@ connections too. If iroh mends the queue, the replacement can go.
 
 These are four runs of each test: all that were made between the fix and 9c65bf8, and the one of 7.0 s from before it. No file failed and no node was
 removed. Four later runs of the relayed test, made side by side, were worse: 4.4, 8.9, 16.5 and 22.1 s for the dead relay, and 4.8
-to 13.3 s for the last old one, with one node removed and admitted again. We did not trace that, nor why a new address sometimes
+to 13.3 s for the last old one, with one node removed and admitted again. The next part is about that. We did not trace why a new address sometimes
 takes so long. A node that was frozen, removed, and woken with its clock a
 day ahead and both of its addresses changed, was an adult again after 1.1 and 3.7 s.
+
+## Why that took so long
+
+Logging each party's usual handshake when it found the relay dead showed it: 180 ms went with 3.8 s, 430 ms with 6.3 s and
+690 ms with 9.3 s. A peer counted as silent after 0.5 s and six usual handshakes, and the check then waited 1.5 s and four
+more. That estimate is meant to show a starved machine. But it also takes in dials that waited for a dead relay or a
+restarting peer, so it reached 1.2 s on links without delay, and each fault slowed the next. Times of 16 and 22 s did not
+come back. An estimate of 1.3 to 2 s on a busier machine would give them, but that is inferred, and we found no commit to blame.
+
+Now the relays are checked after the half second, and the quickest relay's answer sets the wait for the others. That left a
+gateway's four endpoints finding out one after the other (at 2.0, 4.3 and twice 7.2 s, by the log), so they now share their doubts.
+
+| slowest file, in four runs side by side | the busier relay drops all packets | the last old relay stops |
+|---|---|---|
+| before | 3.3, 3.4, 3.5, 3.5 s | 6.4, 8.9, 9.0, 9.5 s |
+| checking sooner | 1.8, 3.5, 4.2, 6.5 s | 2.2, 4.0, 6.2, 6.6 s |
+| and shared doubts | 2.0, 3.3, 4.2, 4.6 s | 4.1, 4.3, 5.2, 5.5 s |
+
+So the second fault is mended by half, and the first is no better. Finding out takes 2 s at least, and a node finds out only
+once it has sent something. The price, not measured: a starved node checks the relays more often, once a second at most.
 
 ## Where a relayed peer is
 
@@ -68,7 +88,9 @@ could use up, and nearly everyone would join in the zone "unknown". The options,
 | **the node asks the relay** | One request for each relayed stranger, beside its handshake. Members are known by key. |
 
 One run still admitted a node to the zone "unknown", just after two elders' addresses had changed. We think that a kept connection
-to the relay had died with the old address. A question is now tried twice, and a request to join waits for its answer.
+to the relay had died with the old address. A question is now tried twice, and a request to join waits for its answer. The rest of that
+is sure, by reading: a joiner first claims "unknown", and one elder that knows no better admits it. Why the answer was missing
+was never reproduced. In eight later runs, each of the 72 homes ended in a real zone.
 
 ## What it costs when idle
 

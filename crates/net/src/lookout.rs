@@ -22,7 +22,7 @@ use tracing::{info, warn};
 use crate::hub::{Hub, lock};
 use crate::relays::{self, Known};
 
-/// A relay gets this much longer than a few handshakes to answer. With the half second in which
+/// A relay gets this much longer than a few times what the quickest takes. With the half second in which
 /// silence is noticed, that is well under the five after which an elder is removed.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Bounds what silent peers cost the relays.
