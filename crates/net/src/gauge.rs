@@ -5,6 +5,9 @@
 //! its path's best. If most bytes are late, look after look, the link is full, and what was delivered
 //! meanwhile is its speed. The rate is set a little below that, and rises for as long as it is used
 //! and no queue shows.
+//!
+//! Jitter, a busy processor or the household's own uploads look like a queue too, and backing off
+//! does not cure them. They must not stop repair, so the rate stays above half of the best seen.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -15,8 +18,8 @@ use crate::hub::lock;
 pub const HOME_RATE: f64 = 2_500_000.0;
 /// A shorter round trip does not leave the house, so it neither loads the uplink nor shows its queue.
 pub const NEAR: Duration = Duration::from_millis(5);
-/// 1 Mbit/s. Delay that others cause, or a busy processor, must not stop repair.
-const LEAST_RATE: f64 = 125_000.0;
+/// 4 Mbit/s. A slower link is overfilled unless its owner sets a limit.
+const LEAST_RATE: f64 = 500_000.0;
 /// More than a round trip on most paths, so that one look shows the effect of the one before last.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A look that finds fewer packets than about ten shows no queue of ours, but at most one on the way
@@ -42,6 +45,7 @@ pub struct Gauge(Mutex<State>);
 #[derive(Debug)]
 struct State {
     rate: f64,
+    least_rate: f64,
     /// Since the last queue, the looks at which the rate was in use.
     clear_looks: u32,
     last: Look,
@@ -61,7 +65,16 @@ impl Default for Gauge {
     fn default() -> Self {
         let (last, looked) = (Look::default(), Instant::now());
         Self(
-            State { rate: HOME_RATE, clear_looks: 0, last, looked, bytes: 0, late_bytes: 0 }.into(),
+            State {
+                rate: HOME_RATE,
+                least_rate: LEAST_RATE,
+                clear_looks: 0,
+                last,
+                looked,
+                bytes: 0,
+                late_bytes: 0,
+            }
+            .into(),
         )
     }
 }
@@ -95,7 +108,9 @@ impl State {
             self.clear_looks += 1;
             self.rate *= (1.0 + GROWTH * f64::from(self.clear_looks)).min(1.25);
         }
-        self.rate = self.rate.max(BACK_OFF * delivered.midpoint(last.delivered)).max(LEAST_RATE);
+        let mean = delivered.midpoint(last.delivered);
+        self.least_rate = self.least_rate.max(mean / 2.0);
+        self.rate = self.rate.max(BACK_OFF * mean).max(self.least_rate);
         (self.looked, self.bytes, self.late_bytes) = (now, 0, 0);
     }
 }
@@ -131,9 +146,9 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(10);
 
-    /// Sends at the gauge's rate for a minute, over a path whose round trip grows by `detour` after
-    /// 5 s. Gives the share of the link that was used in the last 20 s, and the longest queue then.
-    fn fill(link: f64, detour: Duration) -> (f64, Duration) {
+    /// Sends at the gauge's rate for a minute, over a path that adds `delay` at each step.
+    /// Gives the share of the link that was used in the last 20 s, and the longest queue then.
+    fn fill(link: f64, delay: impl Fn(u32) -> Duration) -> (f64, Duration) {
         let (gauge, start) = (Gauge::default(), Instant::now());
         let (mut best, mut under_way) = (BestTrip::new(start), VecDeque::from([None; 6]));
         let (mut queued, mut used, mut longest) = (0.0, 0.0, Duration::ZERO);
@@ -142,7 +157,7 @@ mod tests {
             let passed = f64::min(queued, link * STEP.as_secs_f64());
             queued -= passed;
             let (now, wait) = (start + STEP * step, Duration::from_secs_f64(queued / link));
-            under_way.push_back(Some((passed, 6 * STEP + wait + detour * u32::from(step > 500))));
+            under_way.push_back(Some((passed, 6 * STEP + wait + delay(step))));
             if let Some((bytes, trip)) = under_way.pop_front().flatten() {
                 gauge.acknowledged(now, bytes as u64, trip - best.after(now, trip));
             }
@@ -155,14 +170,20 @@ mod tests {
 
     #[test]
     fn any_link_is_kept_nearly_full_and_its_queue_short_also_after_a_detour() {
-        for link in [300_000.0, HOME_RATE, 125_000_000.0] {
+        for link in [625_000.0, HOME_RATE, 125_000_000.0] {
             for detour in [0, 100].map(Duration::from_millis) {
-                let (used, longest) = fill(link, detour);
+                let (used, longest) = fill(link, |step| detour * u32::from(step > 500));
                 assert!(
                     used > 0.85 && longest < 6 * STEP,
                     "{link}, {detour:?}: {used}, {longest:?}"
                 );
             }
         }
+    }
+
+    #[test]
+    fn jitter_costs_half_of_the_link_at_most() {
+        let (used, _) = fill(HOME_RATE, |step| STEP * (step % 7));
+        assert!(used > 0.45, "{used}");
     }
 }
