@@ -18,7 +18,7 @@ a crawler never repeated itself. The share of the readers' requests that hit:
 Concurrent reads are merged by our own table and not by the cache's, for two reasons (reasoned, not
 measured). Merging must work with the cache off. And a library's loader runs in the first reader's
 future, which the server stops polling when that reader's socket is full, so one slow reader would
-stall all the others. Ours is a shared future that any of them drives.
+stall all the others. Ours was a shared future that any of them drove, and [is now a task](overload.md).
 
 With the cache off, 1,000 readers of one new 2 MiB record all got 200, and cost 4 to 5 MiB of fetches
 in three runs, not 2: only 512 fit the buffers at once, and the rest came after the first fetch had ended.

@@ -51,7 +51,7 @@ requests, so its BBR paces it as if its uplink were tiny, and each request stall
 Not measured: delay and loss, as that machine's kernel has no `netem`. So BBR3 still rests on the trials above.
 
 Small calls take 49 microseconds alone (`10 1`), and reach 69,000 a second (`10 32`). Bulk costs about 4 CPU seconds a
-GiB over both ends. That is already all that a whole read is meant to cost, and we have not yet tried to lower it.
+GiB over both ends. That is already all that a whole read is meant to cost, so near peers now [go round QUIC](lanes.md).
 
 ## Finding a peer that has restarted
 
