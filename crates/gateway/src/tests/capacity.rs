@@ -62,7 +62,7 @@ async fn reads_that_queue_for_the_network_leave_memory_for_what_is_cached() {
 #[tokio::test(start_paused = true)]
 async fn chunks_that_never_come_do_not_keep_their_turns() {
     let site = Site::new(0, 1024).await;
-    let (large, small) = (site.save(&random(5 * MIB)).await, site.save(b"record").await);
+    let (large, small) = (site.save(&random(CHUNK)).await, site.save(b"record").await);
     site.memory.state().delay = Duration::from_secs(3600);
     let ranges = Vec::from_iter((0..1100).map(|at| format!("bytes=0-{}", 1024 + at)));
     let stuck = join_all(ranges.iter().map(async |r| site.get(&large, &[("range", r)]).await));
