@@ -343,7 +343,10 @@ order of their addresses falls short in about one network in thirty. It now fall
 **A busy client never heard its last endpoint.** Of several that had something, it always took the first. Writes went on
 with the other holders and elders, and the unread replies piled up: `put` of 100,000 files grew to 1.1 GB. We first blamed the
 allocator, and then QUIC's wakers; with one endpoint it was gone. They now take turns, and 30,000 files take 27 MiB instead
-of 413. No test holds this one.
+of 413. Test: `a_busy_endpoint_does_not_keep_another_from_being_heard`.
+
+**An overloaded gateway served a third of what it could**, and **a short range could hold a whole evicted chunk**: see
+[overload.md](overload.md). For two early bugs of lanes, see [lanes.md](lanes.md#what-went-wrong).
 
 **One dead relay stopped all relayed traffic** (`where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced`), **a list
 of only new relays could reach nobody**, and **a gateway never heard of a new list**. See [relays.md](relays.md).

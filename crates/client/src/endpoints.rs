@@ -52,3 +52,35 @@ impl Endpoints {
         join_all(self.all.into_iter().map(Transport::close)).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use sectionstore_net::Config;
+    use sectionstore_protocol::io::CallId;
+    use sectionstore_protocol::testing::{Cast, key};
+    use sectionstore_protocol::wire::{Call, Request};
+    use sectionstore_protocol::{Params, Peer};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_endpoint_does_not_keep_another_from_being_heard() {
+        let config = Config::client(Cast::new(Params::default()).network, key("client", 0), &[]);
+        let first = Transport::bind(config).await.unwrap();
+        let second = first.sibling(key("client", 1)).await.unwrap();
+        let mut endpoints = Endpoints::new(vec![first, second]);
+        for id in 0..10 {
+            // Each fails at once, as there is nowhere to dial.
+            let to = Peer { key: PublicKey([id % 2; 32]), reach: Default::default() };
+            let call = Call { known: Default::default(), request: Request::Ping };
+            let timeout = Duration::from_secs(1);
+            endpoints.execute(NetOp::Call { id: CallId(id.into()), to, call, timeout });
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let heard = [endpoints.next().await, endpoints.next().await];
+        let [Incoming::Result(one, _), Incoming::Result(other, _)] = heard else { panic!() };
+        assert_ne!(one.0 % 2, other.0 % 2);
+    }
+}
