@@ -1,8 +1,8 @@
 //! A run of thousands of nodes on any number of machines, which never talk to each other.
 //!
-//! Every machine gets the same plan, and the number of its *share* in it. A [`host`]'s share is
+//! Every machine gets the same plan, and the number of its *share* in it. A *host*'s share is
 //! nodes, their faults, and a slice of the address space to fill and to fetch the history of. A
-//! [`reader`]'s is a gateway and load. The phases follow each other by the clock, from a common
+//! *reader*'s is a gateway and load. The phases follow each other by the clock, from a common
 //! start, and each share writes a record of its own.
 
 mod host;
