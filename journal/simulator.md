@@ -89,8 +89,9 @@ sorts only the next 17 ms, messages are measured without overflow checks, and ch
 |---|---|---|---|---|---|---|
 | before `3fa1517` was pushed, with 16 KiB chunks and twice as many | 256 million | 6 | 30 to 180 | 35 | 53 | 8.6 |
 | `f76034a` | 201 million | 8 | 20 to 130 | 26 | 51 | 9.2 |
+| `442b46e`, seed 1 | 201 million | 8 | 17 to 80 | 22 | 50 | 9.5 |
 
-**So the aim is not shown to be met.** We had no quiet machine. In its first three minutes, at a load of 20, the second run took 27 s
+**So every run has missed the aim.** We had no quiet machine. In its first three minutes, at a load of 20, the second run took 27 s
 for a calm minute under reads, and at a load of 30 to 40 it took 34 to 41 s for a minute of churn. If a quiet machine misses too, the next step is to move
 the transport's bookkeeping into the beat.
 
