@@ -117,16 +117,16 @@ entry. Any other vote still counts.
 entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
-**A member whose every contact moved while it moved too is removed, and stays lost** (sweep seed 1007100123, when it was first
-run). That is the known limit of a node that has outlived its contacts. The sweep gives no fresh ticket to one that is still a
-member, so it declared calm, and then found a section of four that rightly refused writes.
+**A range that has lost four holders for good never says "not found" again.** And by reasoning, with no test, it can still be wrong
+if a leaver's chunks reach no holder. See "Limits" in [not-found.md](not-found.md).
 
-**"Not found" can still be wrong in two narrow races**, and a range that has lost four holders for good never says it again.
-See "Limits" in [not-found.md](not-found.md).
+**A dead elder holds up the replacement of another.** A handover needs "ready" from those who keep their seats too, so deaths a few
+seconds apart add up. In one run of the churn test a removed elder still sat 7 s later, when the fifth of 13 died and the quorum was lost.
 
-**A few entries can still end up on no running node**: 8 in all in `sim sweep --seed 5000 --seeds 900` at c268130, which
-counts them, and 9 in 1,000 seeds of the harsher mix. Those were not traced. No promise depends on those
-entries, and an audit reports the gap without failing.
+**Two liars that come just before a dead adult on the ring can keep it a member**, by our reading. Its neighbours stand in for it all the same.
+
+**An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. No promise depends
+on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
 
 **A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
 detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
@@ -159,6 +159,33 @@ over a minute in four of them, and never two.
 **A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only
 displace a holder that works. Now it tries one chunk at a time, at pauses that grow to five minutes. Test:
 `a_newcomer_whose_disk_takes_nothing`.
+
+## Found in a second review
+
+A reviewer who wrote none of the code attacked the changes above, and re-founding. Each test failed before its fix.
+
+**Two races gave "not found" for a saved chunk, and one liar could stop a split for good.** See [not-found.md](not-found.md).
+
+**The steward alone could replace any history**, with the founder's key and a re-founding. See [refounding.md](refounding.md). Tests:
+`retired_elders_cannot_date_a_re_founding_after_their_term`, `the_founders_term_cannot_be_re_founded`.
+
+**One liar could break promise 5 with false doubts**, in a network without spares. A node looked into six doubts in 20 s, oldest first, and
+believed the last teller about which chunk to ask for. Nobody stood in for the liar within 180 s. Now the tellers take turns, and it took
+9 to 17 s in 12 seeds. Test: `s32_a_liar_cannot_drown_the_doubts_about_itself_in_false_ones`.
+
+**A holder had too few wardens for minutes, or none**, in 11 of 30 seeds of a test that ran only one. If it heard the others' offers before
+it made its own, it made none, and they never knew that it had the chunk. Test: `s32_every_holder_is_challenged_every_minute_by_several`.
+
+**`audit` called a history sound of which it had replayed nothing.** A gap on the absorbing side left every later entry unjudged, for good,
+and rivals of unjudged entries were ignored. Now only an absorbed side may have gaps. Test: `a_rival_is_a_fork_whichever_entry_is_withheld`.
+
+**A handover left with the elder that alone had it** (sweep seeds 1009300207, 1009300338 and 1009300468, at a136e77). We had blamed such losses
+on merges, but all five seeds that we read had lost a handover. Successors caught up by the proof, which has only the header, and the leaver took their marks for
+the entry. Now a ping's answer says whether entries are still being fetched, and the leaver stays up to 15 s and is asked. Test:
+`a_handover_outlives_the_leaver_that_alone_had_it`.
+
+**A member that had moved while all its contacts did stayed lost** (sweep seed 1007100123). Only a fresh ticket can help, and the sweep gave
+none to a node that was still a member. Now it does if no running node can reach it either. Test: `a_member_that_has_moved_while`.
 
 ## Losing touch
 
@@ -204,7 +231,7 @@ farewell from one entry to the next, where each entry that the leaver decides mu
 after a handover that only they had. Now it is kept only for a seal. Test:
 `elders_that_were_let_go_before_their_handover_still_wait_for_their_successors`.
 
-**One lost entry failed `audit` for ever.** A missing entry of a section that has merged since is now a *gap*: the audit replays
+**One lost entry failed `audit` for ever.** A missing entry of a side that has been absorbed is now a *gap*: the audit replays
 all that does not follow from it, and says `INCOMPLETE`. Any other missing entry still fails it. Test:
 `a_gap_in_an_absorbed_side_leaves_the_rest_to_be_replayed`, in the audit's own tests.
 

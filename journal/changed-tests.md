@@ -58,3 +58,29 @@ Another reviewer, who wrote no code, checked the five repairs at the top and eve
 | 9ce003a, c627f6a | The sweep's calm also demands that no honest elder is voting, and nobody is still leaving (seeds 1000011138, 1500087). | The old sweep demanded writes of a network that was still changing. Service is now demanded later, but votes and leaves must end within the old deadline, and repair is still timed from the last fault. |
 | 5da3c3e, 3c7861d | A vote for nothing, and a prevote for the empty entry, do not count as voting (seeds 1200833, 2007505). | They narrow the rule of 9ce003a, which contradicted `one_liar_starts_no_height`. All that was demanded before that rule still is. The lone elder's repeats are an open bug that the sweep no longer shows. |
 | 524835f | The judge follows a handover in which some successors have not said "ready". | A change of type only. The judge never checked those signatures, so only the protocol's own tests hold that rule. |
+
+## The third review
+
+A reviewer who wrote none of the code read every change to a test or a judge from 65ad896 to 5822145.
+
+| commit | change | verdict |
+|---|---|---|
+| ddab132 | `audit` passes with a gap from before a merge. | **Loosened.** Without the first split's entry it replayed no entry at all and said "sound", and a rival beside a gap went unseen. 3a41742 allows a gap only on a side that a replayed entry absorbs, and finds rivals there. Such a gap can hide only an invalid entry that a quorum certified, on a side that has ended. It is printed, and shows no broken promise, so it exits with 0. |
+| 7d0b679 | The last members of a side no longer go before the merge. | The old test demanded that one copy be left. The new one is stricter: four copies throughout, in four shapes. |
+| 7d0b679 | A split need no longer give up on all old holders within 600 s. | The old test demanded what gave a wrong "not found". But it was also the only bound on how long seniors can hold a split up, and they then could for good. 559c37c adds two tests of that. |
+| 7d0b679, e388514 | The churn test tried more seeds, and then did not. | Rightly withdrawn. |
+| 3fa1517 | The churn test drives `sim scale`. | Harsher, but its lost zone can take a quorum by chance, and it then demands calm. Its ranged reads are gone; the sweep has those. |
+| a22ed18 | A fixture grows until it has 16 sections. | It failed in its own setup. The demands are the same. |
+| 4a9fdc4, d057462, 153458e | Tests that could not fail now can, or gain a case. | Stricter. |
+| 1fd7d65 | The simulator's history accepts a re-founding. | Only the very entry that a scenario has ordered, and the abandoned branch is still judged. Any other is a fork, also for the checker. |
+| d3c3ad9, 68189e2 | The judge is indexed for many machines, and checks more evidence. | The same demands, and more. A fork is named once, and a read of several chunks is excused only if one was lost within promise 1. |
+| f497729, e85c67e | Faults on the wire also drop TCP, and lanes are counted. | Stricter. |
+| 3bdb362, b1868c7, da1a813, dd42b63 | A folder's link, a format's number, the sample's chunks, a page's markup. | They follow deliberate changes, and are no fault tests. |
+
+That reviewer changed these, so another must check them.
+
+| commit | change |
+|---|---|
+| d46bc0c | The churn test stages a split that overlaps a handover, and demands one of every seed. It skips a kill that would leave more than f of a section's seats dead: seed 0 had lost 5 of 13, and no promise gives calm after that. |
+| 95a39b2 | The sweep gives a fresh ticket to a member too, if it reaches no other member and no running node reaches it (seed 1007100123). |
+| 3a41742, 6c3ea61 | Fewer entries may be gaps, and the test of wardens runs six seeds. Both only add demands. |

@@ -103,18 +103,42 @@ chunk's holders are cut off. Tests: `a_chunk_whose_keepers_stay_away` and `a_mis
 The split needed no clock after all, only a count. A chunk has four receipts, so passing over three old holders is always safe, and
 passing over four never is. The eight minutes remain as slack. Test: `s25_a_split_never_gives_up_on_all_the_old_holders`.
 
+## Two races, and novices
+
+We had listed two races here, by reasoning. A reviewer built both, and each gave "not found" for a saved chunk.
+
+- Newcomers that are promoted just after a write push its receipts out of the five holders. When those four then fail, the state
+  sees too few vacancies. One newcomer is enough. With seven, the four could even fail in turn, as "mended" never asked the newcomers.
+- A holder's return ended a blind spot at its promotion. If it failed again before anyone had heard it, that was one vacancy.
+
+In both, the state took an adult's promotion for proof that it has the chunks. Only the last of these was built.
+
+| option | |
+|---|---|
+| A quorum finds each new adult complete. | Thirteen calls for each join, and a new elder would ask its whole section. |
+| The adult says so, in an entry of its own. | Half as many entries again for each join. |
+| **It says so, and that travels in the next batch.** | Chosen: it is a *novice* until it *vouches*. Its own word is enough, as one that lies is a failed holder anyway. |
+
+A novice counts as a vacancy does when blind spots are drawn, and a vacancy waits for the novices that may have displaced it. One
+that has returned vouches only once four holders have all that it brought, and only that ends its absence. At first a vouch went to
+every elder. After a restart on little CPU that took a node to 34 peers, where the test allows 30, so one elder passes it on.
+
+The price: a blind spot now waits for all who were absent when it was drawn, and not only for its own holders, as one of those may
+have been away when the chunk was written. Tests: the three `a_chunk_is_not_denied_if` scenarios.
+
+**Counting seniors let liars stop a split for good.** Four could, as we knew. So could one, by keeping three vacancies open. Now
+nobody is passed over: a senior that is not done after the eight minutes is demoted, and the rule for vacancies does the rest.
+Tests: the three that end in `stop_a_split_for_good`.
+
 ## Limits
 
 - While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
   deny nothing. Readers get "unavailable".
-- Four of the oldest adults can stop a split for good, by lying. So can a half that has no room for its strays, until it has.
 - One of the oldest adults can delay a split by those eight minutes, by lying, and again whenever more than f elders are
-  new. Meanwhile each entry waits a second for the split.
-- A blind spot lasts until its holders return with their keys, and are still keepers there. Otherwise missing chunks in it stay
-  "unavailable" for good, and its few hundred bytes stay in the state.
+  new. Meanwhile each entry waits a second for the split. Two liars among a stray's new holders can get honest seniors demoted for a minute.
+- A blind spot lasts until all but three of the absent return with their keys. Otherwise missing chunks in it stay
+  "unavailable" for good, and its bytes stay in the state. A liar that keeps vacancies open makes more of them.
 - Only failures that the history shows are counted. Three removed holders and a fourth that lied or lost its files can still
   end in "not found". Promise 1 allows that loss.
-- By reasoning, with no test: two newcomers that are promoted just after a write can push two of its four receipts out of the
-  holders. If all four are then removed before anyone has asked them, the state sees too few, and the chunk is denied. So it is
-  if a holder's return ends a blind spot and it fails again before anyone has heard it.
-
+- By reasoning, with no test: a leaver may hand a chunk to adults that are not its holders, if the holders are full or cut off.
+  Should all of those fail, or every keeper be full and restart, before a holder has it, the state sees nothing and the chunk is denied.
