@@ -149,12 +149,24 @@ failed, and two more in batches that were cut short. None forked or gave a wrong
 |---|---|---|
 | a handover waited for one who is never ready | 1000143, 2002561, 3003301, 3006345 | fixed |
 | the sweep's test for calm | 1200833, 1500087, 2007505, 2012574, 1001215531 | fixed |
-| promise 5: a side left without handing a chunk over | 1310232, 1472609 | **open** |
-| promise 5: a lying holder was found too late | 1001111439 | **open** |
+| promise 5: a side left without handing a chunk over | 1310232, 1472609 | fixed since |
+| promise 5: a lying holder was found too late | 1001111439 | fixed since |
 | a stalled merge: the sides had lost each other | 1001373830 | fixed |
 | a calm network took no write: two refusers, and no room to demote | 5000383 | fixed |
 
-The open seeds are not yet in `seeds_that_once_failed`; each belongs there with its fix.
+**During the second review**, with `sim sweep --seed S --seeds N`:
+
+| commit | S | N | failed | entries on no running node |
+|---|---|---|---|---|
+| 559c37c | 1009200000 | 1,500 | 0 | 2 |
+| 559c37c | 9200000 | 500 | 0 | 0 |
+| a136e77 | 1009300000 | 3,000 | 0 | 11 |
+| a136e77 | 9300000 | 500 | 0 | 2 |
+| 5822145 | 1009500000 | 2,000 | 0 | 2 |
+| 5822145 | 5000 | 900 | 0 | 0 |
+
+From 95a39b2 on, a parting elder waits for successors that are fetching. The last two lost entries were not traced. The sweep found none of
+that review's wrong answers, nor could it: it excuses "not found" once every copy has been away, and its liars tell no doubts.
 
 **An earlier sweep**, at about 07e264e: `sim sweep --seeds 400` broke no promise in 13 simulated hours, with 809 splits, 231
 merges, 7,780 handovers, 62 bans and 1,145 entries that needed a second round. Only 7 demotions and 9 members ranked last
