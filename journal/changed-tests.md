@@ -61,7 +61,7 @@ Another reviewer, who wrote no code, checked the five repairs at the top and eve
 
 ## The third review
 
-A reviewer who wrote none of the code read every change to a test or a judge from 65ad896 to 5822145.
+A reviewer who wrote none of the code read these changes to tests and judges, from 65ad896 to a09b958.
 
 | commit | change | verdict |
 |---|---|---|
@@ -71,7 +71,7 @@ A reviewer who wrote none of the code read every change to a test or a judge fro
 | 7d0b679, e388514 | The churn test tried more seeds, and then did not. | Rightly withdrawn. |
 | 3fa1517 | The churn test drives `sim scale`. | Harsher, but its lost zone can take a quorum by chance, and it then demands calm. Its ranged reads are gone; the sweep has those. |
 | a22ed18 | A fixture grows until it has 16 sections. | It failed in its own setup. The demands are the same. |
-| 4a9fdc4, d057462, 153458e | Tests that could not fail now can, or gain a case. | Stricter. |
+| 4a9fdc4, d057462, 153458e, a09b958 | Tests that could not fail now can, or gain a case. | Stricter. |
 | 1fd7d65 | The simulator's history accepts a re-founding. | Only the very entry that a scenario has ordered, and the abandoned branch is still judged. Any other is a fork, also for the checker. |
 | d3c3ad9, 68189e2 | The judge is indexed for many machines, and checks more evidence. | The same demands, and more. A fork is named once, and a read of several chunks is excused only if one was lost within promise 1. |
 | f497729, e85c67e | Faults on the wire also drop TCP, and lanes are counted. | Stricter. |
