@@ -12,13 +12,17 @@ pub const CHUNK_KIB: usize = 256;
 /// The length of a page.
 pub const PAGE_BYTES: usize = 16 << 10;
 
+/// The seeds from here on make chunks of [`CHUNK_KIB`], so that a few in a row are a file.
+pub const FIRST_FULL: u64 = u64::MAX << 40;
+
 /// The chunk of `seed`. It starts with its own length, so that [`is_in`] needs only the file.
 pub fn bytes(seed: u64) -> Bytes {
     let page = u32::try_from(seed >> u16::BITS).ok();
     let mut rng = fastrand::Rng::with_seed(page.map_or(seed, u64::from));
     // One in 16 may span several of the ranges that verify alone.
     let longest = if rng.u8(..16) == 0 { CHUNK_KIB << 10 } else { 8 << 10 };
-    let mut bytes = vec![0; page.map_or_else(|| rng.usize(64..=longest), |_| PAGE_BYTES)];
+    let lengths = if seed < FIRST_FULL { 64..=longest } else { CHUNK_KIB << 10..=CHUNK_KIB << 10 };
+    let mut bytes = vec![0; page.map_or_else(|| rng.usize(lengths), |_| PAGE_BYTES)];
     rng.fill(&mut bytes);
     let length = bytes.len() as u32;
     bytes[..4].copy_from_slice(&length.to_le_bytes());

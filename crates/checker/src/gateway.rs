@@ -1,4 +1,4 @@
-//! A gateway process without a cache, and its answers as they come.
+//! A gateway process, and its answers as they come.
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -36,7 +36,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// It keeps its map in the folder `map` in `out`.
+    /// It has no cache, and keeps its map in the folder `map` in `out`.
     pub fn start(
         binary: &Path,
         out: &Path,
@@ -44,14 +44,25 @@ impl Gateway {
         ticket: &Ticket,
         grant: &Grant,
     ) -> Result<Self> {
+        Self::with_cache(binary, out, map, ticket, grant, 0)
+    }
+
+    pub fn with_cache(
+        binary: &Path,
+        out: &Path,
+        map: &str,
+        ticket: &Ticket,
+        grant: &Grant,
+        cache_mib: u32,
+    ) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         rustix::net::listen(&listener, i32::MAX)?;
         let url = format!("http://{}", listener.local_addr()?);
         fs::create_dir_all(out.join("logs"))?;
         let log = File::options().create(true).append(true).open(out.join("logs/gateway.log"))?;
         let mut command = Command::new(binary);
-        command.args(["gateway", "--cache-mib", "0", "--listen-on-stdin", "--token", TOKEN]);
-        command.stdin(OwnedFd::from(listener));
+        command.args(["gateway", "--listen-on-stdin", "--token", TOKEN]);
+        command.args(["--cache-mib", &cache_mib.to_string()]).stdin(OwnedFd::from(listener));
         command.args(["--ticket", &ticket.to_string(), "--grant", &grant.to_string()]);
         command.arg("--map-dir").arg(out.join(map)).stdout(log.try_clone()?).stderr(log);
         let client = Client::builder(TokioExecutor::new()).build_http();

@@ -7,6 +7,7 @@
 mod content;
 mod disks;
 mod faults;
+mod files;
 mod fleet;
 mod gateway;
 pub mod judge;

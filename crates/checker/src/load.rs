@@ -18,6 +18,7 @@ use sectionstore_protocol::chunk::Chunk;
 use tokio::sync::Semaphore;
 use tokio::time::{interval, sleep};
 
+use crate::content::{CHUNK_KIB, FIRST_FULL};
 use crate::gateway::Gateway;
 use crate::observer::Observer;
 use crate::record::{Acknowledgment, Answer, Event, Proof, Read, Recorder, Span, Written, now};
@@ -180,10 +181,17 @@ impl Load {
             self.write(client, seed, seed != new, false).await;
             return;
         }
-        let length = content::bytes(seed).len() as u32;
-        let start = rng.u32(..length);
-        let range = (rng.u8(..4) == 0).then(|| start..rng.u32(start + 1..=length));
+        let range = some_range(&mut rng, content::bytes(seed).len());
         self.read(client, seed, range, false).await;
+    }
+
+    /// Saves a full chunk through a busy client, or reads the one of the seed `saved`.
+    pub async fn operate_on_full(&self, rng: &mut fastrand::Rng, saved: Option<u64>) {
+        let client = rng.choice(&self.clients[..CLIENTS / 2]);
+        match saved {
+            Some(seed) => self.read(client, seed, some_range(rng, CHUNK_KIB << 10), false).await,
+            None => self.write(client, rng.u64(FIRST_FULL..), false, false).await,
+        };
     }
 
     /// Says whether the chunk was saved.
@@ -236,6 +244,12 @@ impl Load {
         }));
         answered
     }
+}
+
+/// A part of `length` bytes, one time in four.
+pub fn some_range(rng: &mut fastrand::Rng, length: usize) -> Option<Range<u32>> {
+    let start = rng.u32(..length as u32);
+    (rng.u8(..4) == 0).then(|| start..rng.u32(start + 1..=length as u32))
 }
 
 /// Saves the chunk of `seed` through the library.

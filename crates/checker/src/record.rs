@@ -74,6 +74,8 @@ pub enum Event {
     /// A phase of a fleet's plan.
     Phase(String, Span),
     Usage(Usage),
+    /// A node that asked to leave has ended by itself, and its disk is gone with it.
+    Departed(Address),
 }
 
 /// What some processes of one machine have used.

@@ -20,6 +20,7 @@ use tokio::runtime::{Handle, Runtime};
 
 use crate::faults::Faults;
 use crate::faults::wire::{self, Ports, Wire};
+use crate::files::{CACHE_MIB, Files};
 use crate::fleet::{Fleet, Site, free_port};
 use crate::gateway::Gateway;
 use crate::judge::{self, REPAIR_MS};
@@ -69,6 +70,12 @@ pub struct Options {
     /// Operations each second. Three in ten are writes
     #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Further operations each second, on files of several full chunks
+    #[arg(long, default_value_t = 0)]
+    pub file_rate: u32,
+    /// A node that has finished leaving takes its disk with it, and a new one joins
+    #[arg(long)]
+    pub leavers_stay_away: bool,
     /// The kinds of fault [default: all that can be done]
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Kind>,
@@ -108,6 +115,7 @@ struct Run<'a> {
     rng: fastrand::Rng,
     faults: Faults,
     load: Arc<Load>,
+    files: Option<Arc<Files>>,
     observer: Observer,
     recorder: Recorder,
 }
@@ -168,8 +176,13 @@ impl<'a> Run<'a> {
         let mut rng = fastrand::Rng::with_seed(options.seed);
         let load = Load::new(clients, gateway, kit.grant.clone(), recorder.clone(), rng.u64(..));
         let (wire, seed) = (Wire::new(spared, script), rng.u64(..));
-        let faults = Faults::new(fleet, wire, ports, observer.clone(), recorder.clone(), seed);
-        Ok(Self { options, kinds, deck: Vec::new(), rng, faults, load, observer, recorder })
+        let mut faults = Faults::new(fleet, wire, ports, observer.clone(), recorder.clone(), seed);
+        faults.leavers_stay_away = options.leavers_stay_away;
+        let Options { binary, out, .. } = options;
+        let caching = (options.file_rate > 0)
+            .then(|| Gateway::with_cache(binary, out, "files-map", &ticket, &kit.grant, CACHE_MIB));
+        let files = caching.transpose()?.map(|it| Files::new(it, load.clone(), recorder.clone()));
+        Ok(Self { options, kinds, deck: Vec::new(), rng, faults, load, files, observer, recorder })
     }
 
     fn rounds(mut self) -> Result<()> {
@@ -181,6 +194,10 @@ impl<'a> Run<'a> {
         for round in 1..=options.rounds {
             let is_last = round == options.rounds;
             self.load.start(options.rate, self.observer.clone());
+            let filing = self.files.clone().map(|files| {
+                let until = now() + options.storm * 1000;
+                runtime.spawn(files.run(options.file_rate, until, self.rng.fork()))
+            });
             self.storm()?;
             self.load.stop();
             let lasts = round % 3 == 0 && !is_last;
@@ -192,7 +209,9 @@ impl<'a> Run<'a> {
             let calm = self.calm(round)?;
             eprintln!("round {round}: the census was {} s after the last fault", calm / 1000);
             runtime.block_on(self.load.drain());
+            filing.map(|filing| runtime.block_on(filing)).transpose()?;
             runtime.block_on(self.load.sweep(is_last));
+            self.files.iter().for_each(|files| runtime.block_on(files.sweep()));
             if !lasts {
                 runtime.block_on(self.load.probe());
             }

@@ -44,6 +44,8 @@ impl Kind {
 
 pub struct Faults {
     pub fleet: Fleet,
+    /// Whether a node that has finished leaving is replaced, instead of coming back.
+    pub leavers_stay_away: bool,
     wire: Wire,
     /// The ports of each client that can be caught on the wrong side.
     clients: Vec<Ports>,
@@ -74,7 +76,17 @@ impl Faults {
         seed: u64,
     ) -> Self {
         let (rng, active, spent) = (fastrand::Rng::with_seed(seed), Vec::new(), BTreeMap::new());
-        Self { fleet, wire, clients, observer, recorder, rng, active, spent }
+        Self {
+            fleet,
+            leavers_stay_away: false,
+            wire,
+            clients,
+            observer,
+            recorder,
+            rng,
+            active,
+            spent,
+        }
     }
 
     /// Turns `count` nodes into liars of `kinds` in turn, elders first. They are all of one zone, so
@@ -241,16 +253,22 @@ impl Faults {
                 disk::wipe(node)?;
                 self.fleet.start(index)
             }
-            Kind::Replace => {
-                disk::wipe(node)?;
-                let unused = victims::unused(&self.fleet).next();
-                self.fleet.add(unused.context("the invites have run out")?)
+            Kind::Replace => self.replace(index),
+            Kind::Leave if self.leavers_stay_away && node.process.is_none() => {
+                self.recorder.add(Event::Departed(node.address));
+                self.replace(index)
             }
             Kind::Kill | Kind::Leave | Kind::Zone | Kind::Blackout | Kind::LostQuorum => {
                 self.fleet.start(index)
             }
             _ => Ok(()),
         }
+    }
+
+    fn replace(&mut self, index: usize) -> Result<()> {
+        disk::wipe(self.fleet.node(index))?;
+        let unused = victims::unused(&self.fleet).next();
+        self.fleet.add(unused.context("the invites have run out")?)
     }
 
     fn record(

@@ -53,6 +53,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
 fn figure(event: &Event) -> Option<String> {
     Some(match event {
         Event::Fault(fault) => format!("faults: {:?}", fault.kind),
+        Event::Departed(_) => "leavers that took their disks with them".into(),
         Event::Lied(_) => "liars: reports of lies".into(),
         Event::Write(write) => match &write.outcome {
             Ok(Acknowledgment::Proof(_)) => "writes: saved with a proof".into(),
