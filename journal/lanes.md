@@ -72,6 +72,9 @@ expect the third row.
 With a hot cache (`lab loopback hot --seconds 3`) the gateway served 11,037, 9,535 and 10,346 MB/s, which was 0.97, 0.88 and
 0.93 of nginx in the same runs. We tuned nothing for that. The generator takes half of the processor time in both.
 
+With two nodes frozen (`lab loopback frozen --records 200` at `28a97b4`, on a busy machine), none of 1,206 reads failed. p99 was
+14, 15 and 17 ms, and the slowest took 39: a late read is asked of another copy after 30.
+
 ## What a gateway of home links can do
 
 Those reads are striped, and go over QUIC. Forcing both on loopback, in the same runs:

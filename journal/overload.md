@@ -31,6 +31,8 @@ that used to wait a second are now refused. In this script they all come from on
 
 Queued reads also took all the memory, so that cached records could be refused. Now a tenth of a second's wait is overload
 once three quarters are taken (28a97b4). Test: `reads_that_queue_for_the_network_leave_memory_for_what_is_cached`.
+In two runs on a busy machine (`CPUS` of two cores, `RECORDS=600 RATE=2000`), three quarters of the flood were refused, all
+within 16 ms, and none of the 411 reads of favourites beside it. The change itself was not timed against the version before.
 
 ## Not built
 
