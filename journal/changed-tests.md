@@ -84,3 +84,17 @@ That reviewer changed these, so another must check them.
 | d46bc0c | The churn test stages a split that overlaps a handover, and demands one of every seed. It skips a kill that would leave more than f of a section's seats dead: seed 0 had lost 5 of 13, and no promise gives calm after that. |
 | 95a39b2 | The sweep gives a fresh ticket to a member too, if it reaches no other member and no running node reaches it (seed 1007100123). |
 | 3a41742, 6c3ea61 | Fewer entries may be gaps, and the test of wardens runs six seeds. Both only add demands. |
+
+## The fourth review
+
+Another reviewer, who wrote none of the code, checked those, and what came after them.
+
+| commit | change | verdict |
+|---|---|---|
+| d46bc0c | The churn test stages its overlap, and skips a kill beyond f. | The overlap is stricter: every seed must have one. The old test was wrong to demand calm of a section that had lost its quorum for good. The new rule spares only the elder that would be one too many. At e29569b it spared none in the three seeds, and they also passed with it turned off. The failure of seed 0 was on an earlier tree, and was not replayed. |
+| 95a39b2 | The sweep gives a fresh ticket to a member that is cut off in both directions. | The old sweep demanded what the documents exclude: such a node has outlived its contacts. One that any running node can reach still gets no help, and no deadline moves. The seed passes because the test changed, so the limit remains. |
+| 3a41742, 6c3ea61 | Fewer entries may be gaps, and six seeds for one. | Stricter, and the old seed is still among them. Against the test before ddab132, two of nine missing entries still give `INCOMPLETE` and not a failure. The documents say so. |
+| 559c37c | The test of blind spots draws novices too, and the judge passes over a vouch. | Without novices the demand is the old one. A vouch changes no member. |
+| 1fd7d65 | The simulator's history accepts an ordered re-founding. | Agreed with the third review. No sweep orders one, and a test shows that an unordered one is a fork. |
+| 33bab8a, 2d4ebbe | Three more kinds of stranger in the flood. | They only add. The limits and the timing are the same. |
+| a09b958 | The test of stuck fetches reads a file of one chunk. | The old one could not fail. The demands are the same. |
