@@ -37,6 +37,8 @@ const PAGES_PER_PROOF: usize = 32;
 const NODES_PER_PROBE: usize = 3;
 /// A census must be over in time, beside hundreds of busy nodes.
 const CENSUS_THREADS: usize = 32;
+/// A dead elder is replaced within a few of these.
+const KILL_AGAIN_MS: Millis = 3000;
 
 struct Host<'a> {
     share: &'a Share<'a>,
@@ -186,7 +188,10 @@ impl Host<'_> {
             self.work.push(Handle::current().spawn_blocking(|| Ok(fs::remove_dir_all(disk)?)));
             return Ok(());
         }
-        eprintln!("a kill is left out, as no node may die");
+        eprintln!("a kill is put off, as no node may die");
+        let later = now() + KILL_AGAIN_MS;
+        let place = self.steps.partition_point(|(time, _)| *time <= later);
+        self.steps.insert(place, (later, Step::Kill(zone)));
         Ok(())
     }
 
