@@ -1,5 +1,8 @@
-//! **The rule for leaving:** a node asks to be let go only once four adults that stay have each
-//! proved every chunk that it holds. There is no time limit: its owner can always just stop it.
+//! **The rule for leaving:** a node asks to be let go only once, for every chunk that it holds, four
+//! of the *next holders* have proved it. Those are the five closest adults that stay, not counting
+//! any that have been caught lying. A stand-in's copy will not do: nobody need ask it before denying
+//! the chunk, and the state would not notice its loss. There is no time limit: its owner can always
+//! just stop it. It complains of a full holder that keeps it waiting, as after a write.
 //!
 //! It says that it is leaving, so that its neighbours stand in for it, and from then on gives no
 //! member a proof. So of two that leave, the later cannot count on the earlier, and nobody deletes
@@ -15,14 +18,14 @@ use std::time::Duration;
 
 use super::catalog::{Catalog, Known};
 use super::messages::{Request, Response, said};
-use super::neighbours::{Neighbour, Neighbours};
+use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
 use super::shelf::{Shelf, Work};
 use super::sweep::Sweeper;
 use super::watch::sample;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
-use crate::wire;
+use crate::wire::{self, Refusal};
 use crate::{Address, Peer, Prefix, Time};
 
 /// How often it asks its neighbours how far they have got.
@@ -38,8 +41,10 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 struct Case {
     len: u32,
-    /// Those who have not been asked yet, the closest last.
+    /// Those who have not been asked yet, the first to ask last.
     heirs: Vec<Peer>,
+    /// How many more of them are next holders. One that turns out to be leaving makes way.
+    seats: usize,
     /// Proofs that are still needed, and how many of those have been asked for.
     lacking: usize,
     asked: usize,
@@ -138,6 +143,7 @@ impl Bequest {
     /// Asks for the proofs that are lacking, and keeps the case for as long as one is awaited.
     fn pursue(&mut self, cx: &mut Context, chunk: Address, mut case: Case, nonces: &mut Nonces) {
         while case.asked < case.lacking
+            && case.seats > 0
             && let Some(heir) = case.heirs.pop()
         {
             let range = sample(nonces, case.len);
@@ -145,6 +151,7 @@ impl Bequest {
             let call = cx.out.call(heir, cx.section.mark(), prove.into(), TIMEOUT);
             self.calls.insert(call, (chunk, range));
             case.asked += 1;
+            case.seats -= 1;
         }
         if case.lacking == 0 {
             self.owed.remove(&chunk);
@@ -152,6 +159,20 @@ impl Bequest {
         } else if case.asked > 0 {
             self.cases.insert(chunk, case);
         }
+    }
+
+    /// A chunk that is owed, and for which `adult` is a holder that has no room.
+    pub fn held_up_by(
+        &self,
+        cx: &Context,
+        (catalog, neighbours): (&Catalog, &Neighbours),
+        adult: Address,
+    ) -> Option<Address> {
+        let flag = neighbours.get(&adult).filter(|n| n.is_sound() && n.full)?.flag;
+        let duty = neighbours.duty_of(cx, adult);
+        let lacks = |chunk| catalog.get(chunk).is_some_and(|known| known.claims & flag == 0);
+        let surveyed = self.owed.iter().filter(|chunk| neighbours.share().covers(chunk));
+        surveyed.filter(|c| lacks(c)).find(|c| duty.rank(c).is_some_and(acts_as_holder)).copied()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -167,8 +188,12 @@ impl Bequest {
         let Some((chunk, range)) = self.calls.remove(&id) else { return };
         let mut case = self.cases.remove(&chunk).expect("a case lasts as long as its calls");
         case.asked -= 1;
-        if let Ok(wire::Response::Custody(Response::Proof(slice))) = said(result) {
-            case.lacking -= usize::from(slice.verify(chunk, &range).is_ok());
+        match said(result) {
+            Ok(wire::Response::Custody(Response::Proof(slice))) => {
+                case.lacking -= usize::from(slice.verify(chunk, &range).is_ok());
+            }
+            Ok(wire::Response::Refused(Refusal::NotResponsible)) => case.seats += 1,
+            _ => {}
         }
         self.pursue(cx, chunk, case, nonces);
     }
@@ -190,11 +215,15 @@ impl Case {
         };
         // Within the share, the surveys have shown who is worth asking.
         let surveyed = neighbours.share().covers(chunk);
-        let may_have = |n: &Neighbour| n.is_sound() && (!surveyed || known.claims & n.flag != 0);
-        let is_heir = |adult: &Address| neighbours.get(adult).map_or(!surveyed, may_have);
+        let claims = |n: &Neighbour| n.answers() && (!surveyed || known.claims & n.flag != 0);
+        let may_have = |p: &Peer| neighbours.with_key(&p.key).map_or(!surveyed, |(_, n)| claims(n));
+        let is_heir = |adult: &_| neighbours.get(adult).is_none_or(|n| !n.leaving && !n.failing);
         let (_, mut heirs) = sweeper.closest(cx, chunk, usize::MAX, is_heir)?;
         heirs.truncate(MOST_ASKED);
+        let seats = HOLDERS.min(heirs.len());
+        heirs[..seats].sort_by_key(|heir| !may_have(heir));
+        heirs[..seats].get(lacking - 1).filter(|heir| may_have(heir))?;
         heirs.reverse();
-        (heirs.len() >= lacking).then_some(Self { len: known.len, heirs, lacking, asked: 0 })
+        Some(Self { len: known.len, heirs, seats: HOLDERS, lacking, asked: 0 })
     }
 }

@@ -8,7 +8,7 @@
 //!   full and lacks the chunk. An extra copy is always safe, so this needs no agreement or quorum.
 //! - **Deleting.** Only an unwanted copy, and only once the five holders have proved theirs. They
 //!   are all closer, and XOR order has no cycles, so nodes cannot delete on each other's word.
-//! - **Leaving.** Only once four adults that stay have proved each chunk.
+//! - **Leaving.** Only once four of each chunk's next holders have proved it.
 //! - **Repair is level-triggered.** A node compares what it wants with what its neighbours have,
 //!   and pulls the difference. Events only make it look sooner.
 //!

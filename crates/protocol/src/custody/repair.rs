@@ -325,6 +325,10 @@ impl Repair {
                 self.ask_around(cx.now, Some(callee));
             }
             self.stir(cx.now);
+            let bequest =
+                self.bequest.as_ref().filter(|_| matches!(progress, Progress::Ended { .. }))?;
+            let chunk = bequest.held_up_by(cx, (&shelf.catalog, &self.neighbours), callee)?;
+            return Some(Report::Refuses { holder: callee, chunk });
         } else {
             self.challenges.handle_reply(cx, &mut shelf.catalog, neighbours, nonces, (id, result));
         }

@@ -1,8 +1,9 @@
 //! A node that leaves by its own wish takes no needed copy with it.
 
+use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::Notice;
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::wire::{Notice, Request};
+use sectionstore_protocol::{Address, Prefix, custody};
 use sectionstore_sim::liar::Pretender;
 use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
 
@@ -84,4 +85,63 @@ fn leavers_that_are_cut_off_and_removed_come_back_to_hand_over() {
     await_removal(&mut world, &leavers);
     world.heal();
     await_leaves(&mut world, leavers, &chunks);
+}
+
+/// The adults closest to `chunk`, the closest first.
+fn nearest(world: &World, chunk: &Address, count: usize) -> Vec<HostId> {
+    root(world).closest(chunk, count).iter().map(|(adult, _)| world.node_at(adult)).collect()
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_its_keepers_leave_while_the_next_are_full() {
+    for stand_ins_fail in [true, false] {
+        let mut world = one_section(43, 13, 60);
+        let (chunk, client) = (world.stock(1, 1024)[0], world.add_client());
+        let mut leavers = nearest(&world, &chunk, 21);
+        let full = leavers.split_off(7);
+        full.iter().for_each(|node| world.fill_disk(*node, Some(0)));
+        leavers.iter().for_each(|node| world.leave(*node));
+        world.run_for(secs(120));
+        let left = leavers.extract_if(.., |node| world.standing(*node) == Some(Standing::Left));
+        left.collect::<Vec<_>>().into_iter().for_each(|node| world.kill(node));
+
+        let mut stand_ins = world.keepers(&chunk);
+        stand_ins.retain(|node| !leavers.contains(node));
+        assert!(stand_ins.len() >= 4);
+        for node in stand_ins.into_iter().filter(|_| stand_ins_fail) {
+            world.kill(node);
+            await_removal(&mut world, &[node]);
+        }
+        full.iter().for_each(|node| world.restart(*node));
+        for _ in 0..10 {
+            world.run_for(secs(1));
+            assert_ne!(world.read(client, chunk), Err(ReadError::NotFound));
+        }
+
+        full.iter().for_each(|node| world.fill_disk(*node, None));
+        await_leaves(&mut world, leavers, &[chunk]);
+        world.run_for(secs(10));
+        assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
+    }
+}
+
+#[test]
+fn two_holders_that_are_full_or_lie_do_not_keep_a_leaver_for_good() {
+    for lie in [false, true] {
+        let mut world = one_section(44, 7, 30);
+        let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+        let (address, near) = (chunk.0, nearest(&world, &chunk.0, 6));
+        for &node in &near[4..] {
+            if lie { world.corrupt(node, Pretender) } else { world.fill_disk(node, Some(0)) }
+        }
+        // The write itself must not get them demoted.
+        let complaints = world.drop_messages(|e| {
+            matches!(e.message.request(), Some(Request::Custody(custody::Request::Complain { .. })))
+        });
+        world.write(client, chunk).unwrap();
+        world.run_for(secs(60));
+        world.unfilter(complaints);
+        world.leave(near[0]);
+        await_leaves(&mut world, vec![near[0]], &[address]);
+    }
 }
