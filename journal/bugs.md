@@ -118,7 +118,7 @@ entry or roll call, after about ten minutes at most, and holds nothing up. We le
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 **A range that has lost four holders for good never says "not found" again.** And by reasoning, with no test, it can still be wrong
-if a leaver's chunks reach no holder. See "Limits" in [not-found.md](not-found.md).
+if a chunk's holders are all leaving or lying and lack it, and its four heirs fail. Full holders can keep a leaver waiting. See "Limits" in [not-found.md](not-found.md).
 
 **A dead elder holds up the replacement of another.** A handover needs "ready" from those who keep their seats too, so deaths a few
 seconds apart add up. In one run of the churn test a removed elder still sat 7 s later, when the fifth of 13 died and the quorum was lost.
@@ -155,6 +155,9 @@ them. Both had been known by reading, and both were reproduced. See [not-found.m
 
 After these fixes, `sim sweep --seed S --seeds 1000` from 7300000 and from 1007300000 broke no promise at f76034a. Repair took
 over a minute in four of them, and never two.
+
+**A saved chunk was "not found" where its keepers were full**, after the earlier ones had left, or had died in turn. See "Full keepers"
+in [not-found.md](not-found.md).
 
 **A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only
 displace a holder that works. Now it tries one chunk at a time, at pauses that grow to five minutes. Test:

@@ -26,4 +26,5 @@ Three things followed from it.
 **The price.** Four proofs of a kilobyte for each chunk: about two minutes for 17 GB on a home link (estimated, not measured).
 If the others have no room, the node never goes. Its owner can still stop it, which counts as a failure like any other.
 
-The tests are in `scenarios/leaving.rs`. All three failed before.
+The first three tests in `scenarios/leaving.rs` failed before. Later, any four that stay turned out not to be enough: they must be
+the next holders. See "Full keepers" in [not-found.md](not-found.md).

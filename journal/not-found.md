@@ -130,6 +130,30 @@ have been away when the chunk was written. Tests: the three `a_chunk_is_not_deni
 nobody is passed over: a senior that is not done after the eight minutes is demoted, and the rule for vacancies does the rest.
 Tests: the three that end in `stop_a_split_for_good`.
 
+## Full keepers
+
+We had listed this by reasoning: a leaver could go on the proofs of any four adults, also of stand-ins for holders that are full.
+But a stand-in need not be a witness, and its failure is no holder's vacancy. We built it: a chunk's seven keepers leave, the next 14 adults
+are full, and those restart. A read gave "not found", both with the stand-ins dead and with all of them running.
+
+Only the last of these was built.
+
+| option | |
+|---|---|
+| Such a leaver opens a vacancy. | Four of them make a blind spot that waits for nodes that never come back. It also needs a new kind of petition. |
+| **The proofs must come from four of the five next holders.** | Chosen: `custody/bequest.rs`. It changes no message and no state. |
+
+By itself that lets two full holders, or two liars, keep a leaver for good. So it complains of a full holder, as a holder does after a
+write, and passes over those that were caught lying. Without either, `two_holders_that_are_full_or_lie` fails.
+
+**The same happened with no leaver**, when the keepers died in turn, 200 s apart. A holder at its owner's limit said that it lacked
+nothing, as it counted only what it had room for, so each vacancy was found mended. Our first try missed this: it filled the disks behind
+the nodes' backs, and such a node still counts the chunk as owed. Now a full holder says so only if the other four have what it lacks.
+If it never said so, one full node would make a blind spot out of ordinary deaths, which `beside_one_that_is_full` shows.
+
+Tests: the two that end in `while_the_next_are_full`. The one with deaths at first passed without its fix: with the stand-ins running,
+the denial depends on the run. Now they fail too.
+
 ## Limits
 
 - While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
@@ -140,5 +164,8 @@ Tests: the three that end in `stop_a_split_for_good`.
   "unavailable" for good, and its bytes stay in the state. A liar that keeps vacancies open makes more of them.
 - Only failures that the history shows are counted. Three removed holders and a fourth that lied or lost its files can still
   end in "not found". Promise 1 allows that loss.
-- By reasoning, with no test: a leaver may hand a chunk to adults that are not its holders, if the holders are full or cut off.
-  Should all of those fail, or every keeper be full and restart, before a holder has it, the state sees nothing and the chunk is denied.
+- By reasoning, with no test: a leaver passes over other leavers and over adults that were caught lying. If those are a chunk's
+  holders and lack it, and the four that proved it all fail while they are still members, the state sees too few vacancies.
+- A leaver waits while two of a chunk's next holders lack it. It gets full ones demoted only if they are holders already, and
+  two thirds of the section have room. Two that never fetch and do not say that they are full keep it until a write exposes them.
+- Where two of a chunk's holders are full and lack it, vacancies stay open, so deaths far apart in time can add up to a blind spot.

@@ -184,14 +184,28 @@ impl Neighbours {
 
     /// Whether four of its holders have each chunk that is here, by their own word.
     pub fn have_all(&self, cx: &Context, catalog: &Catalog) -> bool {
+        let anchored = self.anchored(cx);
+        catalog.under(cx.section.prefix(), None).all(|(a, known)| !known.held || anchored(a, known))
+    }
+
+    /// The same for each chunk that this node lacks as a holder, and that someone could give it.
+    pub fn make_up_for_it(&self, cx: &Context, catalog: &Catalog) -> bool {
+        let (anchored, sound) = (self.anchored(cx), self.flags(Neighbour::is_sound));
+        let holds = |chunk| self.duty.rank(chunk).is_some_and(acts_as_holder);
+        catalog
+            .missing()
+            .all(|(a, known)| known.claims & sound == 0 || !holds(a) || anchored(a, known))
+    }
+
+    /// Gives a function that says whether four of a chunk's holders have it.
+    fn anchored(&self, cx: &Context) -> impl Fn(&Address, &Known) -> bool {
         let others = self.iter().filter(|(address, _)| cx.section.prefix().covers(address));
         let duties: Vec<_> = others.map(|(a, n)| (n.flag, self.duty_of(cx, *a))).collect();
-        let mut held = catalog.under(cx.section.prefix(), None).filter(|(_, known)| known.held);
-        held.all(|(chunk, known)| {
+        move |chunk, known| {
             let claimants = duties.iter().filter(|(flag, _)| known.claims & flag != 0);
-            let duties = claimants.map(|(_, duty)| duty).chain([&self.duty]);
+            let duties = claimants.map(|(_, duty)| duty).chain(known.held.then_some(&self.duty));
             duties.filter(|duty| duty.rank(chunk).is_some_and(acts_as_holder)).count() >= RECEIPTS
-        })
+        }
     }
 
     /// All that the node may want.

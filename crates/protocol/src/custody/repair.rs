@@ -48,7 +48,8 @@ pub struct Repair {
     pub neighbours: Neighbours,
     pub sweeper: Sweeper,
     pub scrubber: Scrubber,
-    /// The latest generation in which the node has lacked nothing as a holder, or 0.
+    /// The latest generation in which the node has lacked nothing as a holder, or 0. One that is
+    /// full may lack what the other four holders have.
     pub complete: Generation,
     /// The promotion for which the node vouches, for as long as it is a novice.
     pub vouches_since: Option<Generation>,
@@ -182,7 +183,9 @@ impl Repair {
             bequest.plan(&shelf.catalog);
         }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
-        let is_complete = self.shortfall().owed == 0 && self.neighbours.is_informed();
+        let is_complete = self.shortfall().owed == 0
+            && self.neighbours.is_informed()
+            && (!shelf.is_full() || self.neighbours.make_up_for_it(cx, &shelf.catalog));
         if is_complete {
             self.complete = cx.section.generation;
         }

@@ -2,6 +2,7 @@
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
+use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, State};
 use sectionstore_protocol::wire::{Notice, Request, Response};
 use sectionstore_protocol::{Address, Prefix};
@@ -302,4 +303,46 @@ fn a_chunk_is_not_denied_if_a_holder_returns_and_fails_again_before_anyone_has_h
         world.run_for(secs(10));
         assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
     }
+}
+
+/// Has the seven keepers of a saved chunk die in turn, while the next `count` adults have no room.
+fn outlive_keepers(world: &mut World, count: usize) -> (Address, Vec<HostId>) {
+    let chunk = world.stock(1, 1024)[0];
+    let mut keepers = nearest(world, &chunk, 7 + count);
+    let full = keepers.split_off(7);
+    for &node in &full {
+        world.set_limits(node, Limits { capacity: Some(1), ..Limits::default() });
+        world.restart(node);
+    }
+    world.calm_down();
+    for node in keepers {
+        world.kill(node);
+        await_removal(world, &[node]);
+        world.run_for(secs(200));
+    }
+    (chunk, full)
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_the_next_are_full() {
+    let mut world = one_section(43, 13, 60);
+    let client = world.add_client();
+    let (chunk, full) = outlive_keepers(&mut world, 14);
+    for stand_in in world.keepers(&chunk) {
+        world.kill(stand_in);
+        await_removal(&mut world, &[stand_in]);
+    }
+    full.iter().for_each(|node| world.restart(*node));
+    for _ in 0..10 {
+        world.run_for(secs(1));
+        assert_ne!(world.read(client, chunk), Err(ReadError::NotFound));
+    }
+}
+
+#[test]
+fn a_missing_chunk_is_not_found_after_its_keepers_have_died_in_turn_beside_one_that_is_full() {
+    let mut world = one_section(43, 13, 60);
+    let client = world.add_client();
+    let (chunk, _) = outlive_keepers(&mut world, 1);
+    assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
 }

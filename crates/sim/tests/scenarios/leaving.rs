@@ -87,11 +87,6 @@ fn leavers_that_are_cut_off_and_removed_come_back_to_hand_over() {
     await_leaves(&mut world, leavers, &chunks);
 }
 
-/// The adults closest to `chunk`, the closest first.
-fn nearest(world: &World, chunk: &Address, count: usize) -> Vec<HostId> {
-    root(world).closest(chunk, count).iter().map(|(adult, _)| world.node_at(adult)).collect()
-}
-
 #[test]
 fn a_chunk_is_not_denied_if_its_keepers_leave_while_the_next_are_full() {
     for stand_ins_fail in [true, false] {

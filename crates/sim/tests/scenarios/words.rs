@@ -31,6 +31,11 @@ pub fn adults(world: &World) -> Vec<HostId> {
     world.plain_adults(&root(world))
 }
 
+/// The only section's adults closest to `chunk`, the closest first.
+pub fn nearest(world: &World, chunk: &Address, count: usize) -> Vec<HostId> {
+    root(world).closest(chunk, count).iter().map(|(adult, _)| world.node_at(adult)).collect()
+}
+
 /// The prefix with these bits.
 pub fn prefix(bits: &str) -> Prefix {
     let child = |prefix: Prefix, bit| prefix.children().unwrap()[usize::from(bit == '1')];
