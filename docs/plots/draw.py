@@ -69,6 +69,43 @@ def sim_scale():
     return figure
 
 
+def fleet_run(name, title):
+    """A run of `checker fleet`: each line is a phase, or ten seconds without a name."""
+    rows = json_lines(f"{name}.jsonl")
+    steps = [row for row in rows if not row["name"]]
+    minutes = [(step["from_s"] + 5) / 60 for step in steps]
+    figure, (size, reads, cpu) = plt.subplots(3, figsize=(8, 4.6), sharex=True)
+    size.plot(minutes, [step["adults"] for step in steps], color=BLUE)
+    size.set(title=title, ylabel="adults", ylim=0)
+    for part, colour in [("p99", BLUE), ("p50", GREEN)]:
+        reads.plot(minutes, [step[part] for step in steps], color=colour, label=part)
+    missed = [(at, step["p50"]) for at, step in zip(minutes, steps) if step["misses"]]
+    if missed:
+        reads.plot(*zip(*missed), "x", color=RED, label="with misses")
+    reads.set(ylabel="ms for a read", yscale="log")
+    reads.legend(loc="upper left")
+    cpu.plot(minutes, [step["busy"] for step in steps], color=BLUE)
+    cpu.set(xlabel="minutes", ylabel="% of the hosts' CPU", ylim=(0, 135), yticks=[0, 50, 100])
+    for row in rows:
+        kind = row["name"].split("=")[0]
+        if kind in ("fill", "churn", "storm", "loss", "cut", "cold", "stale"):
+            start, end = row["from_s"] / 60, (row["from_s"] + row["seconds"]) / 60
+            cpu.text((start + end) / 2, 104, kind, ha="center", rotation=90 if end - start < 2 else 0, size=7)
+            for axes in (size, reads, cpu):
+                axes.axvspan(start, end, color=GREY, alpha=0.2, ec="white")
+    return figure
+
+
+@plot
+def one_machine():
+    return fleet_run("one-machine", "Small sections on one machine")
+
+
+@plot
+def many_machines():
+    return fleet_run("many-machines", "Default sections in five sites")
+
+
 if __name__ == "__main__":
     for name in sys.argv[1:] or PLOTS:
         PLOTS[name]().savefig(HERE / f"{name}.svg", metadata={"Date": None, "Creator": None})
