@@ -220,7 +220,9 @@ impl Hub {
             (false, _) => ACCEPTED_LINGER,
         };
         let preferred = dialled == (self.key < link.key);
-        let line = Arc::new(Line::new(connection, retired, preferred, relayed_from, &self.lines()));
+        // Nobody asks a client anything, so its lines share no turns. It may have 25,000 to list.
+        let others = if self.config.role == Role::Node { self.lines() } else { Vec::new() };
+        let line = Arc::new(Line::new(connection, retired, preferred, relayed_from, &others));
         if self.config.role == Role::Node && (dialled || self.is_member(&link.key)) {
             line.widen();
         }
