@@ -34,7 +34,9 @@ pub fn measure(events: &[Event]) -> Result<Value> {
     for event in events {
         match event {
             Event::Phase(name, span) => phases.push((name, *span)),
-            Event::Read(read) if !read.rest.is_empty() => records.push((read.span.start, read)),
+            Event::Read(read) if is_of_a_record(&facts, read) => {
+                records.push((read.span.start, read))
+            }
             Event::Write(write) => writes.push((write.span.start, write)),
             Event::Usage(used) => usage.push((used.span.start.midpoint(used.span.end), used)),
             _ => {}
@@ -147,6 +149,13 @@ impl Run<'_> {
         let show = |(prefix, (first, total)): (String, (Millis, Millis))| json!({ "section": prefix, "from": self.facts.clock(first), "ms": total });
         lost.into_iter().map(show).collect()
     }
+}
+
+/// Reads go by the clock, so after a slow fill some are of records that are yet to be saved.
+fn is_of_a_record(facts: &Facts, read: &Read) -> bool {
+    let was_saved =
+        |seed| facts.saved.get(&seed).is_some_and(|(w, _)| w.span.end < read.span.start);
+    !read.rest.is_empty() && read.seeds().all(was_saved)
 }
 
 fn sorted<T>(mut list: Vec<(Millis, T)>) -> Vec<(Millis, T)> {
