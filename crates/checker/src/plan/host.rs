@@ -52,7 +52,7 @@ struct Host<'a> {
     /// What runs beside the phases.
     work: Vec<JoinHandle<Result<()>>>,
     /// Started when they are first needed.
-    client: Option<Client>,
+    scout: Option<Client>,
     observer: Option<Observer>,
     meter: Arc<Mutex<Meter>>,
     next_look: Millis,
@@ -78,7 +78,7 @@ pub fn play(share: &Share) -> Result<()> {
         waiting: VecDeque::new(),
         joining: BTreeSet::new(),
         work: Vec::new(),
-        client: None,
+        scout: None,
         observer: None,
         meter: Arc::default(),
         next_look: start,
@@ -163,13 +163,15 @@ impl Host<'_> {
         self.fleet.ticket.peers = peers;
     }
 
-    fn client(&mut self) -> Result<Client> {
-        if let Some(client) = &self.client {
-            return Ok(client.clone());
-        }
+    fn connect(&mut self) -> Result<Client> {
         self.refresh_ticket();
-        let client = Handle::current().block_on(Client::connect(&self.fleet.ticket, None))?;
-        Ok(self.client.insert(client).clone())
+        Ok(Handle::current().block_on(Client::connect(&self.fleet.ticket, None))?)
+    }
+
+    /// The client that looks at sections. Writes have their own, so that they hold up no kill.
+    fn scout(&mut self) -> Result<Client> {
+        let scout = self.scout.take().map_or_else(|| self.connect(), Ok)?;
+        Ok(self.scout.insert(scout).clone())
     }
 
     /// The founder is spared, as the gateways' tickets name only it.
@@ -199,7 +201,7 @@ impl Host<'_> {
         if !self.share.plan.keep_quorums {
             return Ok(true);
         }
-        let (client, address) = (self.client()?, self.fleet.nodes[&index].address);
+        let (client, address) = (self.scout()?, self.fleet.nodes[&index].address);
         let Ok(section) = Handle::current().block_on(client.locate(address)) else {
             return Ok(false);
         };
@@ -213,7 +215,7 @@ impl Host<'_> {
 
     /// Saves those of `pages` that are this host's. If they are `due`, a failure is a violation.
     fn fill(&mut self, pages: Range<usize>, due: bool) -> Result<()> {
-        let (client, &Share { plan, number, .. }) = (self.client()?, self.share);
+        let (client, &Share { plan, number, .. }) = (self.connect()?, self.share);
         let (grant, recorder) = (self.share.kit.grant.clone(), self.share.recorder.clone());
         let ours = pages.filter(|page| page % plan.hosts == number);
         let pages = Vec::from_iter(ours.map(|page| plan.page(page)).enumerate());
@@ -259,7 +261,7 @@ impl Host<'_> {
     fn collect_history(&mut self, at: Millis, last: bool) -> Result<()> {
         let Share { plan, number, .. } = *self.share;
         let (recorder, slice) = (self.share.recorder.clone(), plan.slice(number));
-        let new = Observer::new(self.client()?, self.fleet.ticket.clone(), recorder.clone());
+        let new = Observer::new(self.scout()?, self.fleet.ticket.clone(), recorder.clone());
         let observer = self.observer.get_or_insert(new).clone();
         self.work.push(tokio::spawn(async move {
             tokio::time::sleep(until(at)).await;
