@@ -21,7 +21,7 @@ Calm stripes overflowed queues of 100 ms. A dump of the holders' controllers sho
 Startup, with a pacing rate of 133 MB/s beside a measured 2.4, and windows of up to 6 MB. noq begins at the first window
 for each millisecond and only raises that until the link is found full, which short bursts seldom show.
 
-So the pace is now at most twice the measured bandwidth, or a home uplink if that is more. The first window went from 12 to
+So the pace was then kept to twice the measured bandwidth, or a home uplink if that is more. The first window went from 12 to
 48 KB (2b8a194). Side by side on one machine, `RECORDS=100 LENGTH=60`:
 
 | | first 79 reads: p50; worst, ms | next 621: p50; p99 | dropped by full queues |
@@ -31,5 +31,7 @@ So the pace is now at most twice the measured bandwidth, or a home uplink if tha
 
 Our first thought was the wider window alone. In a smaller run on a busy machine it raised the drops from 2,449 to 3,431;
 with the pacing they were 331.
+
+[uplinks.md](uplinks.md) has what came after: a floor under BBR3, and repair that yields.
 
 Not tried: shorter acknowledgment delays or earlier probes for a lost last packet. The hedge covers that case.

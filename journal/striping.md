@@ -42,7 +42,28 @@ The scenario `copies_that_are_all_slow_are_not_asked_twice` failed twice, and ea
 2. A node's first sample was blended with that moving mean. Equal nodes then looked unequal by the order of their answers,
    and the next read gave one of them five stripes of 16 and two none: 3.2 s, and 1.39 times the bytes.
 
-We also expected an upload limit to protect readers in a repair storm. It did for a minute and not for five, and that is open.
+We also expected an upload limit to protect readers in a repair storm. It did for a minute and not for five: see
+[uplinks.md](uplinks.md).
+
+## What a trace of every stripe showed
+
+A review found no wrong byte, hang or false "not found". But the traces showed three ways of wasting time or bytes.
+
+**Most hedges raced a lost packet, and lost.** A read of 1,500 packets loses seven, and each is made good 70 to 90 ms later. A hedge at
+1.5 times the expected time came too late to win. Now a stripe gets the time to resend on top of what is expected. A copy that
+owes several and has sent none is another matter, and is passed by at once (69d7e72). Calm, the bytes fell from 1.11 to 1.07,
+though the two figures come from different set-ups. Our first rule for silence failed `copies_that_are_all_slow_are_not_asked_twice`,
+as a link that shares its time delivers all stripes at the end; it now also waits for 1.5 times the read's quickest stripe.
+
+**A spare without its copy looked like the best choice.** It waits 135 s for the node that left, has nothing to send, and so was given
+up to 29 stripes of 32. Its refusals then went to the other spare. Capping every spare at an even share failed two scenarios
+in which the holders are slow or dead. So only a spare that has lately lacked a chunk is capped (89a1f7a).
+
+**The slowest reads waited on a node that was known to be slow.** A frozen node is tried with one stripe, and patience grew with
+its bad record: hedges came after 450 to 580 ms. Patience now follows the read's own deliveries (89a1f7a).
+
+Considered and not built: newcomers as further sources, which would help only where most of a neighbourhood is gone; and replies that
+report the holder's load, as one gateway sees its own queue already. With several gateways that may pay.
 
 ## Fast links
 

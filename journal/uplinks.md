@@ -1,0 +1,63 @@
+# Readers and repair on one uplink
+
+**The problem.** With nodes failing, the slowest 1% of reads took 1.7 times as long as when calm, and in a storm 3 s. With
+`--upload-limit`, which should have cured that, 680 of 3,030 reads got 503, and nobody knew why.
+
+"Emulator" is `crates/lab/home-links.sh`, on a machine that other work kept busy. "27 machines" is `crates/lab/home-fleet.sh` with
+one node on each, `MACHINES=27 RECORDS=135 RATE=5`. Each figure is one run. The traces came from print statements that were never
+committed. [docs/performance.md](../docs/performance.md) has the final figures.
+
+## Why reads failed
+
+In the emulator the storm with limits failed again, with 152 reads. Two more runs failed none, though one had p99 at 11.6 s.
+
+- **First guess: chunks were lost.** The errors named single chunks, and half of the nodes are replaced. But an audit every
+  15 s never found fewer than three copies, in runs that were as slow.
+- **Second guess: the limit starves whole chunks.** It sends the shortest first, and a read that gives up on stripes asks for a
+  whole chunk. But only 4 of 6,107 chunk reads gave up.
+- A trace of every stripe showed holders that owed seconds of them, and sent 0.3 to 0.6 MB/s where their limit allowed over 1.6.
+  A trace of their congestion control showed why. With data waiting, BBR3's pace was under 0.9 MB/s a twentieth of the time,
+  and as low as 0.4. It took up to a minute to get back to the link's 2.4.
+
+By our reading of noq, its estimate is the best of two *rounds*, not two cycles, and only a probe every few seconds raises it. A
+burst of one round trip always measures less than it was sent at, and every lost packet lowers the pace further. So the
+estimate sinks. A storm leaves a chunk with few copies, each of which then gets more than a sunken pace carries. The queue grows
+until the gateway's 20 s are up. That last step is inferred: neither traced run failed a read.
+
+**The fix** (`net/congestion.rs`) is a floor. A path that loses under 2%, and queues for under 80 ms, may always send as fast as a
+home link. That also gives a new or idle connection its full speed at once, which is what a gateway among 25,000 nodes
+mostly has. The cost is that we take up to 20 Mbit/s on a path where TCP would have backed off. Starting BBR3 afresh after each
+pause was considered and not built: it would forget that a reader's own link is slow.
+
+## Repair that yields on a link of unknown speed
+
+Priorities mean nothing in a router's queue, so the queue must be ours. Three ways to get it there; only the last was built.
+
+- One transfer of repair at a time, paused for readers. A slow puller would hold the turn, and a fast link stay idle.
+- One window for all connections. A dead peer's bytes would hold it, and noq cannot wake one connection for another's
+  acknowledgment.
+- **A rate, found from delay** (`net/gauge.rs`), as LEDBAT does for one flow. Repair goes through the scheduler that limits
+  already had. Readers do not wait there, but their bytes are charged to repair, so it stands still while they go. A wrong
+  rate thus never holds a reader back.
+
+| 27 machines, `faults`, 1,222 reads | p50 ms | p99 | p99.9 | packets dropped by three of the uplinks |
+|---|---|---|---|---|
+| the first gauge (d9f3fd8, 69d7e72) | 293 | 1,096 | 1,541 | 7,615 |
+| the second, and a cap on spares' stripes (nearly 89a1f7a) | 253 | 598 | 786 | 710 |
+
+Calm gave 361 ms. Two kills a minute are twice as dense among 27 nodes as among 60. The first count of drops includes saving the
+data, as does the second. We changed several things at once, so what each gave is not known:
+
+1. **The least delay of all paths** seemed the right sign of a queue at our own uplink. But a connection that begins during
+   a queue takes it for its best round trip, and then hides it for all. Now most *bytes* must be late.
+2. **The floor followed the gauge**, to spare slow links. A newcomer's full *down*link delays its acknowledgments, its gauge
+   fell, and later it sent readers one stripe every 58 ms. (The cause is our reading of that trace.) Now the floor is a constant.
+3. **One late look halved the rate.** In the emulator, calm, that left half of the nodes under 2.0 MB/s and some under 1.2. It takes two.
+4. **Twice the measured pace** overflowed the router with readers' bursts alone. The losses then switched the floor off in 27% of
+   the samples. At 1.5 times, and 1 once a queue shows, it was off in 0.5%.
+
+**Jitter would have stopped repair.** We saw that only on reading the code again: delay that never goes away cut the rate to its
+least. In the unit test it used a fifth of the link. The rate now stays above half of the best ever delivered, and above 4 Mbit/s
+(34045b8). So a slower link is not protected without a limit, and a node that has only ever known jitter may stay at 4 Mbit/s.
+
+Not measured: a household's own uploads beside ours, round trips that differ, and links that are faster than a home's.
