@@ -9,10 +9,11 @@
 #     faults|drop|storm NUMBER IP    plays its part in the run of that name
 #   On the gateway's machine:
 #     save                    waits for all nodes, and saves the records
-#     measure FIGURE IP       calm, slow, faults, drop, storm, ranges, cold, crowd or ceiling
+#     measure FIGURE IP       calm, slow, faults, drop, storm, ranges, crowd or ceiling
 #
 # Machines share nothing but $KIT and their clocks: a run begins at the Unix time $START.
-# Networks with different ports can share machines. Delay and loss are left to the fleet.
+# Nodes with different $PORT and $WORK can share a machine.
+# Delay and loss are left to the fleet.
 # Needs Linux, iproute2, curl and jq, and root for `shape`.
 set -eu
 : "${BIN:=$PWD/target/release}" "${SECTIONSTORE:=$BIN/sectionstore}" "${NODE_FLAGS:=}"
@@ -98,10 +99,10 @@ drop() {
     at $((turn * 600 / MACHINES)) && signal KILL
 }
 
-# Options: its port, and those of `gateway`. Sets $url and $gateway.
+# Options: those of `gateway`. Sets $url and $gateway.
 start_gateway() {
-    "$SECTIONSTORE" gateway --listen "127.0.0.1:$1" "${@:2}" >/dev/null 2>>"$WORK/log" &
-    gateway=$! url=http://127.0.0.1:$1
+    "$SECTIONSTORE" gateway --listen "127.0.0.1:$PORT" "$@" >/dev/null 2>>"$WORK/log" &
+    gateway=$! url=http://127.0.0.1:$PORT
     curl -sf --retry 9 --retry-connrefused "$url/healthz" >/dev/null
 }
 
@@ -129,7 +130,7 @@ save() {
     until "$SECTIONSTORE" status --json | jq -e "[.sections[].adults[]] | length >= $MACHINES" >/dev/null; do
         sleep 2
     done
-    start_gateway "$PORT" --cache-mib 0 --token lab --grant "$KIT/grant"
+    start_gateway --cache-mib 0 --token lab --grant "$KIT/grant"
     for which in records scans; do load $which --phases calm:0 >/dev/null; done
     kill $gateway
     follow_repair 0
@@ -140,7 +141,7 @@ received() { cat "/sys/class/net/$(device "$1")/statistics/rx_bytes"; }
 measure() {
     local before samples=$WORK/$1.csv
     rm -f "$samples"
-    start_gateway "$PORT" --cache-mib "$([ "$1" = crowd ] && echo 512 || echo 0)"
+    start_gateway --cache-mib "$([ "$1" = crowd ] && echo 512 || echo 0)"
     [ "$1" = crowd ] || load records --rate "$RATE" --seed 0 --phases calm:10 >/dev/null
     at 0 && before=$(received "$2") && metrics before
     case $1 in faults | drop | storm) follow_repair "$LENGTH" >"$WORK/$1-repair.csv" & ;; esac
@@ -148,7 +149,6 @@ measure() {
     ranges) load scans --rate "$RATE" --seed "$SEED" --phases "calm:$LENGTH" --samples "$samples" ;;
     crowd) RECORDS=1 load records --clients 1000 --phases calm:0.2 ;;
     ceiling) load records --clients 64 --skew 0 --phases calm:15 ;;
-    cold) cold "$samples" ;;
     *) load records --rate "$RATE" --seed "$SEED" --phases "calm:$LENGTH" --samples "$samples" ;;
     esac
     echo "bytes received: $(($(received "$2") - before))"
@@ -160,20 +160,6 @@ measure() {
 metrics() {
     curl -s "$url/metrics" | awk -v line="$1:" -F '[_ ]' '
         /^sectionstore_(served|fetched|hedges)/ { line = line " " $2 " " $NF } END { print line }'
-}
-
-# Each read has a new gateway, which knows the map and nothing else.
-cold() {
-    for number in $(seq $((RATE * LENGTH))); do
-        at "$number / $RATE"
-        (
-            start_gateway $((20000 + number % 500)) --cache-mib 0
-            load records --clients 1 --seed "$number" --phases calm:0.02 --samples "$1" |
-                grep -i '^miss\|^violation' || true
-            kill $gateway
-        ) &
-    done
-    sleep 10
 }
 
 "$@"
