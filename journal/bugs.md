@@ -131,7 +131,10 @@ on it, but `audit` then fails for good, unless it was an absorbed side's. [simul
 **A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
 detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
 
-**Reads fail in a long repair storm when nodes have upload limits.** See [performance.md](../docs/performance.md).
+**Reads take seconds when half of the nodes are replaced within five minutes**, and nodes without an upload limit then repair a third
+less than those with one. See [performance.md](../docs/performance.md).
+
+**An uplink under 4 Mbit/s gives readers no priority** unless its node has a limit. See [uplinks.md](uplinks.md).
 
 **A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
 That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
@@ -330,6 +333,9 @@ empty ticket, and could never join. A ticket now falls back on members that are 
 ## On real processes
 
 These were found with `lab`, on a 32-core machine that other work kept busy.
+
+**Reads failed in a long repair storm** (680 of 3,030, with upload limits). BBR3's estimate of a holder's link sank to a quarter of
+it. See [uplinks.md](uplinks.md). No test holds this one but `crates/lab/home-links.sh storm`.
 
 **A starved network talked itself to a standstill** (`lab storm`, while 1,000 nodes were joining). Two networks stopped at
 about 530 and 690 adults, and one that then got some 8 cores did not recover in the minute that we watched. Every adult

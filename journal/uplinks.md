@@ -9,10 +9,10 @@ committed. [docs/performance.md](../docs/performance.md) has the final figures.
 
 ## Why reads failed
 
-In the emulator the storm with limits failed again, with 152 reads. Two more runs failed none, though one had p99 at 11.6 s.
+In the emulator the storm with limits failed again, with 152 reads. Two more runs, one of them shorter, failed none, though one had p99 at 11.6 s.
 
 - **First guess: chunks were lost.** The errors named single chunks, and half of the nodes are replaced. But an audit every
-  15 s never found fewer than three copies, in runs that were as slow.
+  15 s never found fewer than three copies, in a run that was nearly as slow.
 - **Second guess: the limit starves whole chunks.** It sends the shortest first, and a read that gives up on stripes asks for a
   whole chunk. But only 4 of 6,107 chunk reads gave up.
 - A trace of every stripe showed holders that owed seconds of them, and sent 0.3 to 0.6 MB/s where their limit allowed over 1.6.
@@ -45,8 +45,8 @@ Priorities mean nothing in a router's queue, so the queue must be ours. Three wa
 | the first gauge (d9f3fd8, 69d7e72) | 293 | 1,096 | 1,541 | 7,615 |
 | the second, and a cap on spares' stripes (nearly 89a1f7a) | 253 | 598 | 786 | 710 |
 
-Calm gave 361 ms. Two kills a minute are twice as dense among 27 nodes as among 60. The first count of drops includes saving the
-data, as does the second. We changed several things at once, so what each gave is not known:
+Calm gave 361 ms. Two kills a minute are twice as dense among 27 nodes as among 60. Both counts of drops include saving the
+data. We changed several things at once, so what each gave is not known:
 
 1. **The least delay of all paths** seemed the right sign of a queue at our own uplink. But a connection that begins during
    a queue takes it for its best round trip, and then hides it for all. Now most *bytes* must be late.
@@ -59,5 +59,24 @@ data, as does the second. We changed several things at once, so what each gave i
 **Jitter would have stopped repair.** We saw that only on reading the code again: delay that never goes away cut the rate to its
 least. In the unit test it used a fifth of the link. The rate now stays above half of the best ever delivered, and above 4 Mbit/s
 (34045b8). So a slower link is not protected without a limit, and a node that has only ever known jitter may stay at 4 Mbit/s.
+
+## What it came to
+
+With 60 nodes on 27 machines, faults raise p99 by 1.26 times, where `v0.1.0`'s rises by 1.87. In the emulator's storm:
+
+| | p50 ms | p99 | failed, of 3,030 | between nodes | dropped by full queues |
+|---|---|---|---|---|---|
+| before, no limits (on a quiet machine) | 394 | 3,065 | 0 | 9.7 GB | 58,307 packets |
+| gauge and floor | 287 | 2,159 | 0 | 7.3 GB | 20,188 |
+| before, limits: the three runs of five minutes | 402 to 5,775 | 11,603 to failed | 0 to 680 | 9.0 and 9.6 GB | 13,526 and 19,020 |
+| gauge, floor and limits | 255 | 640 | 0 | 10.6 GB | 61 |
+| gauge, and plain Cubic for BBR3 and its floor (ef512e0, removed in 49f423e) | 11,098 | failed | 749 | 10.0 GB | 11,225 |
+
+So the gauge costs repair: a quarter less got through than with no brake at all. We have not found why a limit does so much
+better. It also paces readers, and has the source refuse less pressing fetches at once; the gauge does neither. Each run has its own
+layout of nodes, which matters much here.
+
+A new gateway for each read seemed the honest way to measure cold connections (p99 656 ms), but a gateway dials every member of a small
+network as it starts. Those figures were dropped.
 
 Not measured: a household's own uploads beside ours, round trips that differ, and links that are faster than a home's.
