@@ -25,7 +25,7 @@ ext4 without a journal. Files a second, once it was under way:
 
 So the store was left alone. A disk with a slow sync may well judge otherwise; we had none to try.
 
-What cured the CPU was moving chunks between near machines to [TCP](transport.md): 290 MB/s at 32 CPU seconds for each GiB,
+What cured the CPU was moving chunks between near machines to [TCP](lanes.md): 290 MB/s at 32 CPU seconds for each GiB,
 with half of the cores idle.
 
 ## Then it was the disk after all
@@ -36,16 +36,24 @@ of 190 MB/s are 1,330 MB/s, and even five are 950, so no order of writing helps:
 at best (reasoned). The earlier figure of "139 MB/s for 6 s" had been too short to show any of this. We now report a minute
 in memory, which is what the code can do, beside the figure on that disk.
 
+That is not the whole story. Over 18 s on that disk Kubo wrote five copies of 170 MB/s, and in one run did not slow down at all,
+where we had fallen to 46. Seven copies and a faster start use up the quick 12 GB sooner, but we have not shown that this
+explains all of it.
+
 ## Small files are signatures
 
 A third of all CPU time for 10,000 files of 16 KiB was Ed25519, against 22% in the kernel and 14% in QUIC. Each copy
 checked two signatures, of which one, the steward's on the publisher's grant, is the same for every chunk. It is now checked
 once (16b0133). By counting, that leaves 14 checks of 23 for each file.
 
+**It made `put` no faster.** In the final runs `v0.1.0` did 1,296 files a second and the latest version 1,247, three runs each.
+We had profiled all processes together, but the nodes have cores to spare; we did not measure the saving in their CPU alone.
+
 - Building the signature library without overflow checks made a check 49 µs instead of 53. That would be 3% of the whole,
   so the checks stay on.
 - Not built: receipts for many chunks at once, which would remove most of the rest. The aim was met without a new message.
-- The limit now is the client's one driver, which checks five receipts for each chunk.
+- The likely limit is the client's one driver, which checks five receipts for each chunk: with nothing to send or store,
+  `put` is only 1.2 to 2 times as fast.
 
 ## Writes that wait for seconds
 

@@ -6,9 +6,11 @@
 Each function marked @plot makes the SVG of its name.
 """
 
+import csv
 import json
 import sys
 from pathlib import Path
+from statistics import median
 
 import matplotlib
 
@@ -130,6 +132,40 @@ def home_links():
     missing.set_ylabel("copies that spares lack", color=ORANGE), missing.set_ylim(0)
     drop.legend(loc="upper right")
     return figure
+
+
+def loopback(name, colours, panels):
+    """For each store, a bar at the median of its runs of `lab loopback` and a dot for each run."""
+    rows = list(csv.DictReader((HERE / f"{name}.csv").read_text().splitlines()))
+    figure, grid = plt.subplots(2, 3, figsize=(8, 2 + 0.4 * len(colours)), sharey=True)
+    for axes, (title, part, column) in zip(grid.flat, panels):
+        for at, (store, colour) in enumerate(colours.items()):
+            runs = [float(row[column]) for row in rows if (row["store"], row["part"]) == (store, part)]
+            axes.barh(-at, median(runs), color=colour)
+            axes.plot(runs, [-at] * len(runs), ".", color="black", markersize=3)
+        axes.set_title(title)
+        axes.set_yticks([-at for at in range(len(colours))], colours)
+    return figure
+
+
+LOOPBACK_READS = [
+    ("One reader: p99, ms", "one", "p99_ms"),
+    ("32 readers: MB/s", "many", "mb_s"),
+    ("32 readers: CPU s for each GiB", "many", "cpu_s_per_gib"),
+    ("Writes, one node frozen: p99, ms", "writes_one_frozen", "p99_ms"),
+]
+
+
+@plot
+def loopback_versions():
+    writes = [("Ingest of 200 MB/s: MB/s taken", "ingest", "mb_s"), ("Small files a second", "files", "files_a_second")]
+    return loopback("loopback-versions", {"now": BLUE, "v0.1.0": GREY}, LOOPBACK_READS + writes)
+
+
+@plot
+def loopback_rivals():
+    writes = [("Ingest in memory: MB/s", "ingest", "mb_s"), ("Ingest on disk: MB/s", "ingest_on_disk", "mb_s")]
+    return loopback("loopback-rivals", {"Sectionstore": BLUE, "Garage": ORANGE, "Kubo": GREEN}, LOOPBACK_READS + writes)
 
 
 if __name__ == "__main__":
