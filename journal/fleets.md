@@ -1,0 +1,52 @@
+# Thousands of real processes
+
+The results are in [scale.md](../docs/scale.md). This is how the runs came to be as they are, and what they made us change.
+
+## A plan instead of a conductor
+
+No remote shell or command server was to be part of it, so nothing can tell a machine what to do next. Every machine works out
+the whole run from the same command line and seed, and does its own part by the clock. The price is that a phase cannot wait for
+the last to succeed: if growth is slower than planned, it runs on into what follows. The one feedback is local: a host holds
+joins back while too many of its own nodes are still joining.
+
+It went into the checker and not into `lab`, which keeps no record that could be judged. It reuses the checker's processes, log
+reader, load and history fetcher.
+
+**Filling without a full mesh.** 200 chunks on each of 25,000 nodes are 714,000 writes. If each of 30 machines wrote random
+chunks, each would shake hands with every node. So each host writes only chunks of its own slice of the address space, and finds
+them by trying the last two bytes, which costs one block of the hash for each try. Three such chunks in a row are a file whose link
+anyone can work out, so readers need no list from the writers.
+
+**The record is not made smaller by checking less.** On paper a full-size run has 3 million acceptances, 50,000 entries and 5
+million files in each census. Short hashes and digests of runs of acceptances might have brought that to about 200 MB, but the judge
+would have lost the times that promise 4 needs. So the records stay whole, and are gathered on one machine of the fleet. Only the
+proofs of the bulk writes are sampled. The judge needed indexes instead: it had searched every disk for every chunk.
+
+## What a node's packets were
+
+The first rehearsal, on five machines with 12 cores, grew to only about 450 nodes in 200 s, at some 5 core-seconds for each join.
+On one machine a join had cost 1. Those machines spent about 300 µs on each UDP packet, 27% of it in their tunnels, so packets
+were what to count. A node had sent 3.1 MB for 0.7 MB of messages. We listed the packets of single connections on loopback, and
+profiled.
+
+| found | change | before | after |
+|---|---|---|---|
+| The TLS library agreed on P-384 | Offer only X25519 | 6,008 samples for 40 joins, 22% in P-384 | 3,873 |
+| Each side searched for the packet size in four steps | Try 1,452 bytes at once | 33 packets and 19 KB for a connection with one call | 22 and 11 KB |
+| Every call ended in a reset of its stream, which had arrived long since | No reset once it is answered | 5 packets for a probe | 3 |
+| Disk threads took turns, so a trickle kept all of a burst's alive | They end after 1 s, not 10 | 4.6 threads under churn | 2.9, for 5% more CPU |
+
+An idle network of 130 went from 8.7 to 6.9 packets a second for each node, and from 2.5 to 1.6 KB/s (one run each).
+
+**Wrong guesses.**
+
+- We put X25519 *first* in the list, saw it compile, and pushed it (`2740d7f`). Four networks side by side then showed no gain at
+  all. The server ranks the groups by itself, so the change had only added a retry to each handshake.
+- `malloc` and TLB shootdowns were 32% of an idle node's profile, which looked like the `malloc_trim` that runs every 10 s. Trimming
+  once a minute gave 0.271% of a core against 0.267%, and was dropped.
+- On a starved machine a section reached 179 adults before it split, which looked like joins outrunning the "ready" statements.
+  Joins already wait for those for a second. With enough processor time, splits were on time.
+
+**What is left.** iroh sends a keep-alive on every connection every 5 s, and ignores longer settings for a path. A join makes about
+57 dials in all, of which 17 are neighbours comparing their chunks and 13 are the request to each elder. An entry takes about 370
+votes and proposals among 13 elders. So joins that come together are much cheaper than a trickle, as they share entries.
