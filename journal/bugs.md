@@ -110,6 +110,14 @@ entry. Any other vote still counts.
 
 ## Open
 
+**A client with thousands of connections and too little processor time may not recover.** One with 5,400, in a process that got
+1.2 cores of a full machine, wrote ever more slowly for four minutes. Then all of its writes and lookups failed, for the two minutes that we
+watched. Its sockets had dropped 80,000 packets each, and its profile was full of handshakes. By our reading, silent peers are dialled
+again, and a client's dials have no limit. It was seen once, in the first attempt at 5,400 processes ([scale.md](../docs/scale.md)).
+
+**A gateway's page keeps it connected to most of the network.** It asks 50 members a second, and each connection lingers for five
+minutes. So a gateway with no readers took a quarter of a core and 630 MiB among 5,400 nodes. [scale.md](../docs/scale.md) has more.
+
 **After fast growth, a few old nodes are everyone's leads** for some minutes: over 130 peers at 25,000 nodes, against a mean of
 10. See [scale.md](../docs/scale.md).
 

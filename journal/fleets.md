@@ -46,6 +46,13 @@ An idle network of 130 went from 8.7 to 6.9 packets a second for each node, and 
   once a minute gave 0.271% of a core against 0.267%, and was dropped.
 - On a starved machine a section reached 179 adults before it split, which looked like joins outrunning the "ready" statements.
   Joins already wait for those for a second. With enough processor time, splits were on time.
+- The first run of 5,400 used one client both to fill the network and to look up sections before each kill. On a full machine that
+  client collapsed, and the kills stopped with it. They now have a client each, and the second run gave the nodes a lower priority than
+  the harness. That hides the collapse and does not cure it: see [bugs.md](bugs.md).
+- That client's profile showed it listing all its connections for each new one, which only a node needs to do. That is gone (`e86e090`).
+  Its gain was not measured apart.
+- The small fleet's test failed once in CI. When the first victim was an elder, the second kill was left out to save the quorum. Such a
+  kill is now put off, and the test is unchanged.
 
 **What is left.** iroh sends a keep-alive on every connection every 5 s, and ignores longer settings for a path. A join makes about
 57 dials in all, of which 17 are neighbours comparing their chunks and 13 are the request to each elder. An entry takes about 370

@@ -28,7 +28,7 @@ use crate::metrics::Metrics;
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
-/// This goes through 25,000 members in under ten minutes, for about a tenth of a core.
+/// This goes through 25,000 members in under ten minutes. `docs/scale.md` has the cost.
 const EACH_MEMBER_TAKES: Duration = Duration::from_millis(20);
 /// The least time between two counts of a section: while someone has a page open, and otherwise.
 const COUNT_EVERY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
