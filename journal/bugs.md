@@ -110,6 +110,9 @@ entry. Any other vote still counts.
 
 ## Open
 
+**`plants/run` fails for two plants** that `cargo test` catches: the checker missed `unsynced-vote`, and caught `majority-quorum` by
+another check than the expected one. See [checker.md](checker.md).
+
 **A client with thousands of connections and too little processor time may not recover.** One with 5,400, in a process that got
 1.2 cores of a full machine, wrote ever more slowly for four minutes. Then all of its writes and lookups failed, for the two minutes that we
 watched. Its sockets had dropped 80,000 packets each, and its profile was full of handshakes. By our reading, silent peers are dialled

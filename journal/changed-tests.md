@@ -98,3 +98,7 @@ Another reviewer, who wrote none of the code, checked those, and what came after
 | 1fd7d65 | The simulator's history accepts an ordered re-founding. | Agreed with the third review. No sweep orders one, and a test shows that an unordered one is a fork. |
 | 33bab8a, 2d4ebbe | Three more kinds of stranger in the flood. | They only add. The limits and the timing are the same. |
 | a09b958 | The test of stuck fetches reads a file of one chunk. | The old one could not fail. The demands are the same. |
+| cc8356c | A fleet's kill that would cost a quorum is put off, and no longer left out. | Stricter: more kills happen. The test is unchanged. |
+
+`one_source_that_asks_for_junk` was said to be unable to fail. It does fail if the gateway refuses in an overload without ending
+the greedy source's requests. It passes if the gateway refuses nobody at that point, so it shows only who is refused.

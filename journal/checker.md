@@ -116,3 +116,43 @@ three nodes, up to 87 in all. Both hosts lost power four times and one of them o
 
 Seeds 1001111439 and 1472609 were in batches that were cut short, and are not among those counted. No seed gave a wrong byte
 or a fork.
+
+## The check after lanes, relays and the new rules for leaving
+
+It was again done by someone who wrote none of the code, after the last fix. 667d8fc and df75f96 are the same program, but for a
+comment. No run was repeated. Two more (seeds 7012 and 7013) were stopped in their first 20 s, as the machine was needed.
+
+**The load had two holes.** Only one chunk in twenty was large enough for a TCP lane, and no read went through a cache. So
+`--file-rate` adds files of two to four full chunks. And a leaver always came back with its disk, which would hide a chunk that
+it had taken with it. With `--leavers-stay-away`, one that has ended by itself is wiped. The judge's rules are unchanged.
+
+`checker run --isolate --seed S --rounds 2 --file-rate 10 --leavers-stay-away`, on 210 to 240 nodes, with the words as above. Up to
+three runs shared one machine of 32 cores with other work, at a load of 50 to 150.
+
+| seed | commit, and other flags | seconds | faults | writes | reads | splits | merges | handovers | leavers wiped | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7011 | 667d8fc, liars, `--rounds 4 --storm 120 --file-rate 6` | 625 | 206 | 13,448 | 52,322 | 12 | 11 | 145 | 10 | 0 |
+| 7014 | 667d8fc, no spares | 341 | 116 | 8,819 | 31,394 | 11 | 8 | 118 | 1 | 0 |
+| 7015 | df75f96, liars, 13 elders | 367 | 120 | 8,882 | 31,952 | 7 | 6 | 70 | 26 | 0 |
+| 7016 | df75f96, `--gap 1.5` | 366 | 184 | 8,905 | 30,785 | 14 | 12 | 122 | 6 | 0 |
+| 7017 | df75f96, liars, no spares | 365 | 124 | 8,750 | 31,933 | 11 | 7 | 139 | 2 | 0 |
+| 7018 | df75f96, `--gap 1.5 --liars never-ready,silent,equivocator,corrupter` | 371 | 176 | 8,848 | 31,259 | 8 | 10 | 88 | 17 | 0 |
+| 7019 | df75f96, no spares, `--gap 4 --faults leave,join,full-disk,kill,empty-disk,partition` | 355 | 82 | 8,845 | 31,993 | 16 | 13 | 105 | 33 | 0 |
+| **all** | | 2,790 | 1,008 | 66,497 | 241,638 | 79 | 67 | 787 | 95 | 0 |
+| 7001 | e29569b, before the last fixes, `--storm 120` | 313 | 101 | 7,101 | 25,566 | 9 | 7 | 91 | 7 | 0 |
+
+The copies were in place 6 to 37 s after the last fault, and no loss was excused. 95% of the writes were saved; an upload counts
+once for each chunk. Counters in nftables showed 2.7 to 3.9 GB on the nodes' TCP ports in each run, of which the faults dropped
+3 to 6%. That is 47 minutes, where the earlier check had over two hours.
+
+**The simulator passed** 3550 new seeds at df75f96, with `sim sweep` from 7700000 and from 1007700000, half each.
+
+**The seven planted bugs** were each caught by their `cargo test`. `plants/run` fails all the same, as the checker missed two:
+
+- **`unsynced-vote` passed the checker,** in 19 stalls. It had been caught only once in each run before. Only the store's
+  `power_loss` test holds that promise reliably.
+- `majority-quorum` gave **Currency** 652 times, but not the **Quorum** that the plant expects. No entry was decided under that
+  run's faults. Why was not traced.
+
+**Power cuts were not repeated,** as no separate machines could be had. The last real ones were at 59df2a4, before the write path
+changed. Since then only stalled disks and `power_loss` have tested syncs; both caught `unsynced-chunk`.
