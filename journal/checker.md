@@ -145,7 +145,7 @@ The copies were in place 6 to 37 s after the last fault, and no loss was excused
 once for each chunk. Counters in nftables showed 2.7 to 3.9 GB on the nodes' TCP ports in each run, of which the faults dropped
 3 to 6%. That is 47 minutes, where the earlier check had over two hours.
 
-**The simulator passed** 3550 new seeds at df75f96, with `sim sweep` from 7700000 and from 1007700000, half each.
+**The simulator passed** 3,550 new seeds at df75f96, with `sim sweep` from 7700000 and from 1007700000, about half each.
 
 **The seven planted bugs** were each caught by their `cargo test`. `plants/run` fails all the same, as the checker missed two:
 
