@@ -57,3 +57,9 @@ An idle network of 130 went from 8.7 to 6.9 packets a second for each node, and 
 **What is left.** iroh sends a keep-alive on every connection every 5 s, and ignores longer settings for a path. A join makes about
 57 dials in all, of which 17 are neighbours comparing their chunks and 13 are the request to each elder. An entry takes about 370
 votes and proposals among 13 elders. So joins that come together are much cheaper than a trickle, as they share entries.
+
+## How many fit
+
+We guessed from the rehearsal that 25,600 nodes would just fit on 200 cores, and they did not: the hosts were full at 16,000. We could have let that run go
+on, starved. We ended it for 12,300 in smaller sections, since 400 sections under churn say more than a larger number that cannot be loaded. Then a
+machine vanished half a minute before the end, with its record. Records should be copied off their machines after each census, and not only at the end.
