@@ -110,6 +110,11 @@ entry. Any other vote still counts.
 
 ## Open
 
+**A reader can miss the fork alarm.** `two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm` failed once, on a busy
+machine: `status` said that the section's nodes were behind, and not `FORK`. By our reading, the reader had followed the first history
+past a handover, and the rival was shorter. A map keeps only how a term ended, so it takes any earlier entry of that term for an old one
+(`map/trust.rs`). It accepts nothing from the rival. This has not been reproduced, and the test is unchanged.
+
 **Cutting off a fifth of the nodes starves a crowded fleet**, at 1.6% of a core for each node, tunnels included. For two minutes reads took seconds, and
 150 nodes were removed that should have been within reach. It calmed down by itself. A gateway that starts with an old map, or none, also keeps
 some reads waiting for seconds. Neither was traced. See [scale.md](../docs/scale.md).
