@@ -73,12 +73,14 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
     (Check::Currency, "0 of 4 elders confirmed", |events| proof(events).elders.clear()),
     (Check::Currency, "older than its receipts", |events| proof(events).covers.clear()),
     (Check::Currency, "its generation had ended", |events| {
+        // The write's own generation may last to the end of the run. The founder's first never does.
+        let founder = founders_entry(events).header();
+        proof(events).head = (founder.hash(), founder.outcomes[0].prefix);
         let end = census(events).span.end;
         first_write(events).span = Span { start: end, end };
     }),
     (Check::Authority, "not by the elders that were sitting", |events| {
-        let founder = entries(events).find(|entry| entry.header().generation == 1).unwrap();
-        let seats = founder.header().authority.seats.clone();
+        let seats = founders_entry(events).header().authority.seats.clone();
         let header = &mut certified(entry(events)).header;
         header.authority = Authority { seats, ..Authority::clone(&header.authority) }.into();
     }),
@@ -217,6 +219,10 @@ fn entries(events: &mut [Event]) -> impl Iterator<Item = &mut Entry> {
         Event::Entry(entry) => Some(entry),
         _ => None,
     })
+}
+
+fn founders_entry(events: &mut [Event]) -> &Entry {
+    entries(events).find(|entry| entry.header().generation == 1).unwrap()
 }
 
 /// The first entry that four elders decided.
