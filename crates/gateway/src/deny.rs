@@ -54,16 +54,15 @@ impl DenyList {
 
     /// The link that `place` leads to, unless it is denied.
     pub(crate) async fn resolve(&self, place: &Place, reader: &Reader) -> Result<Link, Problem> {
-        let link = reader.resolve(&place.root, &place.path).await;
-        let denied = self.denied();
-        let is_denied = |link: &Link| link.top().iter().any(|chunk| denied.chunks.contains(chunk));
-        if is_denied(&place.root)
-            || link.as_ref().is_ok_and(is_denied)
-            || denied.unfollowed.iter().any(|line| line.covers(place))
-        {
+        let covers = |line: &Place| line.covers(place);
+        if self.denied().has(&place.root) || self.denied().unfollowed.iter().any(covers) {
             return Err(Problem::Denied);
         }
-        Ok(link?)
+        match reader.resolve(&place.root, &place.path).await {
+            Ok(link) if self.denied().has(&link) => Err(Problem::Denied),
+            Err(_) if self.denied().followed.keys().any(covers) => Err(Problem::Denied),
+            link => Ok(link?),
+        }
     }
 
     /// Takes up every change of the file.
@@ -117,6 +116,10 @@ impl DenyList {
 }
 
 impl Denied {
+    fn has(&self, link: &Link) -> bool {
+        link.top().iter().any(|chunk| self.chunks.contains(chunk))
+    }
+
     fn replace(&mut self, lines: HashSet<Place>, keep_old: bool) {
         self.followed.retain(|line, _| keep_old || lines.contains(line));
         self.unfollowed.retain(|line| keep_old || lines.contains(line));

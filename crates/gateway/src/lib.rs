@@ -36,6 +36,7 @@ use std::time::Duration;
 
 use sectionstore_client::{Client, Error, Grant, Link};
 use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use crate::budget::Budget;
@@ -48,6 +49,10 @@ use crate::upload::Uploader;
 /// Keeps the page current, and spares readers most corrections. At 400 sections it costs about
 /// 25 lookups a second.
 const REFRESH_EVERY: Duration = Duration::from_secs(15);
+/// While a page is open, a network of a few sections is fetched more often, at the same cost.
+const EACH_SECTION_TAKES: Duration = Duration::from_millis(40);
+/// An open page asks for itself this often.
+const LEAST_PAUSE: Duration = Duration::from_secs(2);
 
 /// How a gateway runs.
 #[derive(Clone)]
@@ -106,13 +111,13 @@ pub async fn serve(
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone()) => Ok(never),
         never = config.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
-        closed = keep_map_warm(&client, &shared.budget) => closed,
+        closed = keep_map_warm(&client, &shared) => closed,
         closed = shared.monitor.run(&shared.metrics) => closed,
     }
 }
 
 /// Fetches every section, at once and then from time to time, so that readers need not wait for it.
-async fn keep_map_warm(client: &Client, budget: &Budget) -> Result<Infallible, Error> {
+async fn keep_map_warm(client: &Client, shared: &Shared) -> Result<Infallible, Error> {
     loop {
         match client.sections().await {
             Ok(_) => {}
@@ -121,7 +126,12 @@ async fn keep_map_warm(client: &Client, budget: &Budget) -> Result<Infallible, E
         }
         let map = client.map().await?;
         let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
-        budget.set_nodes(sections.map(|section| section.members.len()).sum());
-        tokio::time::sleep(REFRESH_EVERY).await;
+        shared.budget.set_nodes(sections.map(|section| section.members.len()).sum());
+        let (fetched, soonest) = (Instant::now(), EACH_SECTION_TAKES * map.anchors().len() as u32);
+        let pause = || if shared.monitor.is_watched() { soonest } else { REFRESH_EVERY };
+        sleep(LEAST_PAUSE).await;
+        while fetched.elapsed() < pause().min(REFRESH_EVERY) {
+            sleep(LEAST_PAUSE / 2).await;
+        }
     }
 }

@@ -6,6 +6,9 @@
 //! - One elder of each section in turn, and all of them if one is silent. That finds a lost quorum
 //!   within a minute or two at any size.
 //! - All members, a section at a time and at a fixed rate. Troubled sections come up more often.
+//!
+//! Both run only while someone has a page open or scrapes the metrics. When nobody does, the answers
+//! are forgotten, as they would go out of date.
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
@@ -28,16 +31,35 @@ use crate::metrics::Metrics;
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
-/// This goes through 25,000 members in under ten minutes. `docs/scale.md` has the cost.
-const EACH_MEMBER_TAKES: Duration = Duration::from_millis(20);
-/// The least time between two counts of a section: while someone has a page open, and otherwise.
-const COUNT_EVERY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
-/// An open page asks for itself again well within this.
-const WATCHED_FOR: Duration = Duration::from_secs(10);
+/// Unless someone has looked at the picture since it was drawn.
+const DRAW_EVERY: Duration = Duration::from_secs(15);
 /// How much more often a section is counted if it has changed or is not sound.
 const TROUBLE_WEIGHS: u32 = 10;
 /// Nearly all of the time goes on waiting for members that are gone.
 const SECTIONS_AT_ONCE: usize = 32;
+
+/// How hard the rounds work for one kind of onlooker.
+struct Pace {
+    /// It looks again well within this.
+    lasts: Duration,
+    /// The least time between two counts of a section.
+    count_every: Duration,
+    each_member_takes: Duration,
+}
+
+/// This goes through 25,000 members in under ten minutes.
+const FOR_PAGE: Pace = Pace {
+    lasts: Duration::from_secs(10),
+    count_every: Duration::from_secs(2),
+    each_member_takes: Duration::from_millis(20),
+};
+/// This takes 21 minutes, and the alert for sections without news waits for 30. Prometheus itself
+/// gives up on a figure that is five minutes old.
+const FOR_METRICS: Pace = Pace {
+    lasts: Duration::from_secs(300),
+    count_every: Duration::from_secs(60),
+    each_member_takes: Duration::from_millis(50),
+};
 
 pub(crate) struct Monitor {
     pub client: Client,
@@ -50,6 +72,8 @@ struct Known {
     /// When each section was last counted, and at which generation.
     counted: BTreeMap<Prefix, (Instant, Generation)>,
     watched_until: Instant,
+    scraped_until: Instant,
+    draw_at: Instant,
 }
 
 impl Monitor {
@@ -59,6 +83,8 @@ impl Monitor {
             answers: HashMap::new(),
             counted: BTreeMap::new(),
             watched_until: Instant::now(),
+            scraped_until: Instant::now(),
+            draw_at: Instant::now(),
         };
         Self { client, known: Mutex::new(known) }
     }
@@ -66,8 +92,20 @@ impl Monitor {
     /// The latest picture, for someone who will want it kept fresh.
     pub fn watch(&self) -> Arc<Health> {
         let mut known = self.known();
-        known.watched_until = Instant::now() + WATCHED_FOR;
+        (known.watched_until, known.draw_at) = (Instant::now() + FOR_PAGE.lasts, Instant::now());
         known.health.clone()
+    }
+
+    /// The same, for a program that reads the metrics from time to time.
+    pub fn scrape(&self) -> Arc<Health> {
+        let mut known = self.known();
+        (known.scraped_until, known.draw_at) = (Instant::now() + FOR_METRICS.lasts, Instant::now());
+        known.health.clone()
+    }
+
+    /// Whether someone has a page open.
+    pub fn is_watched(&self) -> bool {
+        Instant::now() < self.known().watched_until
     }
 
     /// Ends only when the client does.
@@ -75,7 +113,10 @@ impl Monitor {
         let drawing = async {
             loop {
                 metrics.observe_client(self.client.stats().await?);
-                metrics.observe_health(&self.draw(self.client.map().await?));
+                self.known().forget_if_unseen();
+                if self.known().draw_at <= Instant::now() {
+                    self.draw(self.client.map().await?);
+                }
                 sleep(TICK).await;
             }
         };
@@ -87,9 +128,10 @@ impl Monitor {
     }
 
     /// Makes a new picture from `map` and the answers so far, and logs each new fork.
-    pub fn draw(&self, map: Map) -> Arc<Health> {
+    pub fn draw(&self, map: Map) {
         let (before, answers) = {
-            let known = self.known();
+            let mut known = self.known();
+            known.draw_at = Instant::now() + DRAW_EVERY;
             (known.health.clone(), known.answers.clone())
         };
         for rivals in map.rivals().filter(|rivals| before.map.rivals().all(|old| old != *rivals)) {
@@ -99,13 +141,15 @@ impl Monitor {
         let mut known = self.known();
         known.answers.retain(|key, _| health.members.contains(key));
         known.counted.retain(|prefix, _| health.sections.contains_key(prefix));
-        known.health = health.clone();
-        health
+        known.health = health;
     }
 
     async fn call_the_roll(&self) {
         for turn in 0.. {
             sleep(ELDERS_EVERY).await;
+            if self.known().pace().is_none() {
+                continue;
+            }
             let health = self.known().health.clone();
             let sections = health.map.anchors().values().filter_map(Anchor::section);
             let call = |section| self.call_elders(section, turn, &health);
@@ -126,14 +170,11 @@ impl Monitor {
         let due = stream::unfold(Duration::ZERO, async |pause| {
             sleep(pause).await;
             let next = self.known().most_overdue();
-            let pause = next.as_ref().map_or(TICK, |s| EACH_MEMBER_TAKES * s.members.len() as u32);
-            Some((next, pause))
+            Some(next.map_or((None, TICK), |(section, pause)| (Some(section), pause)))
         });
         let count = async |section: Option<Section>| {
             let Some(section) = section else { return };
-            let members = join_all(section.keys().into_iter().map(|key| self.ask(&section, key)));
-            // A failed lookup leaves the section as it was, with silent members.
-            drop(tokio::join!(members, self.client.locate(section.prefix().first())));
+            join_all(section.keys().into_iter().map(|key| self.ask(&section, key))).await;
         };
         due.for_each_concurrent(SECTIONS_AT_ONCE, count).await;
     }
@@ -155,10 +196,22 @@ impl Monitor {
 }
 
 impl Known {
-    /// The section to count now, if any, which is taken to be counted.
-    fn most_overdue(&mut self) -> Option<Section> {
-        let now = Instant::now();
-        let every = if now < self.watched_until { COUNT_EVERY.0 } else { COUNT_EVERY.1 };
+    /// None while nobody looks.
+    fn pace(&self) -> Option<Pace> {
+        let onlookers = [(self.watched_until, FOR_PAGE), (self.scraped_until, FOR_METRICS)];
+        onlookers.into_iter().find_map(|(until, pace)| (Instant::now() < until).then_some(pace))
+    }
+
+    fn forget_if_unseen(&mut self) {
+        if self.pace().is_none() {
+            (self.answers, self.counted) = Default::default();
+        }
+    }
+
+    /// The section to count now, if any, which is taken to be counted; and the pause after it.
+    fn most_overdue(&mut self) -> Option<(Section, Duration)> {
+        let (now, pace) = (Instant::now(), self.pace()?);
+        let every = pace.count_every;
         let urgency = |section: &Section| {
             let Some((at, generation)) = self.counted.get(&section.prefix()) else {
                 return Some(Duration::MAX);
@@ -171,6 +224,7 @@ impl Known {
         let due = sections.filter_map(|section| Some((urgency(section)?, section)));
         let section = due.max_by_key(|(urgency, _)| *urgency)?.1.clone();
         self.counted.insert(section.prefix(), (now, section.generation));
-        Some(section)
+        let pause = pace.each_member_takes * section.members.len() as u32;
+        Some((section, pause))
     }
 }

@@ -43,11 +43,12 @@ pub(crate) fn router(
     let (deny, collection) = (config.deny.clone(), config.collection.clone());
     let content =
         Arc::new(Content::new(cache.clone(), deny.clone(), budget.clone(), metrics.clone()));
+    let shared = Shared { monitor: monitor.clone(), budget, metrics: metrics.clone() };
     Pages { monitor, metrics: metrics.clone(), reader: Reader::new(cache), deny, collection }
         .router()
         .route("/a/{*path}", get(content::get).with_state(content))
         .route("/upload", post(upload).with_state((uploader.map(Arc::new), metrics.clone())))
-        .route("/metrics", get(report).with_state((budget, metrics.clone())))
+        .route("/metrics", get(report).with_state(shared))
         .route("/healthz", get("ok\n"))
         .fallback(NO_ROUTE)
         .layer(middleware::from_fn_with_state(metrics, finish))
@@ -72,7 +73,8 @@ async fn upload(
     uploader.ok_or(Problem::ReadOnly)?.post(&headers, body, &metrics).await
 }
 
-async fn report(State((budget, metrics)): State<(Arc<Budget>, Arc<Metrics>)>) -> impl IntoResponse {
+async fn report(State(Shared { monitor, budget, metrics }): State<Shared>) -> impl IntoResponse {
+    metrics.observe_health(&monitor.scrape());
     metrics.buffer_bytes.set(budget.leased_bytes() as i64);
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.encode())
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -41,6 +42,9 @@ const MAX_WIDE_STRANGERS: usize = 16;
 const NODE_LINGER: Duration = Duration::from_secs(30);
 /// A reader would notice the handshake, so a client waits longer.
 const CLIENT_LINGER: Duration = Duration::from_secs(300);
+/// Unless it has only asked the way, or how the node is. That goes round all of the network, and
+/// this ends the connection before its first keep-alive.
+const GLANCE_LINGER: Duration = Duration::from_secs(4);
 /// Closing is left to the side that dialled. This is for one that never does.
 const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
 
@@ -214,11 +218,6 @@ impl Hub {
     ) {
         let link = self.link(PublicKey(*connection.remote_id().as_bytes()));
         let dialled = connection.side().is_client();
-        let linger = match (dialled, self.config.role) {
-            (true, Role::Node) => NODE_LINGER,
-            (true, Role::Client) => CLIENT_LINGER,
-            (false, _) => ACCEPTED_LINGER,
-        };
         let preferred = dialled == (self.key < link.key);
         // Nobody asks a client anything, so its lines share no turns. It may have 25,000 to list.
         let others = if self.config.role == Role::Node { self.lines() } else { Vec::new() };
@@ -240,9 +239,15 @@ impl Hub {
         }
         let hub = self.clone();
         self.spawn(async move {
+            let linger = || match (dialled, hub.config.role) {
+                (true, Role::Node) => NODE_LINGER,
+                (true, Role::Client) if link.is_worth_keeping.load(Relaxed) => CLIENT_LINGER,
+                (true, Role::Client) => GLANCE_LINGER,
+                (false, _) => ACCEPTED_LINGER,
+            };
             let unused = async {
-                while line.used_at().elapsed() < linger {
-                    sleep_until(line.used_at() + linger).await;
+                while line.used_at().elapsed() < linger() {
+                    sleep_until(line.used_at() + linger()).await;
                 }
             };
             tokio::select! {

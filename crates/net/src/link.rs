@@ -209,6 +209,8 @@ pub struct Link {
     pub window: Semaphore,
     /// Our notes to it.
     pub notes: Arc<Semaphore>,
+    /// Whether we have asked it for more than a glance.
+    pub is_worth_keeping: AtomicBool,
     state: watch::Sender<State>,
 }
 
@@ -220,6 +222,7 @@ impl Link {
             streams: Semaphore::new(CALL_STREAMS as usize / 4 * 3),
             window: Semaphore::new(NODE_WINDOW as usize / 4 * 3),
             notes: Arc::new(Semaphore::new(MAX_NOTES)),
+            is_worth_keeping: AtomicBool::new(false),
             state: watch::Sender::default(),
         }
     }

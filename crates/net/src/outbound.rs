@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use iroh::endpoint::Connection;
@@ -51,8 +52,10 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
 
 async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault> {
     let bulk = hub.has_lanes() && moves_chunk(&call.request);
+    let glances = is_glance(&call.request);
     let frame = &Frame::new(call.request.priority(), call);
     let (link, priority, len) = (hub.link(to.key), frame.header.priority, frame.header.len());
+    link.is_worth_keeping.fetch_or(!glances, Relaxed);
     let mut turns = Vec::new();
     if priority != Priority::Agreement {
         if len > SMALL_BYTES {
@@ -67,6 +70,13 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
         }
     })
     .await
+}
+
+fn is_glance(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Map { .. } | Request::Relays(_) | Request::Custody(custody::Request::Stock)
+    )
 }
 
 fn moves_chunk(request: &Request) -> bool {

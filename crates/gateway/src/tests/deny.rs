@@ -75,3 +75,20 @@ async fn one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied()
     tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
     until(&site, &site.save(b"secret").await, 451).await;
 }
+
+#[tokio::test]
+async fn what_is_denied_is_refused_while_the_network_is_out_of_reach() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let (folder, list) = (dir.path().join("box"), dir.path().join("denied"));
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("secret"), "secret").unwrap();
+    let root = memory.publisher().put(&folder, |_| {}).await.unwrap();
+    fs::write(&list, format!("{root}/secret")).unwrap();
+    let deny = Arc::new(DenyList::open(list).unwrap());
+    let config = Config { deny: deny.clone(), cache_mib: 0, ..Config::default() };
+    let site = Site::with(config, memory.clone()).await;
+    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    until(&site, &site.save(b"secret").await, 451).await;
+    site.memory.state().unavailable.extend(root.top());
+    assert_eq!(site.get(&format!("/a/{root}/secret"), &[]).await.status(), 451);
+}

@@ -90,3 +90,17 @@ fn map_of(sections: impl IntoIterator<Item = Section>) -> Map {
     };
     Map::from_anchors(sections.into_iter().map(anchor).collect()).unwrap()
 }
+
+#[tokio::test(start_paused = true)]
+async fn members_are_asked_only_while_someone_looks() {
+    let site = Site::new(0, 1).await;
+    let asked_within = async |seconds| {
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        site.monitor.scrape().answers.len()
+    };
+    let monitor = site.monitor.clone();
+    tokio::spawn(async move { monitor.run(&Metrics::new()).await });
+    assert_eq!(asked_within(100).await, 0);
+    assert_eq!(asked_within(100).await, 1, "that was a scrape");
+    assert_eq!(asked_within(400).await, 0);
+}

@@ -3,11 +3,10 @@
 use std::net::Ipv4Addr;
 
 use sectionstore_net::{Config, Transport};
-use sectionstore_protocol::Params;
-use sectionstore_protocol::Peer;
 use sectionstore_protocol::io::CallError;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::{Params, Peer, custody};
 use tokio::runtime::Runtime;
 
 use crate::party::*;
@@ -92,4 +91,15 @@ async fn an_unused_connection_is_closed_and_dialled_again_when_needed() {
     until(|| caller.transport.stats().connections == 0).await;
     caller.ping(&peer).await;
     assert_eq!(caller.transport.stats().dials, 2);
+}
+
+#[tokio::test]
+async fn a_client_keeps_a_connection_that_it_has_read_from_and_not_one_for_a_glance() {
+    let (holder, other) = (Party::node(1).await.serve(), Party::node(2).await.serve());
+    let mut client = Party::client(&holder).await;
+    client.call(&holder, read(1)).await.unwrap();
+    client.call(&other, Request::Custody(custody::Request::Stock)).await.unwrap();
+    until(|| client.transport.stats().connections == 1).await;
+    client.call(&holder, read(1)).await.unwrap();
+    assert_eq!(client.transport.stats().dials, 2);
 }
