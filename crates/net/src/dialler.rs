@@ -17,20 +17,23 @@ use crate::hub::lock;
 const LEAST_TIMEOUT: Duration = Duration::from_secs(4);
 /// Bounds what peers that answer slowly on purpose can make us wait for others.
 const SLOWEST: Duration = Duration::from_secs(4);
-/// A node's dials under way. A client is not limited: a reader waits for each of its dials.
-const NODE_TURNS: usize = 4;
-/// A dial that is late gives up its turn, though not its try, so dead peers hold up nobody.
-const LEAST_TURN: Duration = Duration::from_millis(50);
+/// A node's dials under way, and the least time after which one that is late gives up its turn,
+/// though not its try. So dead peers hold up nobody for long.
+const NODE_TURNS: (usize, Duration) = (4, Duration::from_millis(50));
+/// The same for a client. A reader waits for each of its dials, so there are as many as fill a core
+/// over home links. But a client that hears no answers begins only 256 a second.
+const CLIENT_TURNS: (usize, Duration) = (128, Duration::from_millis(500));
 
 pub struct Dialler {
     turns: Semaphore,
+    least_turn: Duration,
     usual: Mutex<Duration>,
 }
 
 impl Dialler {
     pub fn new(role: Role) -> Self {
-        let turns = if role == Role::Node { NODE_TURNS } else { Semaphore::MAX_PERMITS };
-        Self { turns: Semaphore::new(turns), usual: Mutex::default() }
+        let (turns, least_turn) = if role == Role::Node { NODE_TURNS } else { CLIENT_TURNS };
+        Self { turns: Semaphore::new(turns), least_turn, usual: Mutex::default() }
     }
 
     /// What a handshake has lately taken.
@@ -43,17 +46,22 @@ impl Dialler {
         LEAST_TIMEOUT + 6 * self.usual()
     }
 
-    /// Runs `handshake` in its turn. None if it takes too long.
+    /// Runs `handshake` in its turn. None if it takes too long, or if it had to queue and is no
+    /// longer wanted by then.
     pub async fn run<T, E>(
         &self,
+        is_wanted: impl FnOnce() -> bool,
         handshake: impl Future<Output = Result<T, E>>,
     ) -> Option<Result<T, E>> {
-        let turn = self.turns.acquire().await;
+        let turn = match self.turns.try_acquire() {
+            Ok(turn) => turn,
+            Err(_) => self.turns.acquire().await.ok().filter(|_| is_wanted())?,
+        };
         let began = Instant::now();
         let mut handshake = std::pin::pin!(timeout(self.patience(), handshake));
         let early = tokio::select! {
             result = &mut handshake => Some(result),
-            () = sleep(LEAST_TURN + 4 * self.usual()) => None,
+            () = sleep(self.least_turn + 4 * self.usual()) => None,
         };
         drop(turn);
         let result = match early {
@@ -65,5 +73,34 @@ impl Dialler {
             *usual = (*usual * 3 + began.elapsed().min(SLOWEST)) / 4;
         }
         result.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_hears_nothing_dials_at_a_bounded_rate_and_only_for_those_who_wait() {
+        let (dialler, start) = (Arc::new(Dialler::new(Role::Client)), Instant::now());
+        let begun = Arc::new(AtomicUsize::new(0));
+        for _ in 0..5000 {
+            let (dialler, begun) = (dialler.clone(), begun.clone());
+            let silent = async move {
+                begun.fetch_add(1, Relaxed);
+                pending::<Result<(), ()>>().await
+            };
+            let is_wanted = move || start.elapsed() < Duration::from_millis(1900);
+            tokio::spawn(async move { dialler.run(is_wanted, silent).await });
+        }
+        sleep(Duration::from_millis(2100)).await;
+        assert_eq!(begun.load(Relaxed), 512);
+        let asked = Instant::now();
+        assert_eq!(dialler.run(|| true, async { Ok::<_, ()>(()) }).await, Some(Ok(())));
+        assert_eq!(asked.elapsed(), Duration::ZERO);
     }
 }

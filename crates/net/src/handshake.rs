@@ -15,6 +15,7 @@ use tracing::debug;
 
 use crate::door::{Door, Verdict};
 use crate::hub::{Hub, lock};
+use crate::link::Link;
 use crate::socket::Bound;
 use crate::{endpoint, relays};
 
@@ -26,8 +27,9 @@ const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
 /// each relay that a connection knows of costs it keep-alives.
 const AT_HOME_ONLY: Duration = Duration::from_millis(400);
 
-/// Tries to give the link of `key` a new line.
-pub async fn dial(hub: &Arc<Hub>, key: PublicKey, reach: &Reach) {
+/// Tries to give `link` a new line.
+pub async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
+    let key = link.key;
     let local = hub.config.listen.ip().is_loopback();
     let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
     let Ok(id) = EndpointId::from_bytes(&key.0) else {
@@ -55,7 +57,7 @@ pub async fn dial(hub: &Arc<Hub>, key: PublicKey, reach: &Reach) {
             hub.lookout.doubt();
             endpoint.connect(at(hub.lookout.everywhere()), &alpn).await
         };
-        let handshake = hub.dialler.run(async {
+        let handshake = hub.dialler.run(|| link.is_awaited(), async {
             let at_home = at(Vec::from_iter(hub.lookout.at_home(reach.relay)));
             tokio::select! {
                 connected = endpoint.connect(at_home, &alpn) => connected,

@@ -231,6 +231,11 @@ impl Link {
         self.state.borrow().lines.clone()
     }
 
+    /// Whether some message waits for a dial.
+    pub fn is_awaited(&self) -> bool {
+        self.state.receiver_count() > 0
+    }
+
     pub fn add(&self, line: Arc<Line>) {
         self.state.send_modify(|state| {
             state.lines.push(line);
@@ -304,9 +309,10 @@ impl Link {
             if best().is_ok() || reach.is_empty() {
                 break;
             }
+            let mut state = self.state.subscribe();
             let ours = self.dial(hub, reach);
             let settled = |s: &State| s.best(except).is_some() || !s.dialling.contains(reach);
-            self.state.subscribe().wait_for(settled).await.map_err(|_| Fault::Unreachable)?;
+            state.wait_for(settled).await.map_err(|_| Fault::Unreachable)?;
             if ours {
                 break;
             }
@@ -324,7 +330,7 @@ impl Link {
         if starts {
             let (link, dialler, reach) = (self.clone(), hub.clone(), reach.clone());
             hub.spawn(async move {
-                handshake::dial(&dialler, link.key, &reach).await;
+                handshake::dial(&dialler, &link, &reach).await;
                 link.state.send_modify(|state| state.dialling.retain(|other| *other != reach));
             });
         }
