@@ -24,6 +24,7 @@ use crate::driver::{Command, Driver, Work, answer};
 use crate::endpoints::Endpoints;
 use crate::error::blocking;
 use crate::map_file::MapFile;
+use crate::proofs::{Proofs, Remembering};
 use crate::{Error, Publisher, Reader, Sink, Source, Stats};
 
 /// Each lookup may open a connection. This many cover 400 sections in a few round trips.
@@ -54,7 +55,8 @@ impl Client {
     /// With `map_dir`, the verified map is kept in that folder, in one file for each network. Then
     /// later runs start from what this one has learnt, and never go back behind it.
     pub async fn connect(ticket: &Ticket, map_dir: Option<&Path>) -> Result<Self, Error> {
-        let network = Network::new(ticket.genesis.clone()).map_err(Error::Ticket)?;
+        let network =
+            Network::with_scheme(ticket.genesis.clone(), &Remembering).map_err(Error::Ticket)?;
         let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
         let loaded = map_file.clone();
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
@@ -68,7 +70,9 @@ impl Client {
         }
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let (commands, queue) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(machine, endpoints, map_file).run(queue));
+        tokio::spawn(
+            Driver::new(machine, endpoints, Proofs::new(network.clone()), map_file).run(queue),
+        );
         Ok(Self { network, commands })
     }
 

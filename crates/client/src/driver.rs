@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::endpoints::Endpoints;
 use crate::map_file::MapFile;
+use crate::proofs::Proofs;
 
 /// A client that is killed must verify again what it learnt in this time, and no more.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
@@ -34,6 +35,7 @@ pub(crate) enum Work {
 pub(crate) struct Driver {
     pub machine: Machine,
     pub endpoints: Endpoints,
+    proofs: Proofs,
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
     calls: HashMap<CallId, oneshot::Sender<CallResult>>,
@@ -47,10 +49,16 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// `machine` must have been made at time zero.
-    pub fn new(machine: Machine, endpoints: Endpoints, map_file: Option<MapFile>) -> Self {
+    pub fn new(
+        machine: Machine,
+        endpoints: Endpoints,
+        proofs: Proofs,
+        map_file: Option<MapFile>,
+    ) -> Self {
         Self {
             machine,
             endpoints,
+            proofs,
             epoch: Instant::now(),
             ops: HashMap::new(),
             calls: HashMap::new(),
@@ -163,7 +171,8 @@ impl Driver {
     fn flush(&mut self) {
         while let Some(op) = self.machine.poll_net() {
             if let NetOp::Call { id, to, call, timeout } = op {
-                let then = verify_ahead(&call.request);
+                let (verify, proofs) = (verify_ahead(&call.request), self.proofs.clone());
+                let then = async move |response| verify(proofs.verify_ahead(response).await);
                 self.endpoints.towards(&to.key).call(id, to, call, timeout, then);
             } else {
                 self.endpoints.execute(op);

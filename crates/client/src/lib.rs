@@ -54,6 +54,7 @@ mod link;
 mod manifest;
 mod map_file;
 mod progress;
+mod proofs;
 mod publisher;
 mod reader;
 mod scan;

@@ -1,7 +1,7 @@
 //! What a driver holds.
 
 use std::collections::{BTreeSet, HashMap};
-use std::convert::identity;
+use std::future::ready;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -104,7 +104,7 @@ impl Transport {
     /// Starts `op`. It never waits.
     pub fn execute(&mut self, op: NetOp) {
         match op {
-            NetOp::Call { id, to, call, timeout } => self.call(id, to, call, timeout, identity),
+            NetOp::Call { id, to, call, timeout } => self.call(id, to, call, timeout, ready),
             NetOp::Cancel(id) => {
                 if let Some(task) = self.calls.remove(&id) {
                     task.abort();
@@ -123,18 +123,21 @@ impl Transport {
     }
 
     /// Starts a [`NetOp::Call`] whose response passes through `then`, on the call's own task.
-    pub fn call(
+    pub fn call<F: Future<Output = Response> + Send>(
         &mut self,
         id: CallId,
         to: Peer,
         call: Call,
         timeout: Duration,
-        then: impl FnOnce(Response) -> Response + Send + 'static,
+        then: impl FnOnce(Response) -> F + Send + 'static,
     ) {
         lock(&self.hub.counted).calls += 1;
         let called = outbound::call(self.hub.clone(), to, call, timeout);
-        let finish = |Reply { mark, response }| Reply { mark, response: then(response) };
-        self.calls.insert(id, self.running.spawn(async move { (id, called.await.map(finish)) }));
+        let finished = async move {
+            let Reply { mark, response } = called.await?;
+            Ok(Reply { mark, response: then(response).await })
+        };
+        self.calls.insert(id, self.running.spawn(async move { (id, finished.await) }));
     }
 
     /// Waits for the next thing. Dropping the future loses nothing.
