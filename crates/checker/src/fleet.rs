@@ -82,13 +82,6 @@ impl Fleet {
         Ok(Self { nodes: BTreeMap::new(), kit, ticket, site, recorder, next_port, follower })
     }
 
-    pub fn address(&self, index: usize) -> Address {
-        match index {
-            0 => self.kit.network.founder(),
-            _ => self.kit.invites[index].invitation().address(&self.kit.network),
-        }
-    }
-
     pub fn node(&mut self, index: usize) -> &mut Node {
         self.nodes.get_mut(&index).expect("only nodes that were added are named")
     }
@@ -103,7 +96,7 @@ impl Fleet {
         }
         let log = self.site.out.join(format!("logs/{index}.log"));
         File::options().create(true).append(true).open(&log)?;
-        let address = self.address(index);
+        let address = self.kit.address(index);
         self.follower.follow(address, &log)?;
         // The library slows every look at the clock, so only some nodes get it.
         let jumps = self.site.faketime.is_some() && index.is_multiple_of(3);

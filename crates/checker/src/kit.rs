@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use sectionstore_protocol::{Grant, Invite, Network, Ticket};
+use sectionstore_protocol::{Address, Grant, Invite, Network, Ticket};
 
 use crate::content::CHUNK_KIB;
 use crate::shell::output;
@@ -70,5 +70,13 @@ impl Kit {
             grant: read("grant")?.trim().parse()?,
             invites: read("invites")?.lines().map(str::parse).collect::<Result<_, _>>()?,
         })
+    }
+
+    /// The address of node `index`.
+    pub(crate) fn address(&self, index: usize) -> Address {
+        match index {
+            0 => self.network.founder(),
+            _ => self.invites[index].invitation().address(&self.network),
+        }
     }
 }

@@ -31,6 +31,9 @@ enum Command {
         /// Write the figures of each phase of a fleet's run to this file, as JSON
         #[arg(long)]
         figures: Option<PathBuf>,
+        /// The shares of a fleet whose machines were lost. Give what you have of their records
+        #[arg(long, value_delimiter = ',')]
+        lost: Vec<usize>,
     },
     /// Play one machine's share of a plan: thousands of nodes, on any number of machines
     Fleet(plan::Plan),
@@ -85,9 +88,11 @@ fn main() -> Result<ExitCode> {
                 return isolate();
             }
             run::run(&options)?;
-            return verdict(&[options.out.join("record")], 0, None);
+            return verdict(&[options.out.join("record")], &[], 0, None);
         }
-        Command::Judge { records, skew_ms, figures } => return verdict(&records, skew_ms, figures),
+        Command::Judge { records, skew_ms, figures, lost } => {
+            return verdict(&records, &lost, skew_ms, figures);
+        }
         Command::Fleet(plan) => plan.play()?,
         Command::Show { record } => record::read(&record)?.iter().try_for_each(show)?,
         Command::Found { binary, kit, founder, parameters, invites } => {
@@ -109,8 +114,13 @@ fn isolate() -> Result<ExitCode> {
     Err(error).context("cannot run unshare")
 }
 
-fn verdict(records: &[PathBuf], skew_ms: u64, figures: Option<PathBuf>) -> Result<ExitCode> {
-    let mut events = Vec::new();
+fn verdict(
+    records: &[PathBuf],
+    lost: &[usize],
+    skew_ms: u64,
+    figures: Option<PathBuf>,
+) -> Result<ExitCode> {
+    let mut events = Vec::from_iter(lost.iter().copied().map(Event::Lost));
     for path in records {
         events.extend(record::read(path)?);
     }

@@ -76,6 +76,12 @@ pub enum Event {
     Usage(Usage),
     /// A node that asked to leave has ended by itself, and its disk is gone with it.
     Departed(Address),
+    /// The nodes that a fleet's plan gives to each of its shares.
+    Shares(Vec<BTreeSet<Address>>),
+    /// The last event in the record of this share.
+    Finished(usize),
+    /// The user's word that the machine of this share was lost.
+    Lost(usize),
 }
 
 /// What some processes of one machine have used.
@@ -258,14 +264,19 @@ pub struct Disk {
     pub damaged: BTreeSet<Address>,
 }
 
-/// The events in a record's file.
+/// The events in a record's file. A share's may break off anywhere, as the judge looks for its end.
 pub fn read(path: &Path) -> Result<Vec<Event>> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     let (mut rest, mut events) = (bytes.as_slice(), Vec::new());
     while !rest.is_empty() {
+        let is_a_share = matches!(events.first(), Some(Event::Shares(_)));
         let event;
-        (event, rest) = postcard::take_from_bytes(rest)
-            .with_context(|| format!("{path:?} is broken after {} events", events.len()))?;
+        (event, rest) = match postcard::take_from_bytes(rest) {
+            Err(postcard::Error::DeserializeUnexpectedEnd) if is_a_share => break,
+            next => {
+                next.with_context(|| format!("{path:?} is broken after {} events", events.len()))?
+            }
+        };
         events.push(event);
     }
     Ok(events)

@@ -1,5 +1,5 @@
 //! One short run of the checker on real processes. Its record is then doctored in one way for each
-//! check, to show that each can fail. And one short plan for a fleet.
+//! check, to show that each can fail. And two short plans for a fleet.
 
 #![allow(clippy::unwrap_used)]
 
@@ -152,19 +152,10 @@ fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
 
 #[test]
 fn a_small_fleet_keeps_the_promises_and_is_measured() {
-    let mut out = tempfile::tempdir().unwrap();
-    out.disable_cleanup(true);
-    eprintln!("if this fails, the records and the logs are in {:?}", out.path());
-    let (binary, dir) = (env!("CARGO_BIN_EXE_sectionstore"), out.path().to_str().unwrap());
-    let founder = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let parameters = "--elders 4 --split-at 8 --merge-at 7 --chunk-kib 16";
-    Kit::found(binary.as_ref(), &out.path().join("kit"), founder, parameters, 30).unwrap();
-    let line = format!(
-        "fleet --kit {dir}/kit --out {dir} --data {dir}/data --port {} --gateways 2 --reads 10 \
-         --keep-quorums --phases grow=20:2,idle:20,fill=20:5,churn=2:2,stale:40,census:2,finish:8",
-        founder.port()
+    let mut out = play(
+        "--gateways 2 --reads 10 --keep-quorums \
+         --phases grow=20:2,idle:20,fill=20:5,churn=2:2,stale:40,census:2,finish:8",
     );
-    Plan::parse_from(line.split(' ').chain(["--binary", binary])).play().unwrap();
     let read = |share| record::read(&out.path().join(format!("{share}/record"))).unwrap();
     let mut events = [0, 1, 2].map(read).concat();
     let verdict = judge(&events, 0).unwrap();
@@ -181,6 +172,55 @@ fn a_small_fleet_keeps_the_promises_and_is_measured() {
     *record.unwrap() += 1;
     assert!(judge(&events, 0).unwrap().violations.contains_key(&Check::Bytes));
     out.disable_cleanup(false);
+}
+
+#[test]
+fn a_fleet_is_judged_without_a_lost_host_and_no_less_strictly() {
+    let mut out = play(
+        "--hosts 2 --reads 5 \
+         --phases grow=24:2,idle:20,fill=20:5,storm=1:1,calm:40,census:2,finish:8",
+    );
+    let path = |share| out.path().join(format!("{share}/record"));
+    let read = |share| record::read(&path(share)).unwrap();
+    let verdict = judge(&[0, 1, 2].map(read).concat(), 0).unwrap();
+    assert!(verdict.violations.is_empty() && verdict.unchecked.is_empty(), "{verdict}");
+
+    // The record of the one kill must stay.
+    let lost = usize::from(read(0).iter().any(|event| matches!(event, Event::Fault(_))));
+    let mut events = [1 - lost, 2].map(read).concat();
+    let objects =
+        |events: &[Event], check| judge(events, 0).unwrap().violations.contains_key(&check);
+    assert!(objects(&events, Check::Vacuity));
+    events.push(Event::Lost(lost));
+    let whole = std::fs::read(path(lost)).unwrap();
+    std::fs::write(path(lost), &whole[..whole.len() / 2]).unwrap();
+    for left in [Vec::new(), read(lost)] {
+        let verdict = judge(&[events.clone(), left].concat(), 0).unwrap();
+        assert!(verdict.violations.is_empty() && verdict.unchecked.len() == 1, "{verdict}");
+    }
+
+    let mut emptied = events.clone();
+    census(&mut emptied).disks.values_mut().for_each(|disk| disk.sound.clear());
+    assert!(objects(&emptied, Check::Survival));
+    // So long after their last sign of life, its nodes must have been replaced.
+    census(&mut events).span.end += 2 * REPAIR_MS;
+    assert!(objects(&events, Check::Placement));
+    out.disable_cleanup(false);
+}
+
+/// Plays all shares of `plan`, in a folder that stays unless the test passes.
+fn play(plan: &str) -> tempfile::TempDir {
+    let mut out = tempfile::tempdir().unwrap();
+    out.disable_cleanup(true);
+    eprintln!("if this fails, the records and the logs are in {:?}", out.path());
+    let (binary, dir) = (env!("CARGO_BIN_EXE_sectionstore"), out.path().to_str().unwrap());
+    let founder = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let parameters = "--elders 4 --split-at 8 --merge-at 7 --chunk-kib 16";
+    Kit::found(binary.as_ref(), &out.path().join("kit"), founder, parameters, 30).unwrap();
+    let port = founder.port();
+    let line = format!("fleet --kit {dir}/kit --out {dir} --data {dir}/data --port {port} {plan}");
+    Plan::parse_from(line.split(' ').chain(["--binary", binary])).play().unwrap();
+    out
 }
 
 /// The write with a proof that was started first.

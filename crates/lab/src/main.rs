@@ -27,6 +27,8 @@ enum Command {
     /// Runs a command while the nodes of a local network are behind home links
     #[cfg(target_os = "linux")]
     Homes(sectionstore_lab::homes::Homes),
+    /// Plays one machine's share of a plan for thousands of nodes, which `checker` founds and judges
+    Fleet(Box<sectionstore_checker::plan::Plan>),
     #[command(flatten)]
     Figure(Figure),
 }
@@ -82,6 +84,7 @@ fn main() -> Result<()> {
         Command::Homes(homes) => {
             homes.run(&binary).map(|carried| println!("{}", serde_json::json!(carried)))
         }
+        Command::Fleet(plan) => plan.play(),
         Command::Figure(figure) => figure.measure(&binary).map(|json| println!("{json:#}")),
     }
 }

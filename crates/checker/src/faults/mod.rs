@@ -97,15 +97,15 @@ impl Faults {
         let seated: BTreeSet<_> = seats.map(|seat| seat.address).collect();
         let mut nodes: Vec<_> =
             self.fleet.nodes.keys().copied().filter(|i| i % ZONES == 1).collect();
-        nodes.sort_by_key(|index| !seated.contains(&self.fleet.address(*index)));
+        nodes.sort_by_key(|index| !seated.contains(&self.fleet.kit.address(*index)));
         nodes.truncate(count);
         for (index, kind) in nodes.iter().zip(kinds.iter().cycle()) {
             self.fleet.node(*index).liar = Some((binary.into(), kind.clone()));
             self.fleet.start(*index)?;
             if WITHHOLDERS.contains(&kind.as_str()) {
-                self.recorder.add(Event::Withholds(self.fleet.address(*index)));
+                self.recorder.add(Event::Withholds(self.fleet.kit.address(*index)));
             } else if UNRELIABLE.contains(&kind.as_str()) {
-                self.recorder.add(Event::Unreliable(self.fleet.address(*index)));
+                self.recorder.add(Event::Unreliable(self.fleet.kit.address(*index)));
             }
         }
         self.record(fastrand::u64(..), Kind::Liar, &nodes, BTreeSet::new(), start);
@@ -124,9 +124,9 @@ impl Faults {
 
     /// An unused invite for the section of node `index`.
     fn joiner_beside(&self, index: usize) -> Option<usize> {
-        let (sections, address) = (self.observer.sections(), self.fleet.address(index));
+        let (sections, address) = (self.observer.sections(), self.fleet.kit.address(index));
         let prefix = sections.iter().map(|s| s.prefix()).find(|prefix| prefix.covers(&address))?;
-        victims::unused(&self.fleet).find(|unused| prefix.covers(&self.fleet.address(*unused)))
+        victims::unused(&self.fleet).find(|unused| prefix.covers(&self.fleet.kit.address(*unused)))
     }
 
     fn inflict(&mut self, kind: Kind, nodes: Vec<usize>, until: Millis) -> Result<()> {
@@ -279,7 +279,7 @@ impl Faults {
         chunks: BTreeSet<Address>,
         start: Millis,
     ) {
-        let nodes = nodes.iter().map(|index| self.fleet.address(*index)).collect();
+        let nodes = nodes.iter().map(|index| self.fleet.kit.address(*index)).collect();
         let span = Span::since(start);
         self.recorder.add(Event::Fault(Fault { id, kind, nodes, chunks, span }));
     }

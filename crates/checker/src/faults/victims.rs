@@ -89,7 +89,7 @@ impl Victims<'_> {
         let spent = seats.iter().filter(|seat| self.spent.contains(&seat.key));
         let mut room = ((seats.len() - 1) / 3).saturating_sub(liars.count() + spent.count());
         victims.retain(|index| {
-            let seated = usize::from(is_seated(self.fleet.address(*index)));
+            let seated = usize::from(is_seated(self.fleet.kit.address(*index)));
             let fits = *index != 0 && seated <= room;
             room -= if fits { seated } else { 0 };
             fits
@@ -115,7 +115,7 @@ impl Victims<'_> {
             section.prefix().children().into_iter().flatten().map(move |half| (section, half))
         }) {
             let members = section.members.keys().filter(|member| half.covers(member)).count();
-            let unused = unused(self.fleet).filter(|i| half.covers(&self.fleet.address(*i)));
+            let unused = unused(self.fleet).filter(|i| half.covers(&self.fleet.kit.address(*i)));
             joiners.extend(unused.take(split_at.saturating_sub(members)));
         }
         joiners

@@ -3,7 +3,8 @@
 //! A chunk must be on its five closest *usable* adults. An adult is not usable if it withholds its
 //! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
 //! has no quorum to remove it. A file that the checker damaged behind a node's back may stay
-//! damaged: nothing promises when that is noticed.
+//! damaged: nothing promises when that is noticed. What a holder on a lost host has is not known,
+//! and is counted as that. Nobody takes its place, and the other holders are checked as ever.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -21,6 +22,8 @@ struct Scene<'a> {
     census: &'a Census,
     /// The faults that stay in force.
     lasting: Vec<&'a Fault>,
+    /// The nodes of lost hosts that the census lacks.
+    unseen: BTreeSet<Address>,
 }
 
 pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verdict) {
@@ -34,14 +37,23 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
         fault.kind != Kind::Liar && fault.span.end <= time && time < undone.start
     };
     let lasting = facts.faults.iter().filter(lasts).map(|(fault, _)| *fault).collect();
-    let scene = Scene { facts, census, lasting };
+    let lost = facts.lost.iter().filter(|lost| lost.is_unseen_by(census));
+    let unseen = lost.flat_map(|lost| lost.nodes.clone()).collect();
+    let scene = Scene { facts, census, lasting, unseen };
     let sections = chains.at(time);
     let copies = copies(facts, census);
     for &(write, chunk) in facts.saved.values().filter(|(w, _)| w.span.end + facts.skew < time) {
         let copies = copies.get(&chunk).copied().unwrap_or(0);
         let name = format!("{name}: {chunk}, saved at {},", facts.clock(write.span.end));
         let section = sections.iter().find(|section| section.prefix.covers(&chunk));
-        if copies == 0 && is_excused(facts, chains, write) {
+        let unseen = section.map_or(0, |section| scene.unseen_holders(section, &chunk));
+        if unseen > 0 {
+            verdict.count(format!("NOT CHECKED: round {round}: copies on lost hosts"), unseen);
+        }
+        let due = if write.span.end <= calm { HOLDERS } else { RECEIPTS };
+        if copies == 0 && unseen >= due {
+            verdict.count(format!("NOT CHECKED: round {round}: chunks only on lost hosts"), 1);
+        } else if copies == 0 && is_excused(facts, chains, write) {
             verdict.count(format!("OUTSIDE THE ASSUMPTIONS: chunks lost by round {round}"), 1);
         } else if copies == 0 {
             verdict.violate(Check::Survival, format!("{name} is on no running node"));
@@ -99,7 +111,12 @@ impl Scene<'_> {
             let cannot = fails || may_lack && !has(node);
             !(cannot || is_gone && is_excused)
         });
-        usable.take(HOLDERS).filter(move |node| !has(node))
+        usable.take(HOLDERS).filter(move |node| !has(node) && !self.unseen.contains(node))
+    }
+
+    fn unseen_holders(&self, section: &Section, chunk: &Address) -> usize {
+        let holders = section.closest(chunk).into_iter().take(HOLDERS);
+        holders.filter(|holder| self.unseen.contains(holder)).count()
     }
 
     fn is_full(&self, node: &Address) -> bool {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Network};
 
+use super::shares::Lost;
 use crate::content;
 use crate::record::{Accepted, Census, Event, Fault, Kind, Millis, Span, Written};
 
@@ -29,6 +30,7 @@ pub struct Facts<'a> {
     pub unreliable: BTreeSet<Address>,
     /// By round, with all machines together.
     pub censuses: BTreeMap<u32, Census>,
+    pub lost: Vec<Lost>,
     /// None if the run broke off.
     pub end: Option<Millis>,
     start: Millis,
@@ -74,6 +76,7 @@ impl<'a> Facts<'a> {
             first_accepted: first_accepted(&accepted),
             start: accepted.iter().map(|accepted| accepted.span.end).min().unwrap_or(0),
             faults: faults.into_iter().map(with_end).collect(),
+            lost: Lost::gather(events),
             events,
             skew,
             entries,

@@ -30,10 +30,12 @@ struct Run<'a> {
 pub fn measure(events: &[Event]) -> Result<Value> {
     let facts = Facts::gather(events, 0)?;
     let chains = Chains::replay(&facts);
-    let (mut phases, mut records, mut writes, mut usage) = (vec![], vec![], vec![], vec![]);
+    let (mut records, mut writes, mut usage) = (vec![], vec![], vec![]);
+    // Every share names them.
+    let mut phases = BTreeMap::new();
     for event in events {
         match event {
-            Event::Phase(name, span) => phases.push((name, *span)),
+            Event::Phase(name, span) => drop(phases.insert(span.start, (name, *span))),
             Event::Read(read) if is_of_a_record(&facts, read) => {
                 records.push((read.span.start, read))
             }
@@ -42,6 +44,7 @@ pub fn measure(events: &[Event]) -> Result<Value> {
             _ => {}
         }
     }
+    let phases = Vec::from_iter(phases.into_values());
     let entries = facts.entries.iter().map(|(hash, entry)| (chains.born[hash], *entry)).collect();
     let run = Run {
         outages: Outages::gather(&facts),

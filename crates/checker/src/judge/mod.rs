@@ -9,6 +9,7 @@ mod measures;
 mod operations;
 mod outages;
 mod section;
+mod shares;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -66,6 +67,8 @@ pub enum Check {
 pub struct Verdict {
     /// What happened, and how often.
     pub figures: BTreeMap<String, u64>,
+    /// What was lost with a machine, so that no check has seen it.
+    pub unchecked: Vec<String>,
     /// Empty if the run passes.
     pub violations: BTreeMap<Check, Vec<String>>,
 }
@@ -85,6 +88,7 @@ impl fmt::Display for Verdict {
         for (figure, number) in &self.figures {
             writeln!(f, "{number:>8}  {figure}")?;
         }
+        self.unchecked.iter().try_for_each(|what| writeln!(f, "NOT CHECKED: {what}"))?;
         for (check, all) in &self.violations {
             writeln!(f, "VIOLATED {check:?}, {} times:", all.len())?;
             all.iter().take(SHOWN).try_for_each(|what| writeln!(f, "    {what}"))?;
@@ -104,6 +108,7 @@ pub fn judge(events: &[Event], skew: Millis) -> Result<Verdict> {
         deletions::check(&facts, &chains, census, &mut verdict);
     }
     operations::check(&facts, &chains, &mut verdict);
+    shares::check(&facts, &mut verdict);
     figures::check(&facts, &mut verdict);
     Ok(verdict)
 }

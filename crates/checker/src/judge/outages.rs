@@ -24,6 +24,10 @@ impl Outages {
                 outages.entry(*node).or_default().push(Span { start: fault.span.start, end });
             }
         }
+        for lost in &facts.lost {
+            let dead = Span { start: lost.last_seen, end: Millis::MAX };
+            lost.nodes.iter().for_each(|node| outages.entry(*node).or_default().push(dead));
+        }
         Self(outages)
     }
 

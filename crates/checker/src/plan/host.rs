@@ -1,6 +1,6 @@
 //! A host's share: it starts and kills its nodes, fills its slice, and counts its disks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -24,7 +24,7 @@ use crate::fleet::{Fleet, Node, Site};
 use crate::kit::ZONES;
 use crate::load::{TRIES, prove};
 use crate::observer::Observer;
-use crate::record::{Acknowledgment, Event, Kind, Millis, Span, Written, now};
+use crate::record::{Acknowledgment, Census, Event, Kind, Millis, Span, Written, now};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Adults of this host that a new node's ticket names.
@@ -65,7 +65,7 @@ pub fn play(share: &Share) -> Result<()> {
         data: plan.data.clone(),
         out: share.out.clone(),
         ip: plan.ip,
-        first_port: plan.port,
+        first_port: plan.first_port(number)?,
         own_disks: false,
         faketime: None,
     };
@@ -247,26 +247,39 @@ impl Host<'_> {
         Ok(())
     }
 
+    /// All disks make one event, so that a record which breaks off has all of them or none.
     fn census(&mut self, round: u32) {
         let dirs = Vec::from_iter(self.fleet.running().map(|(_, node)| node.dir()));
-        for part in dirs.chunks(dirs.len() / CENSUS_THREADS + 1) {
-            let (part, recorder) = (part.to_vec(), self.share.recorder.clone());
-            self.work.push(Handle::current().spawn_blocking(move || {
-                disks::census(round, part).map(|census| recorder.add(Event::Census(census)))
-            }));
-        }
+        let count = |part: &[PathBuf]| {
+            let part = part.to_vec();
+            Handle::current().spawn_blocking(move || disks::census(round, part))
+        };
+        let (start, recorder) = (now(), self.share.recorder.clone());
+        let parts = Vec::from_iter(dirs.chunks(dirs.len() / CENSUS_THREADS + 1).map(count));
+        self.work.push(tokio::spawn(async move {
+            let mut disks = BTreeMap::new();
+            for part in parts {
+                disks.extend(part.await??.disks);
+            }
+            recorder.add(Event::Census(Census { round, span: Span::since(start), disks }));
+            Ok(())
+        }));
     }
 
-    /// Fetches the slice's history `at` that time. After the `last`, the record is complete.
+    /// Fetches the history of this host's slice and the next one's, `at` that time. After the
+    /// `last`, it is complete.
     fn collect_history(&mut self, at: Millis, last: bool) -> Result<()> {
         let Share { plan, number, .. } = *self.share;
-        let (recorder, slice) = (self.share.recorder.clone(), plan.slice(number));
+        let recorder = self.share.recorder.clone();
+        let slices = [number, (number + 1) % plan.hosts].map(|host| plan.slice(host));
         let new = Observer::new(self.scout()?, self.fleet.ticket.clone(), recorder.clone());
         let observer = self.observer.get_or_insert(new).clone();
         self.work.push(tokio::spawn(async move {
             tokio::time::sleep(until(at)).await;
             let start = now();
-            observer.collect(slice).await;
+            for slice in slices {
+                observer.collect(slice).await;
+            }
             eprintln!("the history is fetched, in {} s", (now() - start) / 1000);
             if last {
                 recorder.add(Event::End(start));

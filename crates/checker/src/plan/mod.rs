@@ -1,15 +1,17 @@
 //! A run of thousands of nodes on any number of machines, which never talk to each other.
 //!
 //! Every machine gets the same plan, and the number of its *share* in it. A *host*'s share is
-//! nodes, their faults, and a slice of the address space to fill and to fetch the history of. A
-//! *reader*'s is a gateway and load. The phases follow each other by the clock, from a common
-//! start, and each share writes a record of its own.
+//! nodes, their faults, and a slice of the address space to fill. A *reader*'s is a gateway and
+//! load. The phases follow each other by the clock, from a common start, and each share writes a
+//! record of its own. Any one of those may be lost: each names the whole plan, and two hosts fetch
+//! the history of each slice.
 
 mod host;
 mod reader;
 mod script;
 mod usage;
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -17,12 +19,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_protocol::Address;
 use tokio::runtime::Runtime;
 
 pub use self::script::Phase;
-use self::script::Step;
 use crate::content::{self, PAGE_BYTES};
 use crate::kit::Kit;
 use crate::record::{Event, Millis, Recorder, Span, now};
@@ -101,7 +102,7 @@ impl Plan {
         let kit = Arc::new(Kit::open(&self.kit)?);
         let is_fit = kit.network.params().chunk_bytes() == PAGE_BYTES;
         ensure!(is_fit, "found the network with `--chunk-kib 16` among its parameters");
-        let joins = self.moves().filter(|(_, _, step)| matches!(step, Step::Join(_))).count();
+        let joins = self.joins();
         ensure!(joins <= kit.invites.len(), "found the network with `--invites {joins}`");
         let all = 0..self.hosts + self.gateways;
         ensure!(self.share.is_none_or(|share| all.contains(&share)), "the shares are {all:?}");
@@ -111,13 +112,14 @@ impl Plan {
             ensure!(!out.join("record").exists(), "{out:?} has a record already");
             let (kit, recorder) = (kit.clone(), Recorder::open(&out)?);
             let share = Share { plan: self, kit, number, start, out, recorder };
-            if number == 0 {
-                share.announce();
-            }
+            share.announce();
+            let recorder = share.recorder.clone();
             match number.checked_sub(self.hosts) {
-                None => host::play(&share),
-                Some(number) => reader::play(&Share { number, ..share }),
+                None => host::play(&share)?,
+                Some(number) => reader::play(&Share { number, ..share })?,
             }
+            recorder.add(Event::Finished(number));
+            Ok(())
         };
         thread::scope(|scope| {
             let ours = all.filter(|number| self.share.is_none_or(|share| share == *number));
@@ -126,7 +128,13 @@ impl Plan {
         })
     }
 
-    /// The addresses that `host` fills, and whose history it fetches.
+    /// Hosts that are played on one machine keep apart, with room for ports that are taken.
+    fn first_port(&self, host: usize) -> Result<u16> {
+        let apart = if self.share.is_some() { 0 } else { 2 * self.joins().div_ceil(self.hosts) };
+        u16::try_from(usize::from(self.port) + host * apart).context("give a lower --port")
+    }
+
+    /// The addresses that `host` fills.
     fn slice(&self, host: usize) -> RangeInclusive<Address> {
         let edge = |host: usize| ((host as u128) << u64::BITS) / self.hosts as u128;
         let address = |start: u128, rest| {
@@ -154,6 +162,12 @@ impl Share<'_> {
     }
 
     fn announce(&self) {
+        let Plan { hosts, gateways, .. } = *self.plan;
+        let mut nodes = vec![BTreeSet::new(); hosts + gateways];
+        for index in 0..self.plan.joins() {
+            nodes[index % hosts].insert(self.kit.address(index));
+        }
+        self.recorder.add(Event::Shares(nodes));
         let genesis = self.kit.ticket.genesis.clone();
         self.recorder.add(Event::Network { genesis, must_reshape: false });
         for (phase, span) in self.phases() {

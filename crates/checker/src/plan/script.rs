@@ -132,6 +132,11 @@ impl Plan {
         moves.into_iter()
     }
 
+    /// How many nodes ever join. Node N is on host N % hosts.
+    pub(super) fn joins(&self) -> usize {
+        self.moves().filter(|(_, _, step)| matches!(step, Step::Join(_))).count()
+    }
+
     /// How many nodes the network grows to.
     pub(super) fn nodes(&self) -> usize {
         self.most(Kind::Grow)
