@@ -119,8 +119,6 @@ past a handover, and the rival was shorter. A map keeps only how a term ended, s
 150 nodes were removed that should have been within reach. It calmed down by itself. A gateway that starts with an old map, or none, also keeps
 some reads waiting for seconds. Neither was traced. See [scale.md](../docs/scale.md).
 
-**A fleet's run cannot be judged cleanly once one host's record is lost**, as only that host fetches its slice of the history.
-
 **`plants/run` fails for two plants** that `cargo test` catches: the checker missed `unsynced-vote`, and caught `majority-quorum` by
 another check than the expected one. See [checker.md](checker.md).
 

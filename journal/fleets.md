@@ -63,3 +63,16 @@ votes and proposals among 13 elders. So joins that come together are much cheape
 We guessed from the rehearsal that 25,600 nodes would just fit on 200 cores, and they did not: the hosts were full at 16,000. We could have let that run go
 on, starved. We ended it for 12,300 in smaller sections, since 400 sections under churn say more than a larger number that cannot be loaded. Then a
 machine vanished half a minute before the end, with its record. Records should be copied off their machines after each census, and not only at the end.
+
+## A verdict that survives a lost machine
+
+That loss gave 132,341 violations, all of two kinds: holders on the lost host, and addresses whose history only it had fetched. It also
+showed a hole: a missing *gateway's* record would not have been noticed at all.
+
+The obvious way was to add the lost nodes to the faults, as kills. Reading the checks showed that this would loosen them: the last fault
+starts the three minutes anew, and kills excuse lost chunks. It would also be untrue, as that host had been alive at both censuses, and only
+its record was gone. So a lost host is no fault. Its disks are *unseen*, which the verdict counts, and only for 180 s after its last sign of
+life. Receipts in the others' records give that sign even when its own record is gone. And the judge never concludes by itself that a machine was
+lost, or a harness that crashed would pass: the user must say so.
+
+In a rehearsal with ten hosts and 200 nodes, we killed one host with all its nodes under churn. The judge placed its death within 2 s, and found no violation.
