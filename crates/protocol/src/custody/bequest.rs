@@ -1,8 +1,9 @@
 //! **The rule for leaving:** a node asks to be let go only once, for every chunk that it holds, four
 //! of the *next holders* have proved it. Those are the five closest adults that stay, not counting
-//! any that have been caught lying. A stand-in's copy will not do: nobody need ask it before denying
-//! the chunk, and the state would not notice its loss. There is no time limit: its owner can always
-//! just stop it. It complains of a full holder that keeps it waiting, as after a write.
+//! any that have been caught lying. If one of these *heirs* goes first, it begins again. There is no
+//! time limit: its owner can always just stop it. It complains of a full holder that keeps it
+//! waiting, as after a write. Its place stays a [vacancy](crate::history::Losses) all the same,
+//! as those whom it has passed over may turn out to be the holders.
 //!
 //! It says that it is leaving, so that its neighbours stand in for it, and from then on gives no
 //! member a proof. So of two that leave, the later cannot count on the earlier, and nobody deletes
@@ -26,7 +27,7 @@ use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::{self, Refusal};
-use crate::{Address, Peer, Prefix, Time};
+use crate::{Address, Peer, Prefix, PublicKey, Time};
 
 /// How often it asks its neighbours how far they have got.
 const ASK_EVERY: Duration = Duration::from_secs(5);
@@ -63,18 +64,28 @@ pub struct Bequest {
     /// The chunks that must be safe before the next stage.
     owed: BTreeSet<Address>,
     safe: BTreeSet<Address>,
+    /// The adults of its own section whose proofs it relies on.
+    heirs: BTreeSet<PublicKey>,
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
     cases: BTreeMap<Address, Case>,
-    calls: BTreeMap<CallId, (Address, Range<u32>)>,
+    calls: BTreeMap<CallId, (PublicKey, Address, Range<u32>)>,
     ask_at: Time,
 }
 
 impl Bequest {
     pub fn new(now: Time, catalog: &Catalog) -> Self {
-        let (safe, todo, cases, calls) = Default::default();
+        let (safe, heirs, todo, cases, calls) = Default::default();
         let owed = catalog.held().collect();
-        Self { stage: Stage::Open, owed, safe, todo, cases, calls, ask_at: now }
+        Self { stage: Stage::Open, owed, safe, heirs, todo, cases, calls, ask_at: now }
+    }
+
+    pub fn handle_section(&mut self, cx: &mut Context, catalog: &Catalog) {
+        let adults: BTreeSet<_> = cx.section.adults().map(|(_, adult)| adult.key).collect();
+        if !self.is_done() && !self.heirs.is_subset(&adults) {
+            self.calls.keys().for_each(|call| cx.out.cancel(*call));
+            *self = Self::new(cx.now, catalog);
+        }
     }
 
     /// Whether the node must take no more chunks.
@@ -148,8 +159,9 @@ impl Bequest {
         {
             let range = sample(nonces, case.len);
             let prove = Request::Prove { address: chunk, range: range.clone() };
+            let key = heir.key;
             let call = cx.out.call(heir, cx.section.mark(), prove.into(), TIMEOUT);
-            self.calls.insert(call, (chunk, range));
+            self.calls.insert(call, (key, chunk, range));
             case.asked += 1;
             case.seats -= 1;
         }
@@ -185,12 +197,17 @@ impl Bequest {
         nonces: &mut Nonces,
         (id, result): (CallId, CallResult),
     ) {
-        let Some((chunk, range)) = self.calls.remove(&id) else { return };
+        let Some((heir, chunk, range)) = self.calls.remove(&id) else { return };
         let mut case = self.cases.remove(&chunk).expect("a case lasts as long as its calls");
         case.asked -= 1;
         match said(result) {
-            Ok(wire::Response::Custody(Response::Proof(slice))) => {
-                case.lacking -= usize::from(slice.verify(chunk, &range).is_ok());
+            Ok(wire::Response::Custody(Response::Proof(slice)))
+                if slice.verify(chunk, &range).is_ok() =>
+            {
+                case.lacking -= 1;
+                if cx.section.prefix().covers(&chunk) {
+                    self.heirs.insert(heir);
+                }
             }
             Ok(wire::Response::Refused(Refusal::NotResponsible)) => case.seats += 1,
             _ => {}

@@ -75,6 +75,11 @@ impl Catalog {
         self.missing.iter().map(|address| (address, &self.chunks[address]))
     }
 
+    /// How many of those nobody claims.
+    pub fn orphans(&self) -> usize {
+        self.missing().filter(|(_, known)| known.claims == 0).count()
+    }
+
     /// The chunk is durably on disk.
     pub fn hold(&mut self, address: Address, len: u32) {
         let known = self.chunks.entry(address).or_default();

@@ -1,6 +1,7 @@
 //! A member's place among the adults: its share, whom it shares it with, and which of them
 //! are usable.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -188,13 +189,12 @@ impl Neighbours {
         catalog.under(cx.section.prefix(), None).all(|(a, known)| !known.held || anchored(a, known))
     }
 
-    /// The same for each chunk that this node lacks as a holder, and that someone could give it.
+    /// The same for each chunk that this node lacks as a holder, and that anyone claims. One that
+    /// leaves, is slow or has failed a challenge may still have the last copy.
     pub fn make_up_for_it(&self, cx: &Context, catalog: &Catalog) -> bool {
-        let (anchored, sound) = (self.anchored(cx), self.flags(Neighbour::is_sound));
+        let anchored = LazyCell::new(|| self.anchored(cx));
         let holds = |chunk| self.duty.rank(chunk).is_some_and(acts_as_holder);
-        catalog
-            .missing()
-            .all(|(a, known)| known.claims & sound == 0 || !holds(a) || anchored(a, known))
+        catalog.missing().all(|(a, known)| known.claims == 0 || !holds(a) || anchored(a, known))
     }
 
     /// Gives a function that says whether four of a chunk's holders have it.
@@ -255,8 +255,12 @@ impl Neighbours {
             cx.section.prefix().covers(address)
                 && member.is_none_or(|m| m.key != neighbour.peer.key)
         };
+        let orphans = catalog.orphans();
         self.dismiss(catalog, replaced);
-        let grown = self.measure(cx);
+        // Others may have got a chunk from its last known source, or be a leaver's heirs.
+        let bequeathed = cx.section.bequeathed(self.duty.prefix());
+        let has_moved = catalog.orphans() > orphans || bequeathed > Some(self.grown_at);
+        let grown = self.measure(cx, has_moved);
         self.choose(cx, catalog);
         catalog.prune(&self.share, self.flags(Neighbour::is_sound));
         self.check_reconciled();
@@ -264,7 +268,7 @@ impl Neighbours {
     }
 
     /// Finds the shares, and says whether the neighbours must be heard anew.
-    fn measure(&mut self, cx: &Context) -> bool {
+    fn measure(&mut self, cx: &Context, chunks_have_moved: bool) -> bool {
         let prefix = cx.section.prefix();
         let adults = || cx.section.adults().map(|(address, _)| address);
         let own = cx.member().filter(|member| member.role == Role::Adult);
@@ -287,7 +291,7 @@ impl Neighbours {
         let share = Share::new(self.own, prefix, usable.iter().copied(), self.copies);
         let hoped = usable.into_iter().chain(self.away.keys());
         self.patient = Share::new(self.own, prefix, hoped, self.copies);
-        let gained = promoted || duty.may_exceed(&self.duty);
+        let gained = promoted || chunks_have_moved || duty.may_exceed(&self.duty);
         let grown = gained || share.may_exceed(&self.share);
         (self.duty, self.share) = (duty, share);
         self.reconciled &= !gained;
@@ -309,7 +313,10 @@ impl Neighbours {
         let close = [companions(&self.own, &takers, self.copies), idle].concat();
         let mut witnesses = Vec::new();
         if self.is_adult() && !self.reconciled {
-            witnesses = companions(&self.own, &by_age, self.copies);
+            witnesses = match cx.section.bequeathed(self.duty.prefix()) {
+                Some(_) => by_age.iter().map(|(address, _)| *address).collect(),
+                None => companions(&self.own, &by_age, self.copies),
+            };
         }
 
         let owed = catalog.missing().fold(0, |flags, (_, known)| flags | known.claims);

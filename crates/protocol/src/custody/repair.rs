@@ -48,8 +48,8 @@ pub struct Repair {
     pub neighbours: Neighbours,
     pub sweeper: Sweeper,
     pub scrubber: Scrubber,
-    /// The latest generation in which the node has lacked nothing as a holder, or 0. One that is
-    /// full may lack what the other four holders have.
+    /// The latest generation in which the node has lacked nothing as a holder, or 0. What it
+    /// has no room for, or cannot get, it may lack if the other four holders have it.
     pub complete: Generation,
     /// The promotion for which the node vouches, for as long as it is a novice.
     pub vouches_since: Option<Generation>,
@@ -142,6 +142,7 @@ impl Repair {
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
         self.sweeper.hurry();
+        self.bequest.iter_mut().for_each(|bequest| bequest.handle_section(cx, &shelf.catalog));
         self.review(cx, shelf);
     }
 
@@ -185,7 +186,7 @@ impl Repair {
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
         let is_complete = self.shortfall().owed == 0
             && self.neighbours.is_informed()
-            && (!shelf.is_full() || self.neighbours.make_up_for_it(cx, &shelf.catalog));
+            && self.neighbours.make_up_for_it(cx, &shelf.catalog);
         if is_complete {
             self.complete = cx.section.generation;
         }

@@ -271,8 +271,9 @@ impl Agenda {
             Finding::Unfit(address) => room.is_adult(&address) && room.name(address),
             _ => false,
         }));
-        // These matter only to a later failure, so they are not worth an entry of their own.
-        let spare = if batch.findings.is_empty() { 0 } else { room.spare() };
+        // These mostly matter only to a later failure, and are not worth an entry of their own.
+        let matter = !batch.findings.is_empty() || section.losses.are_pressing();
+        let spare = if matter { room.spare() } else { 0 };
         let is_open = |address| section.losses.vacancies.contains_key(address);
         let mended = agreed.iter().filter(|f| matches!(f, Finding::Mended(a) if is_open(a)));
         for finding in mended.take(spare) {

@@ -381,8 +381,9 @@ impl Elder {
             .chain(unfit.map(|(address, _)| Finding::Unfit(*address)))
             .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
             .collect();
-        // Said only along with a failure, as an elder repeats its findings and should be quiet.
-        let mended = senses.custody.mended().filter(|_| !failures.is_empty());
+        // Said only when it matters, as an elder repeats its findings and should be quiet.
+        let matters = !failures.is_empty() || section.losses.are_pressing();
+        let mended = senses.custody.mended().filter(|_| matters);
         (self.envoy.findings(section, senses.map))
             .chain(self.leavers.finding(cx))
             .chain(self.finds_gathered(cx, senses).then_some(Finding::Gathered))

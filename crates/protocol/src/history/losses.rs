@@ -1,17 +1,22 @@
 //! Where a section may have lost every copy of a saved chunk, and so must not deny one.
 //!
-//! An adult that is removed, demoted or banned leaves a *vacancy*. That stays open until a quorum
-//! has found it [mended](super::Finding::Mended), which is the end of its repair window. An adult
-//! that leaves by its own wish has handed its chunks over, and leaves none.
+//! The state believes nobody to have a chunk just because the membership has changed. An adult that
+//! goes, for whatever reason, leaves a *vacancy*. That stays open until a quorum has found it
+//! [mended](super::Finding::Mended), which is the end of its repair window. A promoted adult is a
+//! *novice* until it [vouches](super::Wish::Vouch) for its place. Both mean the same: each holder
+//! concerned has every chunk that it has heard of, unless the other four have it.
 //!
-//! A promoted adult is a *novice* until it [vouches](super::Wish::Vouch) for its place, as it may
-//! have missed the last writes before its promotion. One that has returned also vouches that what
-//! it brought is with its holders. Only that closes its own vacancy, and ends its absence.
+//! Vacancies and novices are *in doubt*. Of the five places closest to a saved chunk, **at most one
+//! is not in doubt and lacks it**. A write makes that true. Every change of members only adds doubt,
+//! and doubt ends only as above. So unless four are in doubt, which makes a range *thin*, a holder
+//! has the chunk.
 //!
-//! Of a chunk's five holders, vacancies included, at most one is neither and lacks it. So with two
-//! such the chunk is here. Where there are fewer, and four vacancies are open that may have given the
-//! receipts, nobody who is left need ever have heard of it. That range becomes a *blind spot*. No
-//! time and no number of entries ends it, only the return of all but three of those who are absent.
+//! In a thin range, the four that last had it as holders may have been displaced, have left or have
+//! failed. A leaver has four *heirs*, who may be any adults, so each failure in the section counts
+//! as one of them. While fewer than four vacancies are without heirs, some adult has the chunk, and
+//! the keepers find it. Otherwise nobody who is left need ever have heard of it, and the range becomes
+//! a *blind spot*. No time and no number of entries ends that, only the return of all but three of
+//! those who are absent. One that has returned vouches only once all that it brought is with its holders.
 //!
 //! A re-founding that a whole quorum of elders has missed makes all of its section a blind spot.
 
@@ -19,14 +24,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Generation;
+use super::{Generation, State};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::{Address, Prefix, PublicKey};
 
 /// A blind spot is rounded up to whole 256ths of its section, which bounds their number.
 const FINEST_BITS: u8 = 8;
 
-/// An adult's place, from its failure until others have its chunks.
+/// An adult's place, from its going until others have its chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vacancy {
     /// The node key, which is lost if the disk is.
@@ -35,12 +40,14 @@ pub struct Vacancy {
     pub promoted: Generation,
     /// The generation that opened it.
     pub since: Generation,
+    /// How many adults are sure to have each of its chunks. None are, unless it asked to leave.
+    pub heirs: u8,
 }
 
 /// A section's open vacancies, its novices and its blind spots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
-    /// By the address of the adult that failed.
+    /// By the address of the adult that went.
     pub vacancies: BTreeMap<Address, Vacancy>,
     /// The adults that have yet to vouch.
     pub novices: BTreeSet<Address>,
@@ -67,52 +74,59 @@ impl Losses {
         self.awaits(key) || self.vacancies.values().any(|vacancy| vacancy.key == *key)
     }
 
-    /// Opens the `failed` adults' vacancies in the section `prefix`, where `adults` remain.
+    /// Whether elders should close the mended vacancies now, and not with the next failure.
+    pub fn are_pressing(&self) -> bool {
+        self.vacancies.len() >= RECEIPTS && self.last_bequest().is_some()
+    }
+
+    /// The generation that opened the latest vacancy with heirs.
+    fn last_bequest(&self) -> Option<Generation> {
+        self.vacancies.values().filter(|vacancy| vacancy.heirs > 0).map(|v| v.since).max()
+    }
+
+    /// Opens the vacancies of those who have `gone` from the section `prefix`, where `adults` remain.
     pub(super) fn open(
         &mut self,
         prefix: Prefix,
         adults: &BTreeSet<Address>,
-        failed: BTreeMap<Address, Vacancy>,
+        gone: BTreeMap<Address, Vacancy>,
     ) {
         self.novices.retain(|novice| adults.contains(novice));
-        if failed.is_empty() {
-            return;
+        let failures = gone.values().filter(|vacancy| vacancy.heirs == 0).count();
+        gone.into_iter().for_each(|(address, vacancy)| self.add(address, vacancy));
+        for Vacancy { heirs, .. } in self.vacancies.values_mut() {
+            *heirs = usize::from(*heirs).min(adults.len()).saturating_sub(failures) as u8;
         }
-        for (address, vacancy) in failed {
-            // One that is still open keeps its key and its age: a successor may have had nothing.
-            self.vacancies.entry(address).or_insert(vacancy).since = vacancy.since;
-        }
-        if self.vacancies.len() >= RECEIPTS {
-            let present = adults.iter().map(|adult| (*adult, self.novices.contains(adult)));
-            let absent = self.vacancies.keys().map(|address| (*address, true));
-            let places: BTreeMap<_, _> = present.chain(absent).collect();
-            self.search(prefix, FINEST_BITS, &[], &Vec::from_iter(places));
+        if failures > 0 {
+            self.draw_blind_spots(prefix, adults);
         }
     }
 
-    /// Records the blind spots under `prefix`. All of it has the `holders`, and takes its other
-    /// holders from the `rest`.
-    fn search(&mut self, prefix: Prefix, bits: u8, holders: &[Place], rest: &[Place]) {
-        let doubtful = |places: &[Place]| places.iter().filter(|place| place.1).count();
-        let (certain, possible, seats) =
-            (doubtful(holders), doubtful(rest), HOLDERS - holders.len());
-        if certain + possible.min(seats) < RECEIPTS {
-            return;
-        }
-        let is_open = bits > 0 && rest.len() > seats && certain < RECEIPTS && possible < rest.len();
-        let Some(halves) = prefix.children().filter(|_| is_open) else {
-            let absent = self.vacancies.values().map(|vacancy| vacancy.key);
-            return self.blind_spots.entry(prefix).or_default().extend(absent);
-        };
-        for half in halves {
-            let sides = |p: &&Place| p.0.bit(prefix.depth()) == half.first().bit(prefix.depth());
-            let (near, far): (Vec<Place>, Vec<Place>) = rest.iter().partition(sides);
-            if near.len() >= seats {
-                self.search(half, bits - 1, holders, &near);
-            } else {
-                self.search(half, bits - 1, &[holders, &near].concat(), &far);
+    /// One that is still open keeps its key and its age: a successor may have had nothing.
+    fn add(&mut self, address: Address, vacancy: Vacancy) {
+        let open = self.vacancies.entry(address).or_insert(vacancy);
+        (open.since, open.heirs) = (open.since.max(vacancy.since), open.heirs.min(vacancy.heirs));
+    }
+
+    fn draw_blind_spots(&mut self, prefix: Prefix, adults: &BTreeSet<Address>) {
+        let lost = self.vacancies.values().filter(|vacancy| vacancy.heirs == 0);
+        let absent: Vec<_> = lost.map(|vacancy| vacancy.key).collect();
+        if absent.len() >= RECEIPTS {
+            for range in self.thin_ranges(prefix, adults) {
+                self.blind_spots.entry(range).or_default().extend(&absent);
             }
         }
+    }
+
+    fn thin_ranges<'a>(
+        &self,
+        prefix: Prefix,
+        adults: impl IntoIterator<Item = &'a Address>,
+    ) -> Vec<Prefix> {
+        let present = adults.into_iter().map(|adult| (*adult, self.novices.contains(adult)));
+        let absent = self.vacancies.keys().map(|address| (*address, true));
+        let places: BTreeMap<_, _> = present.chain(absent).collect();
+        thin_under(prefix, FINEST_BITS, &[], &Vec::from_iter(places))
     }
 
     /// The novice at `address` has vouched.
@@ -125,23 +139,57 @@ impl Losses {
         });
     }
 
-    /// Keeps what concerns one child of a split. A vacancy in the other may have had its chunks.
-    pub(super) fn restrict(&mut self, prefix: Prefix) {
+    /// Keeps what concerns the child `prefix` of a split, which has the `adults`. A vacancy in the
+    /// other may have had its chunks, and all heirs may be there.
+    pub(super) fn restrict(&mut self, prefix: Prefix, adults: &BTreeSet<Address>) {
+        if self.last_bequest().is_some() {
+            self.vacancies.values_mut().for_each(|vacancy| vacancy.heirs = 0);
+            self.draw_blind_spots(prefix, adults);
+        }
         self.novices.retain(|address| prefix.covers(address));
         self.blind_spots.retain(|spot, _| spot.overlaps(prefix));
     }
 
     /// Adds those of the other side of a merge.
     pub(super) fn absorb(&mut self, other: &Self) {
-        for (address, vacancy) in &other.vacancies {
-            let own = self.vacancies.entry(*address).or_insert(*vacancy);
-            own.since = own.since.max(vacancy.since);
-        }
+        other.vacancies.iter().for_each(|(address, vacancy)| self.add(*address, *vacancy));
         self.novices.extend(&other.novices);
         for (spot, absent) in &other.blind_spots {
             self.blind_spots.entry(*spot).or_default().extend(absent);
         }
     }
+}
+
+impl State {
+    /// If a chunk in `range` may be only with the heirs of leavers: when the last of those left.
+    pub fn bequeathed(&self, range: Prefix) -> Option<Generation> {
+        self.losses.last_bequest().filter(|_| {
+            let thin = self.losses.thin_ranges(self.prefix(), self.adults().map(|(a, _)| a));
+            thin.into_iter().any(|thin| thin.overlaps(range))
+        })
+    }
+}
+
+/// The thin ranges under `prefix`. All of it has the `holders`, and takes its other holders from
+/// the `rest`.
+fn thin_under(prefix: Prefix, bits: u8, holders: &[Place], rest: &[Place]) -> Vec<Prefix> {
+    let doubtful = |places: &[Place]| places.iter().filter(|place| place.1).count();
+    let (certain, possible, seats) = (doubtful(holders), doubtful(rest), HOLDERS - holders.len());
+    if certain + possible.min(seats) < RECEIPTS {
+        return Vec::new();
+    }
+    let is_open = bits > 0 && rest.len() > seats && certain < RECEIPTS && possible < rest.len();
+    let Some(halves) = prefix.children().filter(|_| is_open) else { return vec![prefix] };
+    let search = |half: Prefix| {
+        let sides = |p: &&Place| p.0.bit(prefix.depth()) == half.first().bit(prefix.depth());
+        let (near, far): (Vec<Place>, Vec<Place>) = rest.iter().partition(sides);
+        if near.len() >= seats {
+            thin_under(half, bits - 1, holders, &near)
+        } else {
+            thin_under(half, bits - 1, &[holders, &near].concat(), &far)
+        }
+    };
+    halves.map(search).concat()
 }
 
 #[cfg(test)]
@@ -160,7 +208,7 @@ mod tests {
             // They differ within the first byte, so nothing is rounded.
             let nodes: BTreeMap<_, _> = nodes.into_iter().map(|(n, is)| (Address([n; 32]), is)).collect();
             let (gone, left): (BTreeSet<Address>, _) = nodes.keys().partition(|node| nodes[node].0);
-            let vacancy = |a: &Address| (*a, Vacancy { key: PublicKey(a.0), promoted: 0, since: 1 });
+            let vacancy = |a: &Address| (*a, Vacancy { key: PublicKey(a.0), promoted: 0, since: 1, heirs: 0 });
             let novices = nodes.keys().filter(|node| nodes[node].1).copied().collect();
             let mut losses = Losses { novices, ..Losses::default() };
             losses.open(Prefix::ROOT, &left, gone.iter().map(vacancy).collect());

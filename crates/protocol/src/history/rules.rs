@@ -8,7 +8,7 @@ use super::{
     Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
     Section, State, Vacancy, Wish,
 };
-use crate::network::HOLDERS;
+use crate::network::{HOLDERS, RECEIPTS};
 use crate::{Address, Network, Params, Prefix, Signature};
 
 /// Why a change cannot follow a state.
@@ -339,17 +339,20 @@ impl State {
         ensure(self.adults().count() >= floor, Invalid::TooFewAdults)
     }
 
-    /// Each adult of `parent` that is none now has failed, unless it asked to leave.
+    /// Each adult of `parent` that is none now leaves a vacancy, with heirs if it asked to leave.
     fn record_losses(&mut self, parent: &Self, batch: &Batch) {
-        let adults: BTreeSet<_> = self.adults().map(|(address, _)| *address).collect();
-        let has_failed = |address: &Address| {
-            !adults.contains(address)
-                && batch.petitions.iter().all(|petition| petition.address != *address)
-        };
-        let since = self.generation;
-        let failed = parent.adults().filter(|(address, _)| has_failed(address));
-        let failed = failed.map(|(a, m)| (*a, Vacancy { key: m.key, promoted: m.since, since }));
-        self.losses.open(self.prefix(), &adults, failed.collect());
+        let (adults, since) = (self.adult_addresses(), self.generation);
+        let gone = parent.adults().filter(|(address, _)| !adults.contains(address));
+        let gone = gone.map(|(address, member)| {
+            let has_left = batch.petitions.iter().any(|petition| petition.address == *address);
+            let heirs = if has_left { RECEIPTS as u8 } else { 0 };
+            (*address, Vacancy { key: member.key, promoted: member.since, since, heirs })
+        });
+        self.losses.open(self.prefix(), &adults, gone.collect());
+    }
+
+    fn adult_addresses(&self) -> BTreeSet<Address> {
+        self.adults().map(|(address, _)| *address).collect()
     }
 
     fn set_role(&mut self, address: Address, role: Role) {
@@ -388,7 +391,7 @@ impl State {
     fn restrict(&mut self, prefix: Prefix) {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
-        self.losses.restrict(prefix);
+        self.losses.restrict(prefix, &self.adult_addresses());
         self.unfit.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));
     }

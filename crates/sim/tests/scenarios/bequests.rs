@@ -1,0 +1,212 @@
+//! A chunk whose holders go before their successors have it is never "not found".
+
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::client::ReadError;
+use sectionstore_protocol::history::Wish;
+use sectionstore_protocol::wire::{Notice, Request};
+use sectionstore_protocol::{Address, Prefix, custody};
+use sectionstore_sim::{FilterId, HostId, Kind, Setup, World, secs};
+
+use crate::words::*;
+
+fn assert_not_denied(world: &mut World, chunk: Address) {
+    let client = world.add_client();
+    for _ in 0..5 {
+        world.run_for(secs(1));
+        assert_ne!(world.read(client, chunk), Err(ReadError::NotFound));
+    }
+}
+
+/// Kills the nodes one by one, each long after the last.
+fn fail_in_turn(world: &mut World, nodes: &[HostId], apart: u64) {
+    for &node in nodes {
+        world.kill(node);
+        await_removal(world, &[node]);
+        world.run_for(secs(apart));
+    }
+}
+
+/// Makes the nodes forget the chunks that they have only heard of, and any wish to leave.
+fn restart(world: &mut World, nodes: &[HostId]) {
+    nodes.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(5));
+}
+
+/// From now on no chunk gets from one node to another.
+fn stop_copies(world: &mut World) -> FilterId {
+    world.drop_messages(|e| {
+        let fetch =
+            |request: &_| matches!(request, Request::Custody(custody::Request::Fetch { .. }));
+        e.kind == Kind::Write || e.message.request().is_some_and(fetch)
+    })
+}
+
+/// The elders do not hear that the nodes are ready to go.
+fn detain(world: &mut World, nodes: &[HostId]) -> FilterId {
+    let nodes = nodes.to_vec();
+    world.drop_messages(move |e| {
+        nodes.contains(&e.from)
+            && matches!(notice(e), Some(Notice::Petition(p)) if p.wish == Wish::Leave)
+    })
+}
+
+/// The keepers of `chunk` leave, and pass over the next `count` adults, which say that they are
+/// leaving too. Gives those, who are its keepers now and lack it.
+fn pass_over(world: &mut World, chunk: &Address, count: usize) -> Vec<HostId> {
+    let mut keepers = nearest(world, chunk, 7 + count);
+    let passed = keepers.split_off(7);
+    detain(world, &passed);
+    passed.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(30));
+    see_off(world, &keepers);
+    assert!(passed.iter().all(|node| world.is_adult(*node) && !world.disk(*node).has(chunk)));
+    passed
+}
+
+/// Starts seven nodes that share exactly `bits` bits with `chunk`, and will not be elders.
+fn surround(world: &mut World, chunk: &Address, bits: u8) -> Vec<HostId> {
+    (0..7).map(|_| add_ranked(world, Prefix::of(&chunk.flip(bits), bits + 1), false)).collect()
+}
+
+/// Makes an entry, which every vouch travels with.
+fn end_novitiates(world: &mut World, chunk: &Address) {
+    world.calm_down();
+    world.run_for(secs(5));
+    add_ranked(world, Prefix::of(&chunk.flip(0), 2), false);
+    world.calm_down();
+}
+
+/// One section, with so many rings of seven adults around a chunk. The closer are the older, so
+/// they are not each other's witnesses.
+fn rings(seed: u32, count: u8) -> (World, (Address, Chunk)) {
+    let mut world = one_section(seed, 7, 20);
+    let chunk = world.new_chunk(1024);
+    for ring in 0..count {
+        surround(&mut world, &chunk.0, 9 - ring);
+        world.calm_down();
+    }
+    end_novitiates(&mut world, &chunk.0);
+    (world, chunk)
+}
+
+/// Saves the chunk, and gives the spares time to fetch it.
+fn save(world: &mut World, chunk: (Address, Chunk)) -> Address {
+    let (client, address) = (world.add_client(), chunk.0);
+    world.write(client, chunk).unwrap();
+    world.run_for(secs(10));
+    address
+}
+
+#[test]
+fn a_chunk_is_not_denied_while_its_holders_are_leavers_that_lack_it() {
+    let (mut world, chunk) = rings(50, 3);
+    let chunk = save(&mut world, chunk);
+    let passed = pass_over(&mut world, &chunk, 7);
+    assert_not_denied(&mut world, chunk);
+    restart(&mut world, &passed);
+    assert_not_denied(&mut world, chunk);
+
+    world.settle();
+    world.run_for(secs(60));
+    let client = world.add_client();
+    assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
+    assert!(root(&world).losses.vacancies.is_empty());
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_its_holders_lack_it_and_the_heirs_of_leavers_fail() {
+    for apart in [0, 100] {
+        let (mut world, chunk) = rings(51, 3);
+        let chunk = save(&mut world, chunk);
+        let passed = pass_over(&mut world, &chunk, 7);
+        stop_copies(&mut world);
+        let heirs = world.keepers(&chunk);
+        fail_in_turn(&mut world, &heirs, apart);
+        restart(&mut world, &passed);
+        assert_not_denied(&mut world, chunk);
+    }
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_a_split_takes_the_heirs_of_leavers_away() {
+    let mut world = World::new(Setup::new(52).sections(4, 14, 7));
+    let far = Prefix::of(&world.address(world.nodes()[0]), 2);
+    let mut chunks = std::iter::repeat_with(|| world.new_chunk(1024));
+    let chunk = chunks.find(|chunk| far.covers(&chunk.0.flip(0).flip(1))).unwrap();
+    fill(&mut world, far, 6);
+    world.calm_down();
+    (0..3).for_each(|ring| drop(surround(&mut world, &chunk.0, 9 - ring)));
+    world.calm_down();
+    // The heirs are in the other half, and too young for the split to ask them.
+    fill(&mut world, Prefix::of(&chunk.0.flip(0), 2), 6);
+    end_novitiates(&mut world, &chunk.0);
+    let address = save(&mut world, chunk);
+    let passed = pass_over(&mut world, &address, 14);
+    stop_copies(&mut world);
+    restart(&mut world, &passed);
+    world.add_node_under(far);
+    world.run_until("it splits", secs(120), |w| w.sections().len() == 2);
+    restart(&mut world, &passed);
+    assert_not_denied(&mut world, address);
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() {
+    let (mut world, chunk) = rings(53, 3);
+    let chunk = save(&mut world, chunk);
+    stop_copies(&mut world);
+    let mut keepers = nearest(&world, &chunk, 14);
+    let successors = keepers.split_off(7);
+    fail_in_turn(&mut world, &keepers, 300);
+    restart(&mut world, &successors);
+    assert_not_denied(&mut world, chunk);
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_novices_leave_before_they_have_heard_of_it() {
+    let (mut world, chunk) = rings(54, 0);
+    let petitions = world.drop_messages(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let (keepers, novices) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
+    world.run_for(secs(4));
+    let (deaf, hidden) = (novices.clone(), keepers.clone());
+    world.drop_messages(move |e| {
+        e.kind == Kind::Custody && deaf.contains(&e.to) && hidden.contains(&e.from)
+    });
+    let chunk = save(&mut world, chunk);
+    stop_copies(&mut world);
+    world.unfilter(petitions);
+    world.calm_down();
+    // They hide the chunk from these, which so vouch without it.
+    let veterans = surround(&mut world, &chunk, 11);
+    end_novitiates(&mut world, &chunk);
+    see_off(&mut world, &novices);
+    fail_in_turn(&mut world, &keepers, 0);
+    restart(&mut world, &veterans);
+    assert_not_denied(&mut world, chunk);
+}
+
+#[test]
+fn a_leaver_does_not_go_on_the_proofs_of_heirs_that_have_failed_since() {
+    let mut world = one_section(55, 7, 20);
+    let chunk = world.stock(50, 1024)[0];
+    let leaver = world.holders(&chunk)[0];
+    let others = world.drop_messages(move |e| {
+        use custody::Request::Prove;
+        matches!(e.message.request(), Some(Request::Custody(Prove { address, .. })) if *address != chunk)
+    });
+    world.leave(leaver);
+    world.run_for(secs(60));
+    let copies = stop_copies(&mut world);
+    let mut heirs = world.keepers(&chunk);
+    heirs.retain(|node| *node != leaver);
+    fail_in_turn(&mut world, &heirs, 0);
+    world.unfilter(others);
+    // Only this chunk stays where it is.
+    world.unfilter(copies);
+    world.drop_messages(move |e| {
+        use custody::Request::Fetch;
+        matches!(e.message.request(), Some(Request::Custody(Fetch { address, .. })) if *address == chunk)
+    });
+    world.run_for(secs(120));
+    assert!(world.is_adult(leaver));
+}
