@@ -20,6 +20,7 @@ use crate::crypto::Nonces;
 use crate::history::Generation;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
+use crate::wire::Notice;
 use crate::{Address, Hash, Prefix, PublicKey, Time};
 
 /// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
@@ -35,6 +36,10 @@ const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 /// Nodes that return together are promoted one by one. For this long the first does not take it
 /// that it must hold all that the others have.
 const REUNION: Duration = Duration::from_secs(20);
+
+/// A neighbour that has been silent for this long should have been removed, so those who watch it
+/// on the ring may be keeping quiet. Each visit then tells the elders.
+const OVERDUE: Duration = Duration::from_secs(60);
 
 /// What the owner of a [`Repair`] must act on.
 pub enum Report {
@@ -429,7 +434,19 @@ impl Repair {
             let Self { challenges, neighbours, nonces, .. } = self;
             challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }
+        self.report_overdue(cx);
         self.sweeper.begin(shelf, &self.neighbours, &mut self.nonces.rng());
         self.scrubber.allow(shelf, false);
+    }
+
+    /// Not if several are: then the quorum is lost or this node is starved, and dialling the elders
+    /// would only add to that.
+    fn report_overdue(&self, cx: &mut Context) {
+        let silent = self.neighbours.iter().filter_map(|(a, n)| Some((*a, n.silent_since?)));
+        let overdue = silent.filter(|(_, since)| cx.now - *since >= OVERDUE).map(|(a, _)| a);
+        let overdue = Vec::from_iter(overdue);
+        if (1..RECEIPTS).contains(&overdue.len()) {
+            cx.notify_elders(&Notice::Suspect(overdue));
+        }
     }
 }

@@ -104,3 +104,15 @@ fn a_node_that_hears_nobody_does_not_probe_its_whole_section() {
     let probed = BTreeSet::from_iter(pings.take().into_iter().map(|envelope| envelope.to));
     assert!((3..30).contains(&probed.len()), "{}", probed.len());
 }
+
+#[test]
+fn a_dead_adult_is_removed_although_those_who_watch_it_say_nothing() {
+    let mut world = one_section(37, 7, 30);
+    let (ring, plain) = (world.members(&root(&world)), adults(&world));
+    let is_plain = |nodes: &&[HostId]| nodes.iter().all(|node| plain.contains(node));
+    let &[first, second, dead] = ring.windows(3).find(is_plain).unwrap() else { unreachable!() };
+    assert!([first, second, dead].map(|node| world.address(node)).is_sorted());
+    world.drop_messages(move |e| e.kind == Kind::Suspect && [first, second].contains(&e.from));
+    world.kill(dead);
+    world.run_until("it is removed", secs(180), |w| !w.is_member(dead));
+}
