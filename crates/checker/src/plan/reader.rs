@@ -32,6 +32,8 @@ const SKEW: f64 = 0.9;
 const RUSHERS: usize = 256;
 /// Reads under way, beyond which more are misses.
 const UNDER_WAY: usize = 8192;
+/// The folder of the map for a `stale` phase.
+const OLD_MAP: &str = "old-map";
 
 struct Reader<'a> {
     share: &'a Share<'a>,
@@ -46,9 +48,7 @@ pub fn play(share: &Share) -> Result<()> {
     Handle::current().block_on(async {
         let (kit, mut phases) = (&share.kit, share.phases().zip(0..));
         sleep(until(phases.next().map_or(0, |((_, first), _)| first.end))).await;
-        let old = Client::connect(&kit.ticket, Some(&share.out.join("old-map"))).await?;
-        old.survey().await?;
-        old.close().await;
+        share.survey().await?;
         let connect = || Client::connect(&kit.ticket, None);
         let clients = try_join_all((0..CLIENTS).map(|_| connect())).await?;
         let observer = Observer::new(connect().await?, kit.ticket.clone(), share.recorder.clone());
@@ -60,8 +60,10 @@ pub fn play(share: &Share) -> Result<()> {
         let (mut reader, mut is_loaded) =
             (Reader { share, load, rng, records: 0, under_way }, false);
         for ((phase, span), nth) in phases {
-            let wants_load =
-                !matches!(phase.kind, Kind::Idle | Kind::Rush | Kind::Cold | Kind::Finish);
+            let wants_load = !matches!(
+                phase.kind,
+                Kind::Idle | Kind::Survey | Kind::Rush | Kind::Cold | Kind::Finish
+            );
             match (std::mem::replace(&mut is_loaded, wants_load), wants_load) {
                 (false, true) => reader.load.start(share.plan.rate, observer.clone()),
                 (true, false) => reader.load.stop(),
@@ -69,13 +71,14 @@ pub fn play(share: &Share) -> Result<()> {
             }
             match phase.kind {
                 Kind::Cold => reader.load.replace_gateway(share.gateway(&format!("map-{nth}"))?),
-                Kind::Stale => reader.load.replace_gateway(share.gateway("old-map")?),
+                Kind::Stale => reader.load.replace_gateway(share.gateway(OLD_MAP)?),
                 _ => {}
             }
             match phase.kind {
                 Kind::Fill => {
                     reader.records = share.plan.pages(kit.network.params().copies()) / PAGES
                 }
+                Kind::Survey => share.survey().await?,
                 Kind::Cold => reader.rush(span).await?,
                 Kind::Rush if share.number < phase.number => reader.rush(span).await?,
                 Kind::Finish => reader.finish().await?,
@@ -90,6 +93,13 @@ pub fn play(share: &Share) -> Result<()> {
 }
 
 impl Share<'_> {
+    async fn survey(&self) -> Result<()> {
+        let client = Client::connect(&self.kit.ticket, Some(&self.out.join(OLD_MAP))).await?;
+        client.survey().await?;
+        client.close().await;
+        Ok(())
+    }
+
     fn gateway(&self, map: &str) -> Result<Gateway> {
         Gateway::start(&self.plan.binary, &self.out, map, &self.kit.ticket, &self.kit.grant)
     }

@@ -25,7 +25,8 @@ The phases, each as KIND[=NUMBER]:SECONDS. A killed node is gone for good.
            fault, and each must be over within 180 s of the fault before it
   rush=N   N gateways read records as fast as they can, and the others rest
   cold     a rush of all gateways, which have just started without a map
-  stale    the gateways start again, with a map from after the first phase
+  survey   a map is made for `stale`, without load
+  stale    the gateways start again with that map, or one from after the first phase
   finish   all that the load saved is read back, and each section takes writes. It must
            come last";
 
@@ -49,6 +50,7 @@ pub enum Kind {
     Census,
     Rush,
     Cold,
+    Survey,
     Stale,
     Finish,
 }
