@@ -121,7 +121,7 @@ impl From<&Section> for Shown {
 /// Fails if the client has ever seen two certified histories.
 pub async fn raise_alarm(client: &Client) -> Result<()> {
     let Some(rivals) = client.rivals().await?.into_iter().next() else { return Ok(()) };
-    let prefix = rivals.prefix();
+    let prefix = rivals.prefix;
     bail!(
         "FORK in section /{prefix}: its elders signed both {} and {}; stop writing, and tell the \
          steward",

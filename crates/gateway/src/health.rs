@@ -100,7 +100,7 @@ impl Health {
         let judge = |(prefix, anchor): (&Prefix, &Anchor)| {
             let unknown = Verdict { condition: Condition::Unknown, tally: Tally::default() };
             let mut verdict = anchor.section().map_or(unknown, |section| judge(section, &answers));
-            if map.rivals().any(|rivals| rivals.prefix().overlaps(*prefix)) {
+            if map.rivals().any(|rivals| rivals.prefix.overlaps(*prefix)) {
                 verdict.condition = Condition::Forked;
             }
             (*prefix, verdict)

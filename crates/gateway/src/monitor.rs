@@ -135,7 +135,7 @@ impl Monitor {
             (known.health.clone(), known.answers.clone())
         };
         for rivals in map.rivals().filter(|rivals| before.map.rivals().all(|old| old != *rivals)) {
-            error!("section /{} has two certified histories: tell the steward", rivals.prefix());
+            error!("section /{} has two certified histories: tell the steward", rivals.prefix);
         }
         let health = Arc::new(Health::new(map, answers, before.most_wanted));
         let mut known = self.known();

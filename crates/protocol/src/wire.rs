@@ -22,7 +22,7 @@ use crate::relays::Relays;
 use crate::{Address, Contact, Hash, Params, Signature, Zone, custody, elder};
 
 /// Parties with different versions refuse each other.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// The largest encoded message that carries no chunk.
 pub const MAX_CONTROL_BYTES: usize = 512 * 1024;

@@ -12,7 +12,7 @@ use sectionstore_protocol::{Hash, Invite, Network};
 use crate::{Chunks, JournalFile, StoreError, files};
 
 /// Covers the layout, the journal's tables and the encoding of all that is in them.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// An open folder. No other node can open it while either of its parts is alive.
 #[derive(Debug)]

@@ -50,7 +50,7 @@ fn alarms(health: &Health) -> Markup {
         @for rivals in health.map.rivals() {
             p role="alert" {
                 strong { "Fork alarm. " }
-                "Section " (section_link(rivals.prefix())) " has two certified histories: entry "
+                "Section " (section_link(rivals.prefix)) " has two certified histories: entry "
                 code { (rivals.accepted) } " and entry " code { (rivals.rival.header.hash()) }
                 ". Too many of its elders have lied. Tell the network's steward."
             }

@@ -163,6 +163,13 @@ impl Header {
         Slot { authority: self.authority.id(), parent: self.parent }
     }
 
+    /// The addresses that it decides for: its signers', and their sibling's too if it absorbs that.
+    pub fn scope(&self) -> Prefix {
+        let signers = self.authority.prefix;
+        let absorbs = |parent: &Prefix| self.outcomes.iter().any(|o| o.prefix == *parent);
+        signers.parent().filter(absorbs).unwrap_or(signers)
+    }
+
     /// Whether it installs new authority: a handover, split, absorb or re-founding. Proofs are
     /// made of these.
     pub fn is_step(&self) -> bool {

@@ -11,6 +11,7 @@
 //!
 //! The one exception is made by hand, and needs a [`Mandate`].
 
+mod ancestry;
 mod change;
 mod entry;
 mod losses;
@@ -20,6 +21,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+pub use ancestry::Ancestry;
 pub use change::{Batch, Change, Equivocation, Finding, Join, Petition, Ready, Report, Wish};
 pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,

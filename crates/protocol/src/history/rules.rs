@@ -182,6 +182,7 @@ impl Section {
         let params = network.params();
         let generation = self.generation.checked_add(1).ok_or(Invalid::Forged)?;
         let mut next = State { generation, ..State::clone(self) };
+        next.ancestry.descend_from(self);
         match change {
             Change::Batch(batch) => next.apply_batch(network, self, batch)?,
             Change::Handover { .. } => {
@@ -392,14 +393,16 @@ impl State {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
         self.losses.restrict(prefix, &self.adult_addresses());
+        self.ancestry.restrict(prefix);
         self.unfit.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));
     }
 
-    fn absorb(&mut self, sealed: &Self, parent: Prefix) -> Result<(), Invalid> {
+    fn absorb(&mut self, sealed: &Section, parent: Prefix) -> Result<(), Invalid> {
         let after_seal = sealed.generation.checked_add(1).ok_or(Invalid::Forged)?;
         self.generation = self.generation.max(after_seal);
         self.splits.pop();
+        self.ancestry.descend_from(sealed);
         // Someone with two invites could use one node key on both sides. It must not count twice.
         let taken = self.keys();
         self.members.extend(&sealed.members);

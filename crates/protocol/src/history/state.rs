@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Certified, Finding, Generation, Losses, Outcome, Seat, Slot, Term};
+use super::{
+    Ancestry, Authority, Certified, Finding, Generation, Losses, Outcome, Seat, Slot, Term,
+};
 use crate::network::HOLDERS;
 use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Zone};
 
@@ -68,6 +70,8 @@ pub struct State {
     pub authority: Term,
     /// For each bit of the prefix, the split that made it (named by that entry's parent).
     pub splits: Vec<Hash>,
+    /// The entries that came shortly before.
+    pub ancestry: Ancestry,
     /// Newcomers and adults.
     pub members: BTreeMap<Address, Member>,
     /// The departures of the last [`State::JOIN_WINDOW`] generations.
@@ -285,6 +289,7 @@ impl Section {
             generation: 0,
             authority: authority.into(),
             splits: Vec::new(),
+            ancestry: Ancestry::default(),
             members: [(address, Member { key, role: Role::Adult, since: 0, zone })].into(),
             departures: BTreeSet::new(),
             losses: Losses::default(),

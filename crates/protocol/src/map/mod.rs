@@ -3,6 +3,7 @@
 mod checkpoint;
 mod lineage;
 mod navigator;
+mod rivals;
 mod routes;
 mod seeds;
 #[cfg(test)]
@@ -16,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use lineage::Lineage;
 pub use navigator::{LookupError, Navigator, Received};
+pub use rivals::Rivals;
 pub use routes::Routes;
-pub use trust::{Anchor, Map, Rejected, Rivals, tiles};
+pub use trust::{Anchor, Map, Rejected, tiles};
 
 use crate::contact::Book;
 use crate::history::{Certified, Section};

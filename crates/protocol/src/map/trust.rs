@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Correction;
+use super::{Correction, Rivals};
 use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mandate, Mark, Section};
 use crate::{Address, Hash, Network, Prefix};
 
@@ -58,23 +58,6 @@ struct End {
     cut_short: bool,
 }
 
-/// Two certified entries that cannot both be in one history. More than f of some term's elders
-/// have lied, which is an alarm and not a choice.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rivals {
-    /// The entry that was accepted first.
-    pub accepted: Hash,
-    /// The one that contradicts it.
-    pub rival: Arc<Certified>,
-}
-
-impl Rivals {
-    /// The addresses whose history is in doubt.
-    pub fn prefix(&self) -> Prefix {
-        self.rival.header.authority.prefix
-    }
-}
-
 /// Why a proof was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejected {
@@ -97,8 +80,8 @@ pub enum Rejected {
 pub struct Map {
     anchors: BTreeMap<Prefix, Anchor>,
     ended: BTreeMap<Hash, End>,
-    /// At most one for each term.
-    rivals: BTreeMap<Hash, Rivals>,
+    /// The first for each prefix.
+    rivals: BTreeMap<Prefix, Rivals>,
     #[serde(skip)]
     fresh_steps: Vec<Arc<Certified>>,
 }
@@ -191,12 +174,13 @@ impl Map {
 
     /// Whether two certified histories have been seen for `address`.
     pub fn is_forked(&self, address: &Address) -> bool {
-        self.rivals().any(|rivals| rivals.prefix().covers(address))
+        self.rivals().any(|rivals| rivals.prefix.covers(address))
     }
 
     /// Accepts as much of a correction as holds. What is known already is not verified again.
     pub fn correct(&mut self, network: &Network, correction: &Correction) -> Result<(), Rejected> {
         for step in &correction.steps {
+            self.compare(network, step, None)?;
             match self.accept_entry(step, || step.verify(network)) {
                 // After a merge, a proof may start before the checkpoint of the other side.
                 Err(Rejected::Unconnected(signers))
@@ -206,6 +190,8 @@ impl Map {
         }
         match &correction.section {
             Some(section @ Section { certified: Some(certified), .. }) => {
+                check_state(section, certified)?;
+                self.compare(network, certified, Some(section))?;
                 self.accept_section(section, certified, || certified.verify(network))
             }
             Some(section) if *section != Section::genesis(network) => Err(Rejected::Malformed),
@@ -220,7 +206,38 @@ impl Map {
 
     /// Accepts a section whose certificate the caller has verified, or read from its own disk.
     pub fn adopt(&mut self, section: &Section) -> Result<(), Rejected> {
-        section.certified.as_ref().map_or(Ok(()), |c| self.accept_section(section, c, || Ok(())))
+        let Some(certified) = &section.certified else { return Ok(()) };
+        check_state(section, certified)?;
+        self.accept_section(section, certified, || Ok(()))
+    }
+
+    /// Raises the alarm if a trusted term has certified an entry, with its `state` or without, that
+    /// parts from what is known at a generation which only an ancestry shows.
+    fn compare(
+        &mut self,
+        network: &Network,
+        certified: &Arc<Certified>,
+        state: Option<&Section>,
+    ) -> Result<(), Rejected> {
+        let signers = &certified.header.authority;
+        let sits = self.anchors.get(&signers.prefix).is_some_and(|a| a.authority == signers.id());
+        if certified.mandate.is_some() || !(sits || self.ended.contains_key(&signers.id())) {
+            return Ok(());
+        }
+        let anchors = self.overlapping(certified.header.scope());
+        let found = Rivals::by_ancestry(anchors, certified, state);
+        if found.is_empty() {
+            return Ok(());
+        }
+        certified.verify(network)?;
+        Err(self.raise_alarm(found))
+    }
+
+    fn raise_alarm(&mut self, found: impl IntoIterator<Item = Rivals>) -> Rejected {
+        for rivals in found {
+            self.rivals.entry(rivals.prefix).or_insert(rivals);
+        }
+        Rejected::Rival
     }
 
     fn accept_section(
@@ -229,9 +246,6 @@ impl Map {
         certified: &Arc<Certified>,
         verify: impl Fn() -> Result<(), BadCertificate>,
     ) -> Result<(), Rejected> {
-        if !section.matches_header() || section.generation != certified.header.generation {
-            return Err(Rejected::Malformed);
-        }
         let head = certified.header.hash();
         let stands_at = |anchor: &Anchor| anchor.head == head && anchor.section().is_none();
         if self.anchors.get(&section.prefix()).is_some_and(stands_at) {
@@ -284,8 +298,7 @@ impl Map {
             return Err(Rejected::Unconnected(prefix));
         };
         if let Some(accepted) = contradicted {
-            self.rivals.entry(signer).or_insert(Rivals { accepted, rival: certified.clone() });
-            return Err(Rejected::Rival);
+            return Err(self.raise_alarm([Rivals { prefix, accepted, rival: certified.clone() }]));
         }
         self.advance(certified, signer, hash);
         Ok(())
@@ -377,6 +390,12 @@ impl Map {
             self.anchors.insert(outcome.prefix, anchor);
         }
     }
+}
+
+/// A state must be the one that its entry records.
+fn check_state(section: &Section, certified: &Certified) -> Result<(), Rejected> {
+    let fits = section.matches_header() && section.generation == certified.header.generation;
+    fits.then_some(()).ok_or(Rejected::Malformed)
 }
 
 /// Even a certified header must leave the anchors tiling the space, and may take over nothing

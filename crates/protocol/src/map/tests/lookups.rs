@@ -217,6 +217,12 @@ fn s23_a_lookup_that_meets_the_other_past_finds_where_they_part() {
     }
 }
 
+/// What a lookup of `address` makes of a node of `shown`, and the map that it leaves.
+pub(super) fn look_up(map: Map, shown: &Past, address: Address) -> (Result<(), LookupError>, Map) {
+    let mut bench = Bench::new(shown, map, 1);
+    (bench.want(address, 0, Vec::new()).run_with(shown)[0], bench.navigator.map().clone())
+}
+
 #[test]
 fn only_genuine_contacts_of_members_are_kept() {
     let past = Past::new();

@@ -3,6 +3,7 @@
 mod lookups;
 mod proofs;
 mod refounding;
+mod rivals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

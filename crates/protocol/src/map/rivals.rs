@@ -1,0 +1,49 @@
+//! The fork alarm, and how to tell rivals that lie some generations apart.
+//!
+//! Of two such entries, the later one's [ancestry](crate::history::Ancestry) names another entry in
+//! the earlier one's place. An ancestry is only the word of the elders who certified it. So the
+//! alarm covers no more than the addresses that both sets of elders decide for, or one captured
+//! section could stop all writes by a lie about the root's past.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Anchor;
+use crate::history::{Certified, Mark, Section};
+use crate::{Hash, Prefix};
+
+/// Two certified entries that cannot both be in one history. More than f of some term's elders
+/// have lied, which is an alarm and not a choice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rivals {
+    /// The addresses whose history is in doubt.
+    pub prefix: Prefix,
+    /// The entry that was accepted first.
+    pub accepted: Hash,
+    /// The one that contradicts it.
+    pub rival: Arc<Certified>,
+}
+
+impl Rivals {
+    /// What `offered` contradicts, with its `state` or without, among the `anchors` that overlap its
+    /// scope. Checks no signature.
+    pub(super) fn by_ancestry<'a>(
+        anchors: impl Iterator<Item = (&'a Prefix, &'a Anchor)>,
+        offered: &Arc<Certified>,
+        state: Option<&Section>,
+    ) -> Vec<Self> {
+        let (header, hash) = (&offered.header, offered.header.hash());
+        let place = Mark { prefix: header.scope(), generation: header.generation };
+        let disowned = |mark, entry| state?.ancestry.rival_of(mark, entry).map(|_| entry);
+        let contradiction = |(&prefix, anchor): (&Prefix, &Anchor)| {
+            let seen = anchor.last_seen.as_ref();
+            let accepted = (seen.and_then(|seen| seen.ancestry.rival_of(place, hash)))
+                .or_else(|| disowned(Mark { prefix, generation: anchor.generation }, anchor.head))
+                .or_else(|| seen.and_then(|seen| disowned(seen.mark(), seen.head())))?;
+            let prefix = if prefix.contains(place.prefix) { place.prefix } else { prefix };
+            Some(Self { prefix, accepted, rival: offered.clone() })
+        };
+        anchors.filter_map(contradiction).collect()
+    }
+}
