@@ -93,6 +93,11 @@ impl Book {
         self.0.get(key)
     }
 
+    /// The contact that has replaced `old`, if one is known.
+    pub fn newer_than(&self, old: &Contact) -> Option<&Contact> {
+        self.get(&old.peer.key).filter(|known| known.version > old.version)
+    }
+
     /// How to dial `key`; with an empty reach if it is not known.
     pub fn peer(&self, key: PublicKey) -> Peer {
         self.get(&key).map_or_else(|| Peer { key, reach: Arc::default() }, |c| c.peer.clone())

@@ -233,7 +233,7 @@ pub enum Notice {
     Merge,
     /// To members: the next entry, with the contacts of those that it admits.
     Decided { entry: Entry, contacts: Vec<Contact> },
-    /// To members: the sender has moved.
+    /// To members: the sender has moved, or another of whom they gave an old contact.
     Moved(Contact),
     /// To elders: the sender will ask to leave once others have its chunks.
     Leaving,

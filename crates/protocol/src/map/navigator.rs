@@ -12,7 +12,7 @@ use super::{Correction, Map, Rejected, seeds};
 use crate::contact::Book;
 use crate::history::Generation;
 use crate::io::{CallId, CallResult, Outbox};
-use crate::wire::{Request, Response};
+use crate::wire::{Notice, Request, Response};
 use crate::{Address, Contact, Network, Peer, PublicKey, Time, codec};
 
 /// A lookup ends once this many trails have led to nodes that know less than it wants. That
@@ -282,6 +282,13 @@ impl Navigator {
         if self.follow_up(&mut ask, &correction, verdict) && lookup.walk.repeat(&ask.hop) {
             self.ask(out, target, lookup, ask);
             return None;
+        }
+        // A section whose parts have all moved while apart hears of itself only from outside. One
+        // contact is enough, as members swap the rest.
+        let mut newer =
+            correction.contacts.iter().filter_map(|theirs| self.book.newer_than(theirs));
+        if let Some(contact) = newer.next() {
+            out.notify(ask.hop.peer.clone(), Notice::Moved(contact.clone()));
         }
         self.learn_contacts(&target, correction.contacts);
         let offered = correction.section.filter(|section| section.prefix().covers(&target));

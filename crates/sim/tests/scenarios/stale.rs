@@ -4,7 +4,7 @@ use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, VoteKind};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::Notice;
-use sectionstore_sim::{HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
@@ -192,6 +192,37 @@ fn a_member_that_has_moved_while_all_its_contacts_did_comes_back_with_a_fresh_ti
     world.nodes().into_iter().for_each(|node| world.rescue_if_lost(node));
     world.run_for(secs(60));
     assert!(world.is_adult(lost) && world.is_up_to_date(lost));
+}
+
+/// Sweep seed 1007100123. Neither half has a quorum, or an address of the other that still holds.
+#[test]
+fn two_halves_that_have_all_moved_while_apart_are_reunited_by_a_client_that_meets_both() {
+    let mut world = one_section(0, 4, 5);
+    let half = elders(&world)[..2].to_vec();
+    world.partition(&half, Direction::Both);
+    for node in world.nodes() {
+        world.move_home(node);
+        world.run_for(secs(2));
+    }
+    // Or their connections would follow them.
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    world.heal();
+    let in_half = move |host| half.contains(&host);
+    let crosses = in_half.clone();
+    let crossing = world.record(move |e| crosses(e.from) != crosses(e.to));
+    world.run_for(secs(30));
+    assert!(crossing.take().iter().all(|envelope| envelope.message.response().is_none()));
+
+    let client = world.add_client();
+    for side in [true, false] {
+        let in_half = in_half.clone();
+        let hidden = world.drop_messages(move |e| e.from == client && in_half(e.to) == side);
+        world.locate(client, Prefix::ROOT.first()).unwrap();
+        world.unfilter(hidden);
+    }
+    world.run_for(secs(30));
+    let writer = world.add_client();
+    world.save(writer, 1);
 }
 
 /// Sweep seed 1009300338.
