@@ -110,10 +110,10 @@ entry. Any other vote still counts.
 
 ## Open
 
-**A reader can miss the fork alarm.** `two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm` failed once, on a busy
-machine: `status` said that the section's nodes were behind, and not `FORK`. By our reading, the reader had followed the first history
-past a handover, and the rival was shorter. A map keeps only how a term ended, so it takes any earlier entry of that term for an old one
-(`map/trust.rs`). It accepts nothing from the rival. This has not been reproduced, and the test is unchanged.
+**Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md).
+
+**Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
+sweep gives that ticket only to a node that is alone, so a seed can fail for this.
 
 **Cutting off a fifth of the nodes starves a crowded fleet**, at 1.6% of a core for each node, tunnels included. For two minutes reads took seconds, and
 150 nodes were removed that should have been within reach. It calmed down by itself. A gateway that starts with an old map, or none, also keeps
@@ -161,6 +161,17 @@ That does not depend on the number of sections. To end it, nodes would have to p
 
 **Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
 connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
+
+## Forks and seats
+
+Each test failed before its fix.
+
+**A reader missed the fork alarm**, once in `two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm`. It took a shorter
+rival for an old entry, and would even have followed some longer ones. See [forks.md](forks.md).
+
+**A section fell into two halves that had no address of each other** (sweep seed 1007100123, in a build that we did not keep), as all five members had moved
+while others were down. Clients talked to both for minutes. Now whoever is given an old contact in a correction answers with the newer one.
+Test: `two_halves_that_have_all_moved_while_apart`.
 
 ## Leaving, lying and denying
 
