@@ -163,7 +163,9 @@ fn a_small_fleet_keeps_the_promises_and_is_measured() {
     let figures = measure(&events).unwrap();
     let stale = &figures["phases"][4];
     assert_eq!(stale["adults"], 20, "{stale}");
-    assert!(stale["read_ms"]["p50"].is_u64(), "{stale}");
+    let reads = |figure| stale["read_ms"][figure].as_u64().unwrap();
+    let unanswered = reads("misses") + stale["reads_of_unsaved"].as_u64().unwrap();
+    assert!(reads("count") - reads("misses") >= unanswered.max(1), "{stale}");
 
     let record = events.iter_mut().find_map(|event| match event {
         Event::Read(read @ Read { answer: Answer::Bytes { .. }, .. }) => read.rest.last_mut(),

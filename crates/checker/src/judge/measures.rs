@@ -36,9 +36,7 @@ pub fn measure(events: &[Event]) -> Result<Value> {
     for event in events {
         match event {
             Event::Phase(name, span) => drop(phases.insert(span.start, (name, *span))),
-            Event::Read(read) if is_of_a_record(&facts, read) => {
-                records.push((read.span.start, read))
-            }
+            Event::Read(read) if !read.rest.is_empty() => records.push((read.span.start, read)),
             Event::Write(write) => writes.push((write.span.start, write)),
             Event::Usage(used) => usage.push((used.span.start.midpoint(used.span.end), used)),
             _ => {}
@@ -73,7 +71,10 @@ impl Run<'_> {
         let sections = self.chains.at(span.end);
         let adults = sections.iter().flat_map(|s| s.members.values()).filter(|m| m.is_adult);
         let took = |span: Span| span.end - span.start;
-        let reads = within(&self.records, span).iter().map(|(_, read)| {
+        let records = within(&self.records, span).iter().map(|(_, read)| *read);
+        let (saved, unsaved): (Vec<_>, Vec<_>) =
+            records.partition(|read| is_of_a_saved_record(self.facts, read));
+        let reads = saved.into_iter().map(|read| {
             matches!(read.answer, Answer::Bytes { cut: false, .. }).then(|| took(read.span))
         });
         let writes = within(&self.writes, span).iter();
@@ -85,6 +86,7 @@ impl Run<'_> {
             "sections": sections.len(),
             "history": self.history(span),
             "read_ms": spread(reads),
+            "reads_of_unsaved": unsaved.len(),
             "write_ms": spread(writes.map(|(_, w)| w.outcome.is_ok().then(|| took(w.span)))),
             "usage": self.usage(span),
         })
@@ -155,10 +157,10 @@ impl Run<'_> {
 }
 
 /// Reads go by the clock, so after a slow fill some are of records that are yet to be saved.
-fn is_of_a_record(facts: &Facts, read: &Read) -> bool {
+fn is_of_a_saved_record(facts: &Facts, read: &Read) -> bool {
     let was_saved =
         |seed| facts.saved.get(&seed).is_some_and(|(w, _)| w.span.end < read.span.start);
-    !read.rest.is_empty() && read.seeds().all(was_saved)
+    read.seeds().all(was_saved)
 }
 
 fn sorted<T>(mut list: Vec<(Millis, T)>) -> Vec<(Millis, T)> {
