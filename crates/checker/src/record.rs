@@ -82,6 +82,8 @@ pub enum Event {
     Finished(usize),
     /// The user's word that the machine of this share was lost.
     Lost(usize),
+    /// The storms are over. What follows is judged too, but does not make up for idle storms.
+    Trials(Millis),
 }
 
 /// What some processes of one machine have used.

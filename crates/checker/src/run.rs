@@ -4,6 +4,10 @@
 //! load. Then they are undone, and the disks are counted until the copies are in place or the three
 //! minutes are over. Then what was saved is read back, and every section must take writes. In every
 //! third round, some disks stay full and one section stays without a quorum until all that is done.
+//!
+//! The last rounds are *trials*, with one fault in a still network: every section is asked to admit
+//! a node while one elder too many is dead, or cannot sync. None may. A storm seldom shows that, as
+//! its faults overlap and then leave too few elders even for a wrong decision.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
@@ -38,6 +42,9 @@ const WAVE: usize = 32;
 const WAVE_MS: Millis = 360_000;
 /// A fault lasts from less than it takes to notice it, to well beyond a removal.
 const FAULT_MS: std::ops::Range<Millis> = 1000..45_000;
+const TRIALS: [Kind; 2] = [Kind::StalledDisk, Kind::LostQuorum];
+/// Time for a new node to find its elders, and for them to get past f+1 dead proposers.
+const TRIAL: Duration = Duration::from_secs(20);
 const BETWEEN_CENSUSES: Duration = Duration::from_secs(2);
 
 /// What to run.
@@ -206,8 +213,7 @@ impl<'a> Run<'a> {
                     self.faults.inject(kind, Millis::MAX)?;
                 }
             }
-            let calm = self.calm(round)?;
-            eprintln!("round {round}: the census was {} s after the last fault", calm / 1000);
+            self.calm(round)?;
             runtime.block_on(self.load.drain());
             filing.map(|filing| runtime.block_on(filing)).transpose()?;
             runtime.block_on(self.load.sweep(is_last));
@@ -217,7 +223,20 @@ impl<'a> Run<'a> {
             }
             self.faults.undo(Millis::MAX)?;
         }
+        self.trials()?;
         runtime.block_on(self.observer.finish());
+        Ok(())
+    }
+
+    fn trials(&mut self) -> Result<()> {
+        self.recorder.add(Event::Trials(now()));
+        let kinds = Vec::from_iter(TRIALS.into_iter().filter(|kind| self.kinds.contains(kind)));
+        for (kind, round) in kinds.into_iter().zip(self.options.rounds + 1..) {
+            self.faults.try_elders(kind, Millis::MAX)?;
+            sleep(TRIAL);
+            self.faults.undo(Millis::MAX)?;
+            self.calm(round)?;
+        }
         Ok(())
     }
 
@@ -245,8 +264,7 @@ impl<'a> Run<'a> {
     }
 
     /// Records the first census that the judge is content with, or else the last that is in time.
-    /// Gives its time after the last fault.
-    fn calm(&mut self, round: u32) -> Result<Millis> {
+    fn calm(&mut self, round: u32) -> Result<()> {
         let since = now();
         loop {
             let start = now();
@@ -256,9 +274,10 @@ impl<'a> Run<'a> {
             Handle::current().block_on(self.observer.fetch());
             let is_settled = self.recorder.look(|events| judge::is_settled(events, &census));
             if is_settled || now() + 2 * (now() - start) > since + REPAIR_MS {
-                let calm = census.span.end - since;
+                let seconds = (census.span.end - since) / 1000;
+                eprintln!("round {round}: the census was {seconds} s after the last fault");
                 self.recorder.add(Event::Census(census));
-                return Ok(calm);
+                return Ok(());
             }
         }
     }

@@ -123,6 +123,7 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
     (Check::Vacuity, "too late", |events| census(events).span.end += REPAIR_MS),
     (Check::Vacuity, "faults", |events| events.retain(|event| !matches!(event, Event::Fault(_)))),
     (Check::Vacuity, "writes", |events| events.retain(|event| !matches!(event, Event::Write(_)))),
+    (Check::Vacuity, "entries under faults", |events| events.push(Event::Trials(0))),
     (Check::Vacuity, "did not end", |events| events.retain(|e| !matches!(e, Event::End(_)))),
 ];
 

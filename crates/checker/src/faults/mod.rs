@@ -116,9 +116,32 @@ impl Faults {
     pub fn inject(&mut self, kind: Kind, until: Millis) -> Result<()> {
         let nodes = self.victims(kind);
         // An elder whose disk has stalled can be caught only at its next vote, so there must be one.
-        let stalled = nodes.first().filter(|_| kind == Kind::StalledDisk);
-        let joiner = stalled.and_then(|index| self.joiner_beside(*index));
+        if kind == Kind::StalledDisk {
+            self.inflict_and_join(kind, nodes, until)
+        } else {
+            self.inflict(kind, nodes, until)
+        }
+    }
+
+    /// Hits just so many honest elders of every section that the rest are no quorum, and gives them
+    /// all a join to decide. No other fault may be in force.
+    pub fn try_elders(&mut self, kind: Kind, until: Millis) -> Result<()> {
+        for section in self.observer.sections() {
+            let seats = &section.authority.seats;
+            let elders = self.fleet.running().filter(|(_, node)| {
+                node.liar.is_none() && seats.iter().any(|seat| seat.address == node.address)
+            });
+            let elders = elders.map(|(index, _)| index).take((seats.len() - 1) / 3 + 1).collect();
+            self.inflict_and_join(kind, elders, until)?;
+        }
+        Ok(())
+    }
+
+    fn inflict_and_join(&mut self, kind: Kind, nodes: Vec<usize>, until: Millis) -> Result<()> {
+        let joiner = nodes.first().and_then(|index| self.joiner_beside(*index));
         self.inflict(kind, nodes, until)?;
+        // The judge cannot tell which of two things in one millisecond came first.
+        std::thread::sleep(Duration::from_millis(2));
         self.inflict(Kind::Join, Vec::from_iter(joiner), until)
     }
 

@@ -106,7 +106,9 @@ impl Chains {
             self.check_step(*hash, entry, parent, &mut violate);
             check_certificate(facts, *hash, entry, parent, &mut violate);
             check_evidence(facts, entry, parent, &mut violate);
-            if first_fault.is_some_and(|first| first < self.born[hash]) {
+            if first_fault
+                .is_some_and(|first| first < self.born[hash] && self.born[hash] <= facts.trials)
+            {
                 count(facts, entry, parent, verdict);
             }
         }

@@ -64,7 +64,7 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
             };
             let (rotten, lacking): (Vec<_>, Vec<_>) =
                 scene.lacking(section, &chunk).partition(|node| scene.has_rotted(node, &chunk));
-            verdict.count("copies: chunks checked", 1);
+            verdict.count("copies: chunks checked", usize::from(time < facts.trials));
             verdict.count("copies: damaged by us and not yet noticed", rotten.len());
             if !lacking.is_empty() {
                 let what = format!("{name} has {copies} copies, none on {lacking:?}");

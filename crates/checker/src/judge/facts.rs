@@ -31,6 +31,8 @@ pub struct Facts<'a> {
     /// By round, with all machines together.
     pub censuses: BTreeMap<u32, Census>,
     pub lost: Vec<Lost>,
+    /// When the trials began, or the end of time.
+    pub trials: Millis,
     /// None if the run broke off.
     pub end: Option<Millis>,
     start: Millis,
@@ -38,7 +40,7 @@ pub struct Facts<'a> {
 
 impl<'a> Facts<'a> {
     pub fn gather(events: &'a [Event], skew: Millis) -> Result<Self> {
-        let (mut genesis, mut end) = (None, None);
+        let (mut genesis, mut trials, mut end) = (None, Millis::MAX, None);
         let (mut accepted, mut faults) = (Vec::new(), Vec::new());
         let (mut entries, mut undone) = (BTreeMap::new(), BTreeMap::new());
         let (mut saved, mut censuses) = (BTreeMap::new(), BTreeMap::new());
@@ -47,6 +49,7 @@ impl<'a> Facts<'a> {
             match event {
                 Event::Network { genesis: this, .. } => genesis = Some(this.clone()),
                 Event::End(time) => end = Some(end.map_or(*time, |end: Millis| end.min(*time))),
+                Event::Trials(time) => trials = *time,
                 Event::Accepted(this) => accepted.push(this),
                 Event::Withholds(node) => withholders.extend([*node]),
                 Event::Unreliable(node) => unreliable.extend([*node]),
@@ -86,6 +89,7 @@ impl<'a> Facts<'a> {
             withholders,
             unreliable,
             censuses,
+            trials,
             end,
         })
     }
