@@ -160,12 +160,15 @@ impl Stage {
         }
     }
 
-    /// No term may have more than f liars, so the member must never get a seat.
+    /// No term may have more than f liars, so the member must never get a seat, and the elder must
+    /// never sit alone.
     fn appoint_liars(&mut self) {
         let genesis = self.captured.genesis();
         let sections = || self.history.iter().map(|(section, _)| section);
         let everyone: BTreeSet<_> = sections().flat_map(|section| section.keys()).collect();
         let seated = |key: &PublicKey| sections().any(|s| s.authority.index_of(key).is_some());
+        let alone = sections().filter(|section| section.authority.seats.len() == 1);
+        let alone: BTreeSet<_> = alone.map(|section| section.authority.seats[0].key).collect();
         for scene in &mut self.nodes {
             let own = scene.disk.identity.key.public();
             let senders = scene.tape.iter().rev().map(|heard| heard.from);
@@ -174,7 +177,7 @@ impl Stage {
             let mut others = candidates
                 .iter()
                 .copied()
-                .filter(|key| everyone.contains(key) && ![own, genesis.founder].contains(key));
+                .filter(|key| everyone.contains(key) && *key != own && !alone.contains(key));
             let elder = others.clone().find(|key| head.authority.index_of(key).is_some());
             let member = others.find(|key| !seated(key));
             let stranger = scene.liars[2];
