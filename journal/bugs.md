@@ -140,8 +140,8 @@ that return after a lost quorum, and a few small notes are not worth a risk to t
 **A range that has lost four holders for good never says "not found" again.** And by reasoning, with no test, it can still be wrong
 if a chunk's holders are all leaving or lying and lack it, and its four heirs fail. Full holders can keep a leaver waiting. See "Limits" in [not-found.md](not-found.md).
 
-**A dead elder holds up the replacement of another.** A handover needs "ready" from those who keep their seats too, so deaths a few
-seconds apart add up. In one run of the churn test a removed elder still sat 7 s later, when the fifth of 13 died and the quorum was lost.
+**A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
+does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
 
 **Two liars that come just before a dead adult on the ring can keep it a member**, by our reading. Its neighbours stand in for it all the same.
 
@@ -168,6 +168,9 @@ Each test failed before its fix.
 
 **A reader missed the fork alarm**, once in `two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm`. It took a shorter
 rival for an old entry, and would even have followed some longer ones. See [forks.md](forks.md).
+
+**A dead elder held up the replacement of another**, which cost a section its quorum in one run of the churn test. In the simulator, one
+death every 6 s did so in every seed. See [elders.md](elders.md#deaths-that-add-up). Test: `s10_a_dead_elder_does_not_hold_up`.
 
 **A section fell into two halves that had no address of each other** (sweep seed 1007100123, in a build that we did not keep), as all five members had moved
 while others were down. Clients talked to both for minutes. Now whoever is given an old contact in a correction answers with the newer one.

@@ -27,7 +27,8 @@ elder that suspects more than f seats starts all counts again. It could not have
 **Wait for the stragglers** (from Rapid). A verdict on an adult waits up to four more probes while others are suspected
 but not yet due, so that a neighbourhood leaves in one entry. At first verdicts on elders never waited. Scenario 36 then
 took five entries, one for each dead elder and one for the rest, and the handover came no sooner, as it needs all of them
-gone. Now they wait for other suspected elders, and for nobody else.
+gone. So they came to wait for all other suspected elders, which was a mistake: with a death every few seconds there always is one. Now they
+wait only for elders whose verdict is two probes off at most ([elders.md](elders.md#deaths-that-add-up)).
 
 ## Probing less often
 

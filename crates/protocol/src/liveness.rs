@@ -41,6 +41,9 @@ const MEMBER_VERDICT_AFTER: u32 = 7;
 /// How much longer a member's verdict waits for others that fell silent at about the same time,
 /// so that they leave in one entry.
 const GATHER_FOR: u32 = 4;
+/// An elder's verdict waits only for those on other elders that are this many probes off. With a longer wait,
+/// deaths a few seconds apart would each put off the verdict on the one before.
+const ELDER_GATHER_FOR: u32 = 2;
 /// Beyond this many the member is probably gone for long, and is probed at the idle rate.
 const GIVE_UP_HURRY_AFTER: u32 = 15;
 
@@ -145,6 +148,11 @@ impl Liveness {
     /// Whether `key` has answered a probe just now.
     pub fn answers(&self, now: Time, key: &PublicKey) -> bool {
         self.answered.get(key).is_some_and(|at| now - *at < Self::RECENT)
+    }
+
+    /// Whether `key` has left a probe unanswered until the next was due, and none since.
+    pub fn has_missed(&self, key: &PublicKey) -> bool {
+        self.watches.get(key).is_some_and(|watch| watch.missed > 0)
     }
 
     /// Whether every watched member has answered its last probe.
@@ -269,10 +277,11 @@ impl Liveness {
         };
         let undecided =
             self.watches.iter().filter(|(k, w)| w.is_suspect() && w.counted < patience(k));
-        let undecided: Vec<_> = undecided.map(|(key, _)| seated(key)).collect();
+        let is_next = |key, w: &Watch| seated(key) && w.counted + ELDER_GATHER_FOR >= patience(key);
+        let undecided: Vec<_> = undecided.map(|(key, watch)| is_next(key, watch)).collect();
         let overdue = (self.watches.iter())
             .any(|(key, watch)| !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR);
-        // An elder's verdict waits only for other elders, as no handover can succeed before theirs.
+        // An elder's verdict waits only for other elders that are all but due.
         let release = |key: &PublicKey| {
             overdue || if pressing(key) { !undecided.contains(&true) } else { undecided.is_empty() }
         };

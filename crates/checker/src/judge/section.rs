@@ -169,7 +169,7 @@ impl Section {
     }
 
     /// An elder-to-be who has not said "ready" for this slot. Up to `excused` need not, if they
-    /// were ranked last in this term.
+    /// sit already or were ranked last in this term.
     fn unready(
         &self,
         network: &Network,
@@ -181,7 +181,10 @@ impl Section {
             let adult = self.members.get(address).filter(|member| member.is_adult);
             !adult.is_some_and(|adult| match signature {
                 Some(signature) => network.verify(&adult.key, &Ready(self.slot), signature),
-                None => silent <= excused && self.ranked_last.contains(address),
+                None => {
+                    let sits = self.seats.contains(&(**address, adult.key));
+                    silent <= excused && (sits || self.ranked_last.contains(address))
+                }
             })
         })?;
         Some(format!("the readiness of {unready}"))

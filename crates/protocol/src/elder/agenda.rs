@@ -6,6 +6,7 @@ use crate::history::{
     Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Role, Seat,
     SeatIndex, Section, Slot, Wish,
 };
+use crate::liveness::Liveness;
 use crate::wire::Refusal;
 use crate::{Address, Contact, Network, PublicKey, Signature};
 
@@ -48,16 +49,11 @@ impl Evidence {
         self.split.iter().chain(&self.handover).flatten()
     }
 
-    fn all_ready(
-        &self,
-        seats: &[Seat],
-        excused: &BTreeSet<Address>,
-    ) -> Option<BTreeMap<Address, Option<Signature>>> {
-        let said = |seat: &Seat| {
-            let ready = self.ready.get(&seat.address).copied();
-            (ready.is_some() || excused.contains(&seat.address)).then_some((seat.address, ready))
-        };
-        seats.iter().map(said).collect()
+    /// What each of `seats` has said, and those who have said nothing.
+    fn readiness(&self, seats: &[Seat]) -> (BTreeMap<Address, Option<Signature>>, Vec<Seat>) {
+        let said = |seat: &Seat| self.ready.get(&seat.address).copied();
+        let silent = seats.iter().filter(|seat| said(seat).is_none()).copied().collect();
+        (seats.iter().map(|seat| (seat.address, said(seat))).collect(), silent)
     }
 
     /// The findings that a quorum reports.
@@ -201,18 +197,27 @@ impl Agenda {
         self.evidence.candidates().next().is_some()
     }
 
-    /// The split or handover, if all of its evidence is in.
-    pub fn succession(&self, section: &Section) -> Option<Change> {
+    /// The split or handover, if its evidence is in. A handover that frees the seat of an elder that
+    /// is gone does not wait for others who seem to have died since. One that answers probes is
+    /// waited for, and so found unfit if it never gets ready.
+    pub fn succession(&self, section: &Section, liveness: &Liveness) -> Option<Change> {
         let evidence = &self.evidence;
         let split = evidence.split.as_ref().and_then(|seats| {
-            let ready = evidence.all_ready(seats, &BTreeSet::new())?;
+            let (ready, silent) = evidence.readiness(seats);
             let reports = evidence.backing(&[Finding::Gathered].into());
-            (reports.len() >= section.authority.quorum())
+            (silent.is_empty() && reports.len() >= section.authority.quorum())
                 .then_some(Change::Split { ready, reports })
         });
         split.or_else(|| {
             let seats = evidence.handover.as_ref()?;
-            Some(Change::Handover { ready: evidence.all_ready(seats, &section.excused(seats))? })
+            let (ready, silent) = evidence.readiness(seats);
+            let is_urgent = || !section.authority.seats.iter().all(|seat| section.is_present(seat));
+            let is_hopeless = |seat: &Seat| {
+                section.is_ranked_last(&seat.address)
+                    || liveness.has_missed(&seat.key) && is_urgent()
+            };
+            (section.excuses(seats, &silent) && silent.iter().all(is_hopeless))
+                .then_some(Change::Handover { ready })
         })
     }
 

@@ -337,12 +337,12 @@ impl Elder {
                     self.findings = findings;
                     self.report(cx);
                 }
-                if self.next_change(cx, senses.map).is_some() {
+                if self.next_change(cx, senses).is_some() {
                     self.voter.wake(cx);
                 }
             }
             if self.voter.wants_change() {
-                let change = self.next_change(cx, senses.map);
+                let change = self.next_change(cx, senses);
                 self.voter.offer(cx, change);
             }
             match self.voter.poll_event() {
@@ -373,7 +373,7 @@ impl Elder {
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
         // Nothing changes for the one who has been ranked last in this term already.
-        let marked = section.unfit.iter().filter(|(_, at)| **at > section.authority.since);
+        let marked = section.unfit.iter().filter(|(address, _)| section.is_ranked_last(address));
         let last = marked.max_by_key(|(address, at)| (*at, *address)).map(|(address, _)| address);
         let unfit =
             self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
@@ -402,9 +402,9 @@ impl Elder {
 
     /// A succession goes first. While its evidence is on the way, all else waits for a tick: that
     /// is good for one slot only, so steady churn could otherwise outrun it.
-    fn next_change(&self, cx: &Context, map: &Map) -> Option<Change> {
-        let (network, section) = (cx.network, cx.section);
-        self.agenda.succession(section).or_else(|| {
+    fn next_change(&self, cx: &Context, senses: &Senses) -> Option<Change> {
+        let (network, section, map) = (cx.network, cx.section, senses.map);
+        self.agenda.succession(section, senses.liveness).or_else(|| {
             if self.fresh && self.agenda.awaits_succession() {
                 return None;
             }

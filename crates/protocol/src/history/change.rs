@@ -16,7 +16,7 @@ pub enum Change {
     /// Members come, go and change role.
     Batch(Batch),
     /// Installs the preferred elders, each of whom is [`Ready`] or
-    /// [excused](super::State::excused).
+    /// [excused](super::State::excuses).
     Handover { ready: BTreeMap<Address, Option<Signature>> },
     /// Creates both children, whose preferred elders are all [`Ready`]. The reports find the
     /// chunks [gathered](Finding::Gathered).

@@ -120,11 +120,13 @@ impl Section {
             }
             Change::Handover { ready } => {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
-                self.check_ready(network, ready, &seats, &self.excused(&seats))
+                let silent = self.check_ready(network, ready, &seats)?;
+                ensure(self.excuses(&seats, &silent), Invalid::NotReady)
             }
             Change::Split { ready, reports } => {
                 let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
-                self.check_ready(network, ready, &[zero, one].concat(), &BTreeSet::new())?;
+                let silent = self.check_ready(network, ready, &[zero, one].concat())?;
+                ensure(silent.is_empty(), Invalid::NotReady)?;
                 self.check_reports(network, reports, &[Finding::Gathered])
             }
             Change::Pledge { depth, reports } => {
@@ -160,20 +162,20 @@ impl Section {
         ensure(genuine, Invalid::NoEvidence)
     }
 
+    /// Checks that `ready` names exactly `seats`, and gives those who have not signed.
     fn check_ready(
         &self,
         network: &Network,
         ready: &BTreeMap<Address, Option<Signature>>,
         seats: &[Seat],
-        excused: &BTreeSet<Address>,
-    ) -> Result<(), Invalid> {
+    ) -> Result<Vec<Seat>, Invalid> {
         let statement = Ready(self.slot());
-        let said = |seat: &Seat| match ready.get(&seat.address) {
-            Some(Some(signature)) => network.verify(&seat.key, &statement, signature),
-            Some(None) => excused.contains(&seat.address),
-            None => false,
+        let sound = |seat: &Seat| {
+            let said = ready.get(&seat.address);
+            said.is_some_and(|said| said.is_none_or(|s| network.verify(&seat.key, &statement, &s)))
         };
-        ensure(ready.len() == seats.len() && seats.iter().all(said), Invalid::NotReady)
+        ensure(ready.len() == seats.len() && seats.iter().all(sound), Invalid::NotReady)?;
+        Ok(seats.iter().filter(|seat| ready[&seat.address].is_none()).copied().collect())
     }
 
     /// Applies `change`, checking all but its signatures.

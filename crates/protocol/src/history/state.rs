@@ -203,13 +203,18 @@ impl State {
         (!self.sealed && preferred != self.authority.seats).then_some(preferred)
     }
 
-    /// Those of the successors `seats` whom a handover need not wait for: up to f who have been
-    /// found unfit in this very term. They rank last, so they are there only because nobody else
-    /// is, and would otherwise keep departed elders in their seats for good.
-    pub fn excused(&self, seats: &[Seat]) -> BTreeSet<Address> {
-        let is_unfit = |a: &Address| self.unfit.get(a).is_some_and(|at| *at > self.authority.since);
-        let tolerated = seats.len().saturating_sub(1) / 3;
-        seats.iter().map(|seat| seat.address).filter(is_unfit).take(tolerated).collect()
+    /// Whether a handover to `seats` may go without the "ready" of `silent`. They must be at most f,
+    /// so that a quorum is ready. Each must sit already, and so be no more of a burden than it was,
+    /// or be [`Self::is_ranked_last`]: that one is there only because nobody else is.
+    pub fn excuses(&self, seats: &[Seat], silent: &[Seat]) -> bool {
+        let has_excuse =
+            |s: &Seat| self.authority.seats.contains(s) || self.is_ranked_last(&s.address);
+        silent.len() <= seats.len().saturating_sub(1) / 3 && silent.iter().all(has_excuse)
+    }
+
+    /// Whether the adult at `address` has been found unfit in this very term.
+    pub fn is_ranked_last(&self, address: &Address) -> bool {
+        self.unfit.get(address).is_some_and(|at| *at > self.authority.since)
     }
 
     /// The children and their elders, if a split is due.

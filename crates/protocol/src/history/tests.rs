@@ -115,7 +115,7 @@ fn a_removal_needs_a_quorum_of_this_slot() {
 }
 
 #[test]
-fn a_seat_outlasts_its_member_until_all_successors_are_ready() {
+fn a_seat_outlasts_its_member_until_its_successors_are_ready() {
     let (cast, section) = grown(SMALL, 8);
     let elder = section.authority.seats[0];
     let removed =
@@ -130,22 +130,28 @@ fn a_seat_outlasts_its_member_until_all_successors_are_ready() {
 }
 
 #[test]
-fn a_handover_does_not_wait_for_an_unfit_adult_who_alone_can_fill_a_seat() {
+fn a_handover_goes_without_up_to_f_who_sit_already_or_are_unfit() {
     let (cast, section) = grown(SMALL, 5);
     let gone = Finding::Unreachable(section.authority.seats[0].address);
     let section = next(&cast, &section, cast.find(&section, &[gone]));
     let seats = section.due_handover(&SMALL).unwrap();
+    let (kept, new): (Vec<Seat>, Vec<Seat>) =
+        seats.iter().partition(|seat| section.authority.seats.contains(seat));
     let without = |section: &Section, silent: &[Seat]| {
         let mut ready = cast.ready(section, &seats);
         ready.extend(silent.iter().map(|seat| (seat.address, None)));
         judge(&cast, section, Change::Handover { ready })
     };
-    assert_eq!(without(&section, &seats[..1]), Err(Invalid::NotReady));
-    let unfit: Vec<_> = seats[..2].iter().map(|seat| Finding::Unfit(seat.address)).collect();
-    let section = next(&cast, &section, cast.find(&section, &unfit));
-    assert_eq!(without(&section, &seats[..1]), Ok(()));
-    assert_eq!(without(&section, &seats[..2]), Err(Invalid::NotReady), "more than f");
-    assert_eq!(without(&section, &seats[2..3]), Err(Invalid::NotReady));
+    assert_eq!(without(&section, &new), Err(Invalid::NotReady));
+    assert_eq!(without(&section, &kept[..1]), Ok(()));
+    assert_eq!(without(&section, &kept[..2]), Err(Invalid::NotReady), "more than f");
+
+    let other_unfit =
+        next(&cast, &section, cast.find(&section, &[Finding::Unfit(kept[0].address)]));
+    assert_eq!(without(&other_unfit, &new), Err(Invalid::NotReady));
+    let unfit = next(&cast, &section, cast.find(&section, &[Finding::Unfit(new[0].address)]));
+    assert_eq!(without(&unfit, &new), Ok(()));
+    assert_eq!(without(&unfit, &[new[0], kept[0]]), Err(Invalid::NotReady), "more than f");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Seats change hands while members come and go.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::elder::{Message, Proposal};
@@ -9,7 +10,7 @@ use sectionstore_protocol::history::{
 };
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Note, Notice};
-use sectionstore_protocol::{Network, Prefix, PublicKey, Zone};
+use sectionstore_protocol::{Network, Prefix, PublicKey, Time, Zone};
 use sectionstore_sim::liar::{Liar, Lies, NeverReady, Silent};
 use sectionstore_sim::{Direction, Fate, HostId, Kind, World, millis, secs};
 
@@ -288,4 +289,38 @@ fn s16_two_who_are_never_ready_cannot_take_turns_to_keep_a_seat_empty() {
     await_removal(&mut world, &[dead]);
     assert_eq!(elders(&world).len(), 7);
     assert_works(&mut world);
+}
+
+/// Kills a sitting elder after each of the `gaps`, and gives for how long each kept its seat. One
+/// that sits a minute after the last death is left out.
+fn seat_times(world: &mut World, gaps: impl IntoIterator<Item = Duration>) -> Vec<Duration> {
+    let (mut dead, mut times) = (Vec::<(HostId, Time)>::new(), Vec::new());
+    let mut watch = |world: &mut World, dead: &mut Vec<(HostId, Time)>, span: Duration| {
+        for _ in 0..span.as_millis() / 100 {
+            world.run_for(millis(100));
+            let unseated = dead.extract_if(.., |(elder, _)| !world.is_elder(*elder));
+            times.extend(unseated.map(|(_, died)| world.now() - died));
+        }
+    };
+    for gap in gaps {
+        watch(world, &mut dead, gap);
+        let mut living = elders(world);
+        living.retain(|elder| world.node(*elder).is_some());
+        let Some(victim) = world.dice.choice(living) else { break };
+        world.kill(victim);
+        dead.push((victim, world.now()));
+    }
+    watch(world, &mut dead, secs(60));
+    times
+}
+
+#[test]
+fn s10_a_dead_elder_does_not_hold_up_the_replacement_of_another() {
+    for gap in [secs(4), secs(6)] {
+        let mut world = one_section(10, 13, 40);
+        let times = seat_times(&mut world, [gap; 16]);
+        println!("one death in {gap:?}: {times:?}");
+        assert!(times.len() == 16 && times.iter().all(|time| *time <= secs(15)));
+        assert_works(&mut world);
+    }
 }
