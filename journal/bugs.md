@@ -119,9 +119,6 @@ sweep gives that ticket only to a node that is alone, so a seed can fail for thi
 150 nodes were removed that should have been within reach. It calmed down by itself. A gateway that starts with an old map, or none, also keeps
 some reads waiting for seconds. Neither was traced. See [scale.md](../docs/scale.md).
 
-**`plants/run` fails for two plants** that `cargo test` catches: the checker missed `unsynced-vote`, and caught `majority-quorum` by
-another check than the expected one. See [checker.md](checker.md).
-
 **A client with thousands of connections and too little processor time may not recover.** One with 5,400, in a process that got
 1.2 cores of a full machine, wrote ever more slowly for four minutes. Then all of its writes and lookups failed, for the two minutes that we
 watched. Its sockets had dropped 80,000 packets each, and its profile was full of handshakes. By our reading, silent peers are dialled
@@ -420,6 +417,9 @@ of 413. Test: `a_busy_endpoint_does_not_keep_another_from_being_heard`.
 
 **One dead relay stopped all relayed traffic** (`where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced`), **a list
 of only new relays could reach nobody**, and **a gateway never heard of a new list**. See [relays.md](relays.md).
+
+**In the checker:** a stall and the join after it fell in one millisecond, so a vote without a sync passed. And storms of kills
+could leave nothing decided, so a quorum of 4 in 7 passed. See [planted-bugs.md](planted-bugs.md#two-plants-that-got-through-later).
 
 ## Under attack
 

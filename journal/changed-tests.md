@@ -102,3 +102,12 @@ Another reviewer, who wrote none of the code, checked those, and what came after
 
 `one_source_that_asks_for_junk` was said to be unable to fail. It does fail if the gateway refuses in an overload without ending
 the greedy source's requests. It passes if the gateway refuses nobody at that point, so it shows only who is refused.
+
+## How a fleet's reads are counted
+
+A reviewer who did not write it read 2442ea4, which times only the reads of records whose three chunks had been acknowledged.
+
+**It is right, but it was not as strict.** The main job is about saved records, and a read is picked by its start and never by its answer.
+The judge still sees every read. But the reads that were left out were counted nowhere, so a fill that failed or came late, or a lost host's
+record, thinned the figures unseen. The small fleet's test had demanded bytes for half of all reads, and now passed with one.
+Since 55671f9 each row has `reads_of_unsaved`, and the test makes its old demand again. Figures from before then do not say how many were left out.

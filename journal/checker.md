@@ -152,7 +152,23 @@ once for each chunk. Counters in nftables showed 2.7 to 3.9 GB on the nodes' TCP
 - **`unsynced-vote` passed the checker,** in 19 stalls. It had been caught only once in each run before. Only the store's
   `power_loss` test holds that promise reliably.
 - `majority-quorum` gave **Currency** 652 times, but not the **Quorum** that the plant expects. No entry was decided under that
-  run's faults. Why was not traced.
+  run's faults.
+
+Both have since been [traced and closed](planted-bugs.md#two-plants-that-got-through-later).
 
 **Power cuts were not repeated,** as no separate machines could be had. The last real ones were at 59df2a4, before the write path
 changed. Since then only stalled disks and `power_loss` have tested syncs; both caught `unsynced-chunk`.
+
+## Power cuts after the write path changed
+
+They were done by someone who wrote none of the code, once. Two hosts of 8 cores ran 60 nodes, and 87 in the end, and a third
+machine ran `clients --nodes 60 --seconds 130 --calm 120 --rate 100`. A second network with `unsynced-chunk` shared all three.
+
+Both hosts lost power 14, 52, 92 and 118 s into the load, for 2 s, and with them all holders of every chunk and every whole
+section. One lost it from 28 to 44 s. From 60 to 100 s the hosts had a round trip of 300 ms and 2% loss between them, and from 63
+to 81 s one was cut off. In the last second before each cut, 27 to 45 writes were acknowledged. The census was 105 s after the last.
+
+| commit | binary | saved writes | reads | entries under faults | violations |
+|---|---|---|---|---|---|
+| 3f693fa | as shipped | 4,181 | 13,435 | 65 | 0 |
+| 3f693fa | no fsync of a chunk | 4,043 | 13,257 | 77 | 2,919 **Survival**, 6,649 **Denial**, 6,824 **Deletion** |

@@ -69,8 +69,41 @@ which only makes the checker stricter:
 3. The record suggested why: a certificate holds only the first five votes, and with two of seven elders stalled the others
    were enough. A stall now hits f+1. Caught with each of the seeds 0, 1 and 2, and no alarm in two runs without the plant.
 
-That is one violation in a run, which is thin. `power_loss.rs` is the check to rely on. `unsynced-chunk` was run against the
-checker before these changes.
+That is one violation in a run, which is thin. `unsynced-chunk` was run against the checker before these changes.
+
+## Two plants that got through later
+
+At df75f96 the checker passed `unsynced-vote`, and gave no **Quorum** for `majority-quorum`. Someone who wrote none of the code
+traced both.
+
+**The judge threw the evidence away.** A vote counts as cast during a stall if its join was asked for after the stall began. But the
+join came at once, and times are whole milliseconds. We ran the old checker again: it passed the plant, and in 23 of its 24 stalls both had the
+same time. We had first suspected that stalled elders get stuck on other writes. Letting the judge take equal times
+would accuse a receipt that came just before a stall, so the join now waits 2 ms. The same storms then gave 7 violations.
+
+**The storms left nothing to sign.** Of 30 nodes, the founder alone decides the three entries that make two sections. By our reading, kills and lost
+quorums then overlap, and mostly leave fewer than 4 of 7 elders. Where 4 are left they have nothing to decide, as an elder that misses more
+than f others removes nobody. That is the hole that scenario 11 had.
+
+**So a run now ends with two trials** (3aaaad6). In a still network, f+1 elders of every section are stalled, or dead, and each section
+gets a join. They come last, so that a seed's storms stay as they were, and their entries do not save idle storms from **Vacuity**.
+They add about 25 s each. With `unsynced-vote`, all three sections decided within 0.4 s. With `majority-quorum`, both did within 4 s, in each of two runs,
+and in one of those the storms had again decided nothing.
+
+Without a plant, no trial gave a violation: 30 nodes with each of the two plants' commands, and 210 to 238 with all faults and six kinds of
+liar (`--seed 8001 --rounds 1`, 13 sections). The run with `--faults kill,lost-quorum` was rightly refused for its idle storms.
+
+`plants/run` then passed, in 25 minutes on a busy machine. Each plant failed its `cargo test`, as in the tables above, and the checker said:
+
+| plant | check | violations |
+|---|---|---|
+| `three-receipts` | **Receipts** | 497 |
+| `no-confirmation` | **Currency** | 603 |
+| `unsynced-chunk` | **Durability** | 103 |
+| `unsynced-vote` | **Durability** | 10, of which 3 in the trial |
+| `majority-quorum` | **Quorum** | 4, all in the trial; and 609 of **Currency** |
+| `unproved-deletion` | **Deletion** | 79 |
+| `unverified-read` | **Bytes** | 396 |
 
 ## Liars as real processes
 
