@@ -10,6 +10,7 @@
 #   On the gateway's machine:
 #     save                    waits for all nodes, and saves the records
 #     measure FIGURE IP       calm, slow, faults, drop, storm, ranges, crowd or ceiling
+#     cold                    starts a new gateway for each read
 #
 # Machines share nothing but $KIT and their clocks: a run begins at the Unix time $START.
 # Nodes with different $PORT and $WORK can share a machine.
@@ -17,7 +18,7 @@
 # Needs Linux, iproute2, curl and jq, and root for `shape`.
 set -eu
 : "${BIN:=$PWD/target/release}" "${SECTIONSTORE:=$BIN/sectionstore}" "${NODE_FLAGS:=}"
-: "${KIT:=$PWD/kit}" "${WORK:=$PWD/work}" "${PORT:=4919}" "${MACHINES:=60}" "${SEED:=1}"
+: "${KIT:=$PWD/kit}" "${WORK:=$PWD/work}" "${PORT:=4919}" "${MACHINES:=60}" "${SEED:=1}" "${LOCAL:=127.0.0.1}"
 : "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=315}" "${BALLAST_MB:=25}" "${START:=$(date +%s)}"
 export SECTIONSTORE_MAP_DIR=$WORK/map SECTIONSTORE_TICKET=$KIT/ticket
 mkdir -p "$WORK"
@@ -43,24 +44,23 @@ host() {
     echo $! >"$WORK/pid"
 }
 
-device() { ip -o address show to "$1" | awk '{ print $2 }'; }
-
 shape() {
-    local device && device=$(device "$2")
-    tc qdisc show dev "$device" | grep -q clsact || tc qdisc add dev "$device" clsact
-    lane "$device" egress sport $(($1 % 5 ? 20 : ${3:-20}))
-    lane "$device" ingress dport 100
+    divert "$2" egress sport && limit egress $(($1 % 5 ? 20 : ${3:-20}))
+    divert "$2" ingress dport && limit ingress 100
 }
 
-# Sends one direction of the node's packets through a queue of 100 ms, as a home router has.
-lane() {
-    if [ ! -e "/sys/class/net/$2$PORT" ]; then
-        ip link add "$2$PORT" up type ifb
-        tc filter add dev "$1" "$2" protocol ip u32 match ip protocol 17 0xff \
-            match ip "$3" "$PORT" 0xffff action mirred egress redirect dev "$2$PORT"
-    fi
-    tc qdisc replace dev "$2$PORT" root tbf rate "$4mbit" burst $(($4 * 300 + 1500)) latency 100ms
+# Passes this network's packets at address $1, in direction $2, through a device of their own.
+divert() {
+    [ ! -e "/sys/class/net/$2$PORT" ] || return 0
+    local device && device=$(ip -o address show to "$1" | awk '{ print $2 }')
+    tc qdisc show dev "$device" | grep -q clsact || tc qdisc add dev "$device" clsact
+    ip link add "$2$PORT" up txqueuelen 10000 type ifb
+    tc filter add dev "$device" "$2" protocol ip u32 match ip protocol 17 0xff \
+        match ip "$3" "$PORT" 0xffff action mirred egress redirect dev "$2$PORT"
 }
+
+# Gives direction $1 a rate of $2 Mbit/s and a queue of 100 ms, as a home router has.
+limit() { tc qdisc replace dev "$1$PORT" root tbf rate "$2mbit" burst $(($2 * 300 + 1500)) latency 100ms; }
 
 fill() {
     head -c "${BALLAST_MB}M" /dev/urandom | "$SECTIONSTORE" put - --grant "$KIT/grant" >/dev/null
@@ -101,8 +101,8 @@ drop() {
 
 # Options: those of `gateway`. Sets $url and $gateway.
 start_gateway() {
-    "$SECTIONSTORE" gateway --listen "127.0.0.1:$PORT" "$@" >/dev/null 2>>"$WORK/log" &
-    gateway=$! url=http://127.0.0.1:$PORT
+    "$SECTIONSTORE" gateway --listen "$LOCAL:$PORT" "$@" >/dev/null 2>>"$WORK/log" &
+    gateway=$! url=http://$LOCAL:$PORT
     curl -sf --retry 9 --retry-connrefused "$url/healthz" >/dev/null
 }
 
@@ -136,7 +136,7 @@ save() {
     follow_repair 0
 }
 
-received() { cat "/sys/class/net/$(device "$1")/statistics/rx_bytes"; }
+received() { divert "$1" ingress sport && cat "/sys/class/net/ingress$PORT/statistics/rx_bytes"; }
 
 measure() {
     local before samples=$WORK/$1.csv
@@ -154,6 +154,19 @@ measure() {
     echo "bytes received: $(($(received "$2") - before))"
     metrics after
     kill $gateway
+    wait
+}
+
+cold() {
+    rm -f "$WORK/cold.csv" && at 0
+    for read in $(seq $((RATE * LENGTH))); do
+        (
+            LOCAL=127.1.$((read / 256)).$((read % 256)) && start_gateway --cache-mib 0
+            load records --seed "$read" --clients 1 --phases calm:0.05 --samples "$WORK/cold.csv" >/dev/null
+            kill $gateway
+        ) &
+        at "$read / $RATE"
+    done
     wait
 }
 
