@@ -13,6 +13,7 @@ use sectionstore_protocol::{Network, wire};
 
 use crate::gauge::Gauge;
 use crate::relays::Known;
+use crate::tail::DATAGRAM_BUFFER_BYTES;
 use crate::{Config, Role, congestion, pin};
 
 /// Calls that one peer may have open. Enough for a gateway to keep a node's disk busy.
@@ -132,6 +133,7 @@ fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
         .send_window(u32::MAX.into())
         // One chunk after the other, so that the first is done early.
         .send_fairness(false)
-        .datagram_receive_buffer_size(None)
+        .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
+        .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
         .build()
 }

@@ -254,6 +254,7 @@ impl Hub {
                 () = inbound::serve(&hub, &link, &line) => {}
                 () = unused => line.close("unused"),
                 () = line.retire() => {}
+                never = line.tail.follow(&line.connection) => match never {},
             }
             link.remove(&line);
             lock(&hub.counted).add_traffic(&line.connection);

@@ -137,6 +137,7 @@ impl Caller {
                 let is_near = lane.is_some() || self.line.0.rtt() < NEAR;
                 let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
                 to.send(&frame, lane.as_ref(), pacer).await?;
+                self.line.0.tail.expect(frame.header.priority, self.line.0.rtt());
                 if lane.is_some() {
                     lock(&self.hub.counted).add_lane_call(frame.header, header);
                 }

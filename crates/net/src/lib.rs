@@ -41,6 +41,7 @@ mod socket;
 mod sources;
 mod stats;
 mod stream;
+mod tail;
 mod transport;
 
 pub use config::{Config, Role, listen_near};

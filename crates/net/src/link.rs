@@ -26,6 +26,7 @@ use crate::endpoint::{CALL_STREAMS, NODE_WINDOW};
 use crate::fault::Fault;
 use crate::hub::{Hub, lock};
 use crate::lane::{self, Pool};
+use crate::tail::Tail;
 use crate::{handshake, relays};
 
 /// Two connections made within this time are taken to have crossed.
@@ -56,6 +57,7 @@ pub struct Line {
     /// Shared by all lines of its source.
     pub turn: Arc<Turn>,
     pub lanes: Arc<Pool>,
+    pub tail: Tail,
     /// Its endpoint's.
     retired: CancellationToken,
     wide: AtomicBool,
@@ -101,6 +103,7 @@ impl Line {
             origin,
             turn,
             lanes: Pool::new(),
+            tail: Tail::default(),
             retired,
             wide,
             failed_calls: 0.into(),

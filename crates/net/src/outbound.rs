@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use iroh::endpoint::Connection;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
 use sectionstore_protocol::wire::{Call, Note, Priority, Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Peer, custody};
@@ -66,7 +65,7 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
     exchange(hub, &link, to, |line| async move {
         match bulk.then(|| line.near()).flatten() {
             Some(node) => converse_near(hub, &line, node, frame).await,
-            None => converse(hub, &line.connection, None, frame).await,
+            None => converse(hub, &line, None, frame).await,
         }
     })
     .await
@@ -97,10 +96,10 @@ async fn converse_near(
 ) -> Result<Reply, Fault> {
     let mut dialled = line.lanes.take();
     let lane = dialled.as_ref().map(|dialled| &dialled.lane);
-    let mut outcome = converse(hub, &line.connection, lane, frame).await;
+    let mut outcome = converse(hub, line, lane, frame).await;
     if matches!(outcome, Err(Fault::Lost | Fault::Abandoned)) && dialled.take().is_some() {
         line.lanes.fail();
-        outcome = converse(hub, &line.connection, None, frame).await;
+        outcome = converse(hub, line, None, frame).await;
     }
     let mut reply = outcome?;
     let received = reply.payload().map_or(0, |bytes| bytes.len());
@@ -113,16 +112,17 @@ async fn converse_near(
 
 async fn converse(
     hub: &Hub,
-    connection: &Connection,
+    line: &Line,
     lane: Option<&Lane>,
     frame: &Frame,
 ) -> Result<Reply, Fault> {
-    let (to, from) = connection.open_bi().await.map_err(|_| Fault::Lost)?;
+    let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
     if let Some(lane) = lane {
         to.name(lane).await?;
     }
     to.send(frame, lane, &hub.upload).await?;
+    line.tail.expect(frame.header.priority, line.rtt());
     let header = from.header(hub.max_message_bytes).await?;
     if header.priority != frame.header.priority {
         return Err(Fault::Malformed);
