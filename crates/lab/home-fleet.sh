@@ -19,7 +19,7 @@
 set -eu
 : "${BIN:=$PWD/target/release}" "${SECTIONSTORE:=$BIN/sectionstore}" "${NODE_FLAGS:=}"
 : "${KIT:=$PWD/kit}" "${WORK:=$PWD/work}" "${PORT:=4919}" "${MACHINES:=60}" "${SEED:=1}" "${LOCAL:=127.0.0.1}"
-: "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=315}" "${BALLAST_MB:=25}" "${START:=$(date +%s)}"
+: "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=315}" "${BALLAST_MB:=25}" "${CACHE_MIB:=0}" "${START:=$(date +%s)}"
 export SECTIONSTORE_MAP_DIR=$WORK/map SECTIONSTORE_TICKET=$KIT/ticket
 mkdir -p "$WORK"
 
@@ -141,7 +141,7 @@ received() { divert "$1" ingress sport && cat "/sys/class/net/ingress$PORT/stati
 measure() {
     local before samples=$WORK/$1.csv
     rm -f "$samples"
-    start_gateway --cache-mib "$([ "$1" = crowd ] && echo 512 || echo 0)"
+    start_gateway --cache-mib "$([ "$1" = crowd ] && echo 512 || echo "$CACHE_MIB")"
     [ "$1" = crowd ] || load records --rate "$RATE" --seed 0 --phases calm:10 >/dev/null
     at 0 && before=$(received "$2") && metrics before
     case $1 in faults | drop | storm) follow_repair "$LENGTH" >"$WORK/$1-repair.csv" & ;; esac
