@@ -41,6 +41,9 @@ const RESERVE_PER_ROUTE: usize = 6;
 const CHECK_EVERY: Duration = Duration::from_secs(15);
 /// Under heavy churn, each route is checked at least this often in a node's lifetime.
 const CHECKS_PER_LIFETIME: u32 = 8;
+/// But those with a live lead take turns. When a zone goes, they are all due at once in every node,
+/// and so many handshakes would starve the machines just as they must repair.
+const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 /// The first pause of a route without a live lead. It doubles, up to the route's usual turn.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -86,6 +89,8 @@ pub struct Routes {
     /// From the last run, until the node has a prefix to sort them by.
     saved: Vec<Lead>,
     due: Option<Time>,
+    /// When a live lead may next be checked.
+    next_check: Time,
     /// When a caller may next be asked the way.
     next_appeal: Time,
     rng: fastrand::Rng,
@@ -94,7 +99,8 @@ pub struct Routes {
 impl Routes {
     /// Starts from the last [`Record::Leads`].
     pub fn new(saved: Vec<Lead>, rng: fastrand::Rng) -> Self {
-        Self { routes: Vec::new(), saved, due: None, next_appeal: Time::default(), rng }
+        let (routes, due, next_check, next_appeal) = Default::default();
+        Self { routes, saved, due, next_check, next_appeal, rng }
     }
 
     /// Follows splits and merges. The members of `before` that a split has taken away are the
@@ -108,7 +114,7 @@ impl Routes {
             let lifetimes = gone.count() as f32 / before.members.len().max(1) as f32;
             let aged = (self.turn() * CHECKS_PER_LIFETIME).mul_f32(lifetimes);
             for route in self.routes.iter_mut().filter(|route| route.live) {
-                route.due = cx.now + (route.due - cx.now).saturating_sub(aged);
+                route.due = route.due.min(cx.now + (route.due - cx.now).saturating_sub(aged));
             }
         }
         self.schedule();
@@ -227,11 +233,11 @@ impl Routes {
 
     /// Checks the routes whose turn it is.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
-        for index in 0..self.routes.len() {
-            if self.routes[index].call.is_some() || self.routes[index].due > cx.now {
-                continue;
-            }
+        while let Some((_, index)) = self.next().filter(|(due, _)| *due <= cx.now) {
             let (whom, route) = (self.whom(cx, index), &mut self.routes[index]);
+            if route.live {
+                self.next_check = cx.now + CHECK_AT_MOST_EVERY;
+            }
             route.due = cx.now + CHECK_EVERY;
             // Having nobody to ask is a failed try too, or a lone member would never appeal.
             route.tries = route.tries.saturating_add(whom.is_none().into());
@@ -332,8 +338,16 @@ impl Routes {
         self.routes.iter().position(|route| route.call.as_ref().is_some_and(|call| call.0 == id))
     }
 
+    /// When the next check may begin, and whose it is.
+    fn next(&self) -> Option<(Time, usize)> {
+        let begins = |r: &Route| if r.live { r.due.max(self.next_check) } else { r.due };
+        let idle = self.routes.iter().enumerate().filter(|(_, route)| route.call.is_none());
+        let first = idle.min_by_key(|(_, route)| (begins(route), route.due));
+        first.map(|(index, route)| (begins(route), index))
+    }
+
     fn schedule(&mut self) {
-        self.due = self.routes.iter().filter(|r| r.call.is_none()).map(|route| route.due).min();
+        self.due = self.next().map(|(due, _)| due);
     }
 
     /// Nothing waits for the write: leads are only hints.
