@@ -1,13 +1,14 @@
 //! Failure detection that does not feed on load.
 //!
 //! Each member probes the next two on the ring of addresses, and each elder the next two elders,
-//! more often. A watcher that gets no answer tells the elders, who then probe for themselves.
-//! So an idle node's cost does not depend on the size of its section, and nobody is removed on
-//! hearsay.
+//! more often. A watcher that gets no answer tells two elders. They probe for themselves, and then
+//! tell the others, who do the same. So an idle node's cost does not depend on the size of its
+//! section, a false alarm costs few handshakes, and nobody is removed on hearsay.
 //!
 //! Silence is counted in probes sent, not in seconds, and any answer however late clears it. An
-//! observer that is paused or starved therefore accuses nobody for it, and one whose timers run
-//! late spaces its probes out further. Nor does an elder count while it cannot reach a quorum:
+//! observer that is paused or starved therefore accuses nobody for it. It spaces its probes out
+//! further if its timers run late, if answers come late, or if it is *deaf*: it hears nobody in
+//! time. A deaf adult tells no elder. Nor does an elder count while it cannot reach a quorum:
 //! then the fault is as likely its own, and when a partition heals its verdicts would be wrong.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Unanswered probes after which a member is suspected. One may just be a lost packet.
 const SUSPECT_AFTER: u32 = 2;
+/// The elders that an adult tells of a suspect, and others each time. Each costs it a handshake.
+const ELDERS_TOLD: usize = 2;
 /// Unanswered probes after which an elder is found unreachable.
 const ELDER_VERDICT_AFTER: u32 = 5;
 /// The same for other members, whose absence costs less.
@@ -47,6 +50,10 @@ const ELDER_GATHER_FOR: u32 = 2;
 /// Beyond this many the member is probably gone for long, and is probed at the idle rate.
 const GIVE_UP_HURRY_AFTER: u32 = 15;
 
+/// A node is deaf if no probe that it has sent in this time has been answered.
+const DEAF_AFTER: Duration = Duration::from_millis(5500);
+/// After so long without any answer, the others are more likely gone than slow.
+const LAG_LASTS: Duration = Duration::from_secs(120);
 /// A timer that is this late shows that the node itself is short of time.
 const LATE: Duration = Duration::from_millis(400);
 /// Retries are at most this many times further apart.
@@ -68,6 +75,8 @@ struct Watch {
     counted: u32,
     /// Whether a split waits for it.
     awaited: bool,
+    /// Whether the other elders are to be told at its next miss.
+    is_news: bool,
     unreachable: bool,
 }
 
@@ -82,6 +91,7 @@ impl Watch {
             missed,
             counted,
             awaited: false,
+            is_news: false,
             unreachable: false,
         }
     }
@@ -95,9 +105,16 @@ impl Watch {
 #[derive(Debug, Default)]
 pub struct Liveness {
     watches: BTreeMap<PublicKey, Watch>,
-    probes: BTreeMap<CallId, PublicKey>,
+    probes: BTreeMap<CallId, (PublicKey, Time)>,
+    /// When the latest probe that has been answered was sent.
+    heard: Option<Time>,
     /// Those that answered within [`Self::RECENT`], and perhaps some earlier ones.
     answered: BTreeMap<PublicKey, Time>,
+    /// Who answered last, and how long that took.
+    last: Option<(PublicKey, Duration)>,
+    /// The quicker of the last two members' answers, so that no one member can raise it.
+    lag: Duration,
+    elders_told: usize,
     strain: u32,
     strained_at: Time,
     due: Option<Time>,
@@ -136,6 +153,14 @@ impl Liveness {
         }
     }
 
+    /// The same for an elder that an adult has told of it, and who tells the others if it is true.
+    pub fn take_up(&mut self, cx: &Context, address: Address) {
+        let Some(key) = cx.section.members.get(&address).map(|member| member.key) else { return };
+        let is_news = !self.watches.contains_key(&key);
+        self.check(cx, address);
+        self.watches.entry(key).and_modify(|watch| watch.is_news |= is_news);
+    }
+
     /// Judges a member that is being checked as fast as an elder, because a split waits for it. A
     /// split needs so many that under steady deaths the next would die before this one is removed.
     pub fn hasten(&mut self, cx: &Context, address: Address) {
@@ -164,8 +189,26 @@ impl Liveness {
     /// it should have been removed. Those that answer may be as far behind as this node, however
     /// many they are, if they were away together while the section moved on.
     pub fn is_stranded(&self) -> bool {
-        let overdue = self.watches.values().any(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
-        overdue || 2 * self.suspects().count() >= self.watches.len().max(1)
+        self.is_overdue() || 2 * self.suspects().count() >= self.watches.len().max(1)
+    }
+
+    /// How long probes have lately taken. That tells slow from dead, as silence cannot.
+    pub fn lag(&self, now: Time) -> Duration {
+        if self.heard.is_some_and(|sent| now - sent < LAG_LASTS) {
+            self.lag
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Whether it is stranded, and nobody has answered since it started.
+    pub fn has_woken_alone(&self) -> bool {
+        self.heard.is_none() && self.is_stranded()
+    }
+
+    /// Whether a member has been silent for so long that it should have been removed.
+    pub fn is_overdue(&self) -> bool {
+        self.watches.values().any(|watch| watch.missed >= GIVE_UP_HURRY_AFTER)
     }
 
     /// Whether it has been stranded for so long that its section has probably moved on without it.
@@ -201,7 +244,11 @@ impl Liveness {
         id: CallId,
         replied: bool,
     ) -> Option<PublicKey> {
-        let key = self.probes.remove(&id).filter(|_| replied)?;
+        let (key, sent) = self.probes.remove(&id).filter(|_| replied)?;
+        self.heard = self.heard.max(Some(sent));
+        let took = (cx.now - sent).min(PROBE_TIMEOUT);
+        let other = self.last.replace((key, took)).filter(|(other, _)| *other != key);
+        self.lag = took.min(other.map_or(self.lag, |(_, took)| took));
         let watch = self.watches.get_mut(&key)?;
         self.answered.insert(key, cx.now);
         let was_suspect = watch.is_suspect();
@@ -227,8 +274,12 @@ impl Liveness {
 
     /// Counts silence and sends the probes that are due.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
-        self.feel_strain(cx.now);
-        let (now, retry) = (cx.now, RETRY * (1 + self.strain));
+        let is_deaf = self.heard.is_some_and(|sent| cx.now - sent > DEAF_AFTER);
+        self.feel_strain(cx.now, is_deaf && self.suspects().count() > WATCHED);
+        let slowest = RETRY * (1 + MAX_STRAIN);
+        let (now, retry) =
+            (cx.now, (2 * self.lag(cx.now)).clamp(RETRY * (1 + self.strain), slowest));
+        let is_elder = cx.section.authority.index_of(&cx.key.public()).is_some();
         let (mut missed_any, mut to_report) = (false, Vec::new());
         for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
             if watch.waiting {
@@ -237,17 +288,21 @@ impl Liveness {
                 watch.counted = watch.counted.saturating_add(1);
                 self.changed |= watch.missed == SUSPECT_AFTER;
                 // Again and again, as notices get lost and elders change.
-                if watch.period.is_some() && watch.missed % 3 == SUSPECT_AFTER {
+                let repeats = watch.period.is_some() && watch.missed % 3 == SUSPECT_AFTER;
+                let is_news = !is_deaf && std::mem::take(&mut watch.is_news);
+                if is_news || repeats && (is_elder || !is_deaf) {
                     to_report.push(watch.address);
                 }
             }
             let hurry = watch.missed < GIVE_UP_HURRY_AFTER;
             watch.next_probe = now + if hurry { retry } else { retry.max(MEMBER_PERIOD) };
             watch.waiting = true;
-            self.probes.insert(cx.call(*key, Request::Ping, PROBE_TIMEOUT), *key);
+            self.probes.insert(cx.call(*key, Request::Ping, PROBE_TIMEOUT), (*key, now));
         }
-        if !to_report.is_empty() {
-            cx.notify_elders(&Notice::Suspect(to_report));
+        match (to_report.is_empty(), is_elder) {
+            (true, _) => {}
+            (false, true) => cx.notify_elders(&Notice::Suspect(to_report)),
+            (false, false) => self.tell_some_elders(cx, &Notice::Suspect(to_report)),
         }
         if missed_any {
             self.judge(cx);
@@ -256,8 +311,17 @@ impl Liveness {
         self.reschedule();
     }
 
-    fn feel_strain(&mut self, now: Time) {
-        if self.due.is_some_and(|due| now - due > LATE) {
+    fn tell_some_elders(&mut self, cx: &mut Context, notice: &Notice) {
+        let seats = &cx.section.authority.seats;
+        for _ in 0..ELDERS_TOLD.min(seats.len()) {
+            self.elders_told += 1;
+            let turn = usize::from(cx.address.0[31]) + self.elders_told;
+            cx.notify(seats[turn % seats.len()].key, notice.clone());
+        }
+    }
+
+    fn feel_strain(&mut self, now: Time, hears_nobody: bool) {
+        if hears_nobody || self.due.is_some_and(|due| now - due > LATE) {
             (self.strain, self.strained_at) = ((self.strain + 1).min(MAX_STRAIN), now);
         } else if now - self.strained_at > STRAIN_EASES {
             (self.strain, self.strained_at) = (self.strain.saturating_sub(1), now);

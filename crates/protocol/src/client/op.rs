@@ -91,7 +91,7 @@ impl Shared {
     }
 
     pub fn handle_timeout(&mut self) {
-        self.navigator.handle_timeout(self.now, &mut self.out);
+        self.navigator.handle_timeout(self.now, &mut self.out, Duration::ZERO);
         let (rounds, mut line) = self.rounds();
         rounds.handle_timeout(&mut line);
     }

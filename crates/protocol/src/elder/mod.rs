@@ -202,7 +202,9 @@ impl Elder {
             _ if !cx.section.knows(&from) => {}
             Notice::Suspect(addresses) => {
                 let at_most = cx.section.members.len();
-                addresses.into_iter().take(at_most).for_each(|a| liveness.check(cx, a));
+                let from_elder = cx.section.authority.index_of(&from).is_some();
+                let look = if from_elder { Liveness::check } else { Liveness::take_up };
+                addresses.into_iter().take(at_most).for_each(|a| look(liveness, cx, a));
             }
             Notice::Leaving => self.leavers.hear(cx.now, from),
             Notice::Report(_) | Notice::Ready(_) if note.mark != cx.section.mark() => {

@@ -5,6 +5,7 @@
 //! lookups of their own. Each lookup is a bounded [`Walk`], and ends by itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::lineage::STEPS_PER_CORRECTION;
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
@@ -209,11 +210,12 @@ impl Navigator {
         self.settle(now, out, target, lookup);
     }
 
-    /// Hedges late calls, and ends lookups that are out of time.
-    pub fn handle_timeout(&mut self, now: Time, out: &mut Outbox) {
+    /// Hedges late calls, and ends lookups that are out of time. `lag` is what a call is known to take
+    /// just now, if anything is.
+    pub fn handle_timeout(&mut self, now: Time, out: &mut Outbox, lag: Duration) {
         while let Some(&(_, target)) = self.timers.first().filter(|(due, _)| *due <= now) {
             let mut lookup = self.take(target);
-            if !lookup.walk.is_over(now) {
+            if !lookup.walk.is_over(now) && !lookup.walk.allow_for(now, lag) {
                 for hop in lookup.walk.hedge(now) {
                     self.visit(now, out, target, &mut lookup, Some(hop));
                 }

@@ -44,6 +44,8 @@ const CHECKS_PER_LIFETIME: u32 = 8;
 /// But those with a live lead take turns. When a zone goes, they are all due at once in every node,
 /// and so many handshakes would starve the machines just as they must repair.
 const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(5);
+/// Between any two checks. That is a moment, unless the network is starved.
+const ROUND_TRIPS_APART: u32 = 4;
 /// The first pause of a route without a live lead. It doubles, up to the route's usual turn.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -91,6 +93,8 @@ pub struct Routes {
     due: Option<Time>,
     /// When a live lead may next be checked.
     next_check: Time,
+    /// When anyone may.
+    next_call: Time,
     /// When a caller may next be asked the way.
     next_appeal: Time,
     rng: fastrand::Rng,
@@ -99,8 +103,8 @@ pub struct Routes {
 impl Routes {
     /// Starts from the last [`Record::Leads`].
     pub fn new(saved: Vec<Lead>, rng: fastrand::Rng) -> Self {
-        let (routes, due, next_check, next_appeal) = Default::default();
-        Self { routes, saved, due, next_check, next_appeal, rng }
+        let (routes, due, next_check, next_call, next_appeal) = Default::default();
+        Self { routes, saved, due, next_check, next_call, next_appeal, rng }
     }
 
     /// Follows splits and merges. The members of `before` that a split has taken away are the
@@ -231,10 +235,11 @@ impl Routes {
         self.schedule();
     }
 
-    /// Checks the routes whose turn it is.
-    pub fn handle_timeout(&mut self, cx: &mut Context) {
+    /// Checks the routes whose turn it is. `lag` is what a call takes just now.
+    pub fn handle_timeout(&mut self, cx: &mut Context, lag: Duration) {
         while let Some((_, index)) = self.next().filter(|(due, _)| *due <= cx.now) {
             let (whom, route) = (self.whom(cx, index), &mut self.routes[index]);
+            self.next_call = cx.now + lag * ROUND_TRIPS_APART;
             if route.live {
                 self.next_check = cx.now + CHECK_AT_MOST_EVERY;
             }
@@ -343,7 +348,7 @@ impl Routes {
         let begins = |r: &Route| if r.live { r.due.max(self.next_check) } else { r.due };
         let idle = self.routes.iter().enumerate().filter(|(_, route)| route.call.is_none());
         let first = idle.min_by_key(|(_, route)| (begins(route), route.due));
-        first.map(|(index, route)| (begins(route), index))
+        first.map(|(index, route)| (begins(route).max(self.next_call), index))
     }
 
     fn schedule(&mut self) {

@@ -15,6 +15,8 @@ use crate::{Address, Peer, Time};
 
 /// A new connection and an answer take four round trips, or 240 ms on a home link.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
+/// The same in round trips.
+const ROUND_TRIPS: u32 = 8;
 /// Lets a page of proof through a busy home uplink. Nobody waits for it, thanks to the hedge.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for two or three trails of liars who answer just before each hedge.
@@ -50,6 +52,7 @@ pub(crate) struct Walk {
     asks_left: usize,
     /// The trail that gave leads last.
     hottest: usize,
+    asked_at: Time,
     hedge_at: Time,
     deadline: Time,
 }
@@ -63,6 +66,7 @@ impl Walk {
             asked: Vec::new(),
             asks_left: MAX_ASKS,
             hottest: 0,
+            asked_at: now,
             hedge_at: now + HEDGE_AFTER,
             deadline: now + MAX_TIME,
         }
@@ -108,6 +112,13 @@ impl Walk {
         trails.into_iter().find_map(|trail| self.follow(now, trail))
     }
 
+    /// Puts the hedge off, and says so, if the last question is not late when each round trip takes
+    /// `lag`. Where all are slow, more handshakes make them slower.
+    pub fn allow_for(&mut self, now: Time, lag: Duration) -> bool {
+        self.hedge_at = self.hedge_at.max(self.asked_at + lag * ROUND_TRIPS);
+        self.hedge_at > now
+    }
+
     /// Whom to ask besides those who are late: the next on the trail, and someone off it.
     pub fn hedge(&mut self, now: Time) -> Vec<Hop> {
         self.hedge_at = now + HEDGE_AFTER;
@@ -148,7 +159,7 @@ impl Walk {
         self.asks_left = self.asks_left.checked_sub(1)?;
         self.trails[trail].asks += 1;
         self.asked.push(peer.clone());
-        self.hedge_at = now + HEDGE_AFTER;
+        (self.asked_at, self.hedge_at) = (now, now + HEDGE_AFTER);
         Some(Hop { peer, trail })
     }
 }

@@ -16,6 +16,9 @@ const WAIT_FOR_PUSH: Duration = Duration::from_millis(120);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// Between lookups that nothing but silence calls for.
 const POLL_EVERY: Duration = Duration::from_secs(3);
+/// A node that has been running rests this many times as long as its last lookup took. One that
+/// meets silence dials dozens of nodes, and if they are starved, that is what keeps them so.
+const REST: u32 = 4;
 
 /// Enough for a dial and one entry on a poor link.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,7 +27,9 @@ const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Follower {
     /// When to look, and whom to ask first.
     due: Option<(Time, Option<PublicKey>)>,
-    looking: Option<Address>,
+    /// For what, and since when.
+    looking: Option<(Address, Time)>,
+    last_took: Duration,
     not_before: Time,
     /// The members who are being asked for a split.
     asks: BTreeMap<CallId, PublicKey>,
@@ -58,6 +63,13 @@ impl Follower {
         }
     }
 
+    /// The same, for a node that is more likely cut off or starved than behind.
+    pub fn poll_sparingly(&mut self, now: Time) {
+        if self.looking.is_none() {
+            self.due.get_or_insert((now + POLL_EVERY.max(self.last_took * REST), None));
+        }
+    }
+
     /// The node wants to look as soon as it may.
     pub fn hurry(&mut self, now: Time) {
         self.due = Some((now.max(self.not_before), self.due.and_then(|(_, from)| from)));
@@ -78,14 +90,16 @@ impl Follower {
     }
 
     /// Starts the lookup that is due, and says whom to ask first.
-    pub fn start(&mut self, target: Address) -> Option<PublicKey> {
-        self.looking = Some(target);
+    pub fn start(&mut self, now: Time, target: Address) -> Option<PublicKey> {
+        self.looking = Some((target, now));
         self.due.take().and_then(|(_, from)| from)
     }
 
     /// Takes the end of a lookup, which may be someone else's.
     pub fn finish(&mut self, now: Time, target: Address, found: bool) {
-        if self.looking.take_if(|looking| *looking == target).is_some() && !found {
+        let Some((_, began)) = self.looking.take_if(|looking| looking.0 == target) else { return };
+        self.last_took = if found { Duration::ZERO } else { now - began };
+        if !found {
             self.not_before = now + AFTER_FAILURE;
             self.due = self.due.map(|(at, from)| (at.max(self.not_before), from));
         }

@@ -336,10 +336,10 @@ impl Node {
             self.custody.handle_timeout(&mut chain.cx(now));
         }
         if now.reached(chain.navigator.poll_timeout()) {
-            chain.navigator.handle_timeout(now, &mut chain.out);
+            chain.navigator.handle_timeout(now, &mut chain.out, self.liveness.lag(now));
         }
         if now.reached(self.routes.poll_timeout()) {
-            self.routes.handle_timeout(&mut chain.cx(now));
+            self.routes.handle_timeout(&mut chain.cx(now), self.liveness.lag(now));
         }
         if now.reached(self.archive.poll_timeout()) {
             self.archive.handle_timeout(&mut chain.cx(now));
@@ -349,7 +349,7 @@ impl Node {
         }
         if now.reached(self.follower.poll_timeout()) {
             let target = chain.successor();
-            let claimant = self.follower.start(target);
+            let claimant = self.follower.start(now, target);
             let expects_news = claimant.is_some() || self.liveness.is_stranded();
             let at_least = if expects_news { chain.section.generation + 1 } else { 0 };
             chain.locate(now, &self.routes, target, at_least, claimant);
@@ -645,10 +645,12 @@ impl Node {
         }
         let deaf = self.chain.section.sealed
             || self.chain.is_superseded()
-            || self.liveness.is_stranded()
+            || self.liveness.has_woken_alone()
             || matches!(self.phase, Phase::Parting(_));
         if deaf && !matches!(self.phase, Phase::Starting { .. }) {
             self.follower.poll(now);
+        } else if self.liveness.is_overdue() {
+            self.follower.poll_sparingly(now);
         }
         self.tell_owner();
     }

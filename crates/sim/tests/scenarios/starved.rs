@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use sectionstore_sim::{Envelope, Fate, HostId, Kind, World, millis, secs};
+use sectionstore_protocol::Time;
+use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -72,4 +73,72 @@ fn a_section_that_restarts_on_little_processor_time_makes_no_mesh() {
 fn doubts_do_not_spread_through_a_section_that_is_starved_for_minutes() {
     let (busy, _, custody) = restart_starved(5);
     assert!(busy < secs(170) && custody < NODES / 3);
+}
+
+/// Gives each zone one machine, with `permille` of a core for each of its nodes. A handshake takes
+/// each end 7 ms of a core and a message 0.3 ms, and a connection lasts until it is unused for 30 s.
+/// A dial across the cut takes 2 ms and 4 s. Gives a function that lets time pass, with or without
+/// zone 0 cut off, and gives the longest that anything has waited for a machine.
+fn crowd(
+    world: &mut World,
+    permille: u32,
+) -> impl Fn(&mut World, bool, Duration) -> Duration + use<> {
+    let zones: BTreeMap<_, _> = world.nodes().into_iter().map(|n| (n, world.zone(n))).collect();
+    let cut_off = Vec::from_iter(zones.keys().copied().filter(|node| zones[node] == Some(0)));
+    let share = cut_off.len() as u32 * permille;
+    let (state, worst) =
+        (Rc::new(Cell::new((world.now(), false))), Rc::<Cell<Duration>>::default());
+    let (shared, waited) = (state.clone(), worst.clone());
+    let (mut idle_at, mut dialled, mut used) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    world.filter(move |envelope| {
+        let ((now, is_cut), ends) = (shared.get(), [envelope.from, envelope.to].map(|n| zones[&n]));
+        let mut work = |machines: &[Option<u16>], micros| {
+            let wait = |machine: &Option<u16>| {
+                let at: &mut Time = idle_at.entry(*machine).or_default();
+                *at = now.max(*at) + Duration::from_micros(micros) * 1000 / share;
+                waited.set(waited.get().max(*at - now));
+                *at - now
+            };
+            machines.iter().map(wait).max().unwrap()
+        };
+        if is_cut && (ends[0] == Some(0)) != (ends[1] == Some(0)) {
+            let last: &mut Time = dialled.entry((envelope.from, envelope.to)).or_default();
+            if now - *last > secs(4) {
+                *last = now;
+                work(&ends[..1], 2000);
+            }
+            return Fate::Drop;
+        }
+        let (opens, last): &mut (Time, Time) = used.entry(pair(envelope)).or_default();
+        if now - std::mem::replace(last, now) > secs(30) {
+            *opens = now + 2 * work(&ends, 7000);
+        }
+        Fate::Delay(work(&ends, 300).max(*opens - now))
+    });
+    move |world, is_cut, time| {
+        if is_cut {
+            world.partition(&cut_off, Direction::Both)
+        } else {
+            world.heal()
+        }
+        for _ in 0..time.as_millis() / 10 {
+            state.set((world.now(), is_cut));
+            world.run_for(millis(10));
+        }
+        worst.take()
+    }
+}
+
+/// The simulator itself checks that no healthy node is removed.
+#[test]
+fn crowded_machines_calm_down_after_a_fifth_of_the_nodes_has_been_cut_off() {
+    let mut world = World::grown(Setup { zones: 5, ..Setup::new(1).sections(13, 20, 14) }, 200);
+    world.stock(2000, 64);
+    world.run_for(secs(60));
+    let run = crowd(&mut world, 25);
+    run(&mut world, false, secs(40));
+    let waits =
+        [(true, 52), (false, 60), (false, 30)].map(|(cut, s)| run(&mut world, cut, secs(s)));
+    println!("the longest waits, during the cut, after it and a minute later: {waits:?}");
+    assert!(waits[2] < secs(1) && world.nodes().into_iter().all(|node| world.is_adult(node)));
 }

@@ -61,7 +61,7 @@ impl Bench {
                 self.navigator.handle_reply(at, &mut self.out, id, Ok(reply));
             } else {
                 self.now = due;
-                self.navigator.handle_timeout(due, &mut self.out);
+                self.navigator.handle_timeout(due, &mut self.out, Duration::ZERO);
             }
         }
         std::iter::from_fn(|| self.navigator.poll_done()).map(|(_, result)| result).collect()
