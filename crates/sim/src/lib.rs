@@ -23,6 +23,7 @@ mod batch;
 pub mod chaos;
 mod check;
 mod disk;
+pub mod exodus;
 mod host;
 pub mod liar;
 mod link;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use sectionstore_sim::{Batch, Detail, Outage, Scale, Storm, Tally, chaos, secs};
+use sectionstore_sim::{Batch, Detail, Outage, Scale, Storm, Tally, chaos, exodus, secs};
 
 /// A large run spends a fifth of its time in the system's allocator.
 #[global_allocator]
@@ -45,6 +45,8 @@ enum Command {
 enum Run {
     /// Small networks that split and merge, under a mix of faults and liars that the seed picks.
     Sweep,
+    /// Neighbourhoods leave, die and restart while copies are held back. No chunk may be denied.
+    Exodus,
     /// 25,000 nodes grow from one, and churn under load. `RAYON_NUM_THREADS` limits its threads.
     Scale(Scale),
     /// Loaded nodes on home links drop within a minute, under reads.
@@ -57,6 +59,7 @@ impl Run {
     fn seed(self, seed: u32, detail: Detail) -> Tally {
         match self {
             Self::Sweep => chaos::run(seed, detail),
+            Self::Exodus => exodus::run(seed, detail),
             Self::Scale(scale) => scale.run(seed, detail),
             Self::Storm(storm) => storm.run(seed, detail),
             Self::Outage(outage) => outage.run(seed),
@@ -67,6 +70,7 @@ impl Run {
     fn arguments(self) -> String {
         match self {
             Self::Sweep => "sweep".into(),
+            Self::Exodus => "exodus".into(),
             Self::Scale(scale) => format!("scale {scale}"),
             Self::Storm(storm) => format!("storm {storm}"),
             Self::Outage(outage) => format!("outage {outage}"),
@@ -75,7 +79,7 @@ impl Run {
 
     /// A seed of the sweep takes about a second. The others take as long as their sizes ask for.
     fn patience(self) -> Duration {
-        if matches!(self, Self::Sweep) { secs(300) } else { Duration::MAX }
+        if matches!(self, Self::Sweep | Self::Exodus) { secs(300) } else { Duration::MAX }
     }
 }
 

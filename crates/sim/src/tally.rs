@@ -64,6 +64,13 @@ impl Tally {
         let hashes = world.history().decisions().iter().map(|d| d.entry.header().hash());
         let gone = hashes.filter(|hash| !nodes.iter().any(|n| world.disk(*n).has_entry(hash)));
         self.add("entry: any, that no running node has", gone.count() as u64);
+        let is_blind = |d: &Decision| d.after.iter().any(|s| !s.losses.blind_spots.is_empty());
+        let blind = world.history().sections().any(|s| !s.losses.blind_spots.is_empty());
+        self.add(
+            "seeds: with a blind spot at some time",
+            world.history().decisions().iter().any(is_blind).into(),
+        );
+        self.add("seeds: with a blind spot at the end", blind.into());
         self.add("simulated: seconds", world.now().0.as_secs());
         self.add("simulated: events", world.events());
     }

@@ -1,0 +1,118 @@
+//! One random run that hunts for a wrong "not found". Whole neighbourhoods of a few chunks leave,
+//! die, join, restart and fill up, while copies and petitions are held back for long.
+//!
+//! The sweep excuses the denial of a chunk whose every copy has failed. This run has only failures
+//! that the history shows, so it excuses none. It does not ask that the network recovers.
+
+use sectionstore_protocol::client::{Outcome, ReadError};
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::{Notice, Request};
+use sectionstore_protocol::{Address, Prefix, custody};
+
+use crate::{Detail, Envelope, FilterId, HostId, Kind, Setup, Tally, World, secs};
+
+/// Enough to replace every node of a neighbourhood several times.
+const STEPS: usize = 60;
+/// Few, so that most nodes have nothing to hand over, and so that all can be read at each step.
+const CHUNKS: usize = 4;
+
+/// Runs the seed, and counts what happened. Panics if a promise is broken.
+pub fn run(seed: u32, detail: Detail) -> Tally {
+    let mut setup = Setup { detail, ..Setup::new(seed).sections(4, 12 + seed as u16 % 3 * 8, 7) };
+    setup.params.spares = (seed / 3 % 3) as u8;
+    let mut world = World::grown(setup, 30);
+    let client = world.add_client();
+    let chunks = world.save(client, CHUNKS);
+    let mut exodus = Exodus { world, filters: Vec::new(), leavers: Vec::new() };
+    for _ in 0..STEPS {
+        let chunk = chunks[exodus.world.dice.usize(..CHUNKS)];
+        exodus.strike(chunk);
+        chunks.iter().for_each(|chunk| _ = exodus.world.begin_read(client, *chunk, None));
+        exodus.wait();
+    }
+    let (world, mut tally) = (exodus.world, Tally::default());
+    let is_denial = |outcome: &Outcome| matches!(outcome, Outcome::Read(Err(ReadError::NotFound)));
+    assert!(!world.outcomes().any(is_denial), "a read of a saved chunk gave \"not found\"");
+    tally.add_world(&world);
+    let lost = chunks.iter().filter(|chunk| world.keepers(chunk).is_empty());
+    tally.add("chunks: on no running node at the end", lost.count() as u64);
+    tally
+}
+
+struct Exodus {
+    world: World,
+    filters: Vec<FilterId>,
+    leavers: Vec<HostId>,
+}
+
+impl Exodus {
+    fn strike(&mut self, chunk: Address) {
+        let (group, world) = (self.neighbourhood(&chunk), &mut self.world);
+        match world.dice.u8(..18) {
+            0..5 if world.nodes().len() > 20 => {
+                group.iter().for_each(|node| world.leave(*node));
+                self.leavers.extend(group);
+            }
+            0..7 => {
+                let near = Prefix::of(&chunk, world.dice.u8(..7));
+                (0..world.dice.u8(1..9)).for_each(|_| _ = world.add_node_under(near));
+            }
+            7..10 => self.kill(group),
+            10..13 => group.into_iter().for_each(|node| world.restart(node)),
+            13 => {
+                let room = world.dice.bool().then_some(0);
+                group.into_iter().for_each(|node| world.fill_disk(node, room));
+            }
+            14 if world.dice.bool() => self.filters.drain(..).for_each(|filter| world.unfilter(filter)),
+            _ => {
+                let kinds = [is_copy, is_copy, is_petition, is_petition, is_custody];
+                let is_held_back = kinds[world.dice.usize(..kinds.len())];
+                let concerns = move |e: &Envelope| group.contains(&e.from) || group.contains(&e.to);
+                self.filters.push(world.drop_messages(move |e| is_held_back(e) && concerns(e)));
+            }
+        }
+    }
+
+    /// Some running adults that are next to each other in their distance from `chunk`.
+    fn neighbourhood(&mut self, chunk: &Address) -> Vec<HostId> {
+        let world = &mut self.world;
+        let (skipped, count) = (world.dice.usize(..16).saturating_sub(8), world.dice.usize(3..15));
+        let adults = world.history().section(chunk).closest(chunk, skipped + count);
+        let nodes = adults.iter().skip(skipped).map(|(adult, _)| world.node_at(adult));
+        nodes.filter(|node| world.node(*node).is_some()).collect()
+    }
+
+    /// Spares the elders, as nothing is denied without a quorum.
+    fn kill(&mut self, mut group: Vec<HostId>) {
+        let world = &mut self.world;
+        group.retain(|node| !world.is_elder(*node) && world.disk(*node).files().next().is_some());
+        // Mostly one at a time, as a blind spot hides any mistake.
+        group.truncate(if world.dice.u8(..8) > 0 { 1 } else { group.len() });
+        group.into_iter().for_each(|node| world.kill(node));
+    }
+
+    fn wait(&mut self) {
+        let world = &mut self.world;
+        for _ in 0..[1, 3, 15, 15, 80][world.dice.usize(..5)] {
+            world.run_for(secs(1));
+            let has_left = |node: &mut HostId| world.standing(*node) == Some(Standing::Left);
+            for node in self.leavers.extract_if(.., has_left).collect::<Vec<_>>() {
+                world.kill(node);
+            }
+        }
+    }
+}
+
+fn is_copy(envelope: &Envelope) -> bool {
+    let is_fetch =
+        |request: &_| matches!(request, Request::Custody(custody::Request::Fetch { .. }));
+    envelope.kind == Kind::Write || envelope.message.request().is_some_and(is_fetch)
+}
+
+fn is_petition(envelope: &Envelope) -> bool {
+    envelope.message.note().is_some_and(|note| matches!(note.notice, Notice::Petition(_)))
+}
+
+fn is_custody(envelope: &Envelope) -> bool {
+    envelope.kind == Kind::Custody
+}
