@@ -63,7 +63,9 @@ impl Exodus {
                 let room = world.dice.bool().then_some(0);
                 group.into_iter().for_each(|node| world.fill_disk(node, room));
             }
-            14 if world.dice.bool() => self.filters.drain(..).for_each(|filter| world.unfilter(filter)),
+            14 if world.dice.bool() => {
+                self.filters.drain(..).for_each(|filter| world.unfilter(filter))
+            }
             _ => {
                 let kinds = [is_copy, is_copy, is_petition, is_petition, is_custody];
                 let is_held_back = kinds[world.dice.usize(..kinds.len())];

@@ -1,7 +1,7 @@
 //! How an elder finds out for itself that a vacancy has been mended.
 //!
 //! It asks each adult that can share a chunk with the vacancy when it last lacked nothing as a
-//! holder. Once all have said so of a generation since the failure, the repair window is over. A
+//! holder. Once all have said so of a generation since it opened, the repair window is over. A
 //! liar can keep a vacancy open, which at worst turns "not found" into "unavailable" around it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +58,13 @@ impl Mending {
     /// The vacancies that are mended.
     pub fn mended(&self) -> impl Iterator<Item = Address> {
         self.awaited.iter().filter(|(_, (_, keys))| keys.is_empty()).map(|(address, _)| *address)
+    }
+
+    /// The generation of the latest vacancy that has heirs and is not mended.
+    pub fn last_open_bequest(&self, section: &State) -> Option<Generation> {
+        let is_open = |address| self.awaited.get(address).is_none_or(|(_, keys)| !keys.is_empty());
+        let open = section.losses.vacancies.iter().filter(|(a, v)| v.heirs > 0 && is_open(*a));
+        open.map(|(_, vacancy)| vacancy.since).max()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {

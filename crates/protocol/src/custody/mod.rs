@@ -185,8 +185,8 @@ impl Custody {
             }
         }
         self.inquiries.handle_section(cx);
-        self.strays.handle_section(cx);
         self.mending.handle_section(cx);
+        self.strays.handle_section(cx, self.mending.last_open_bequest(cx.section));
         self.drive(cx);
     }
 

@@ -2,7 +2,8 @@
 //!
 //! While a half of the section has fewer than five adults, some holders of its chunks are in the
 //! other half. Those can only be *seniors*: adults that are older than the half's fifth oldest.
-//! There are about five for each half, and what they have of it are *strays*.
+//! There are about five for each half, and what they have of it are *strays*. While a leaver's
+//! vacancy is not mended, any adult may be its heir, and so all count as seniors.
 //!
 //! Once a split is due, the elder has each senior list its strays. Nearly always there are none.
 //! Otherwise it waits until four holders have each, as a writer would. Repair sees to that.
@@ -77,20 +78,21 @@ pub struct Strays {
 }
 
 impl Strays {
-    /// A search goes on if the split is no longer due, so that a liar cannot renew its time.
-    pub fn handle_section(&mut self, cx: &Context) {
+    /// A search goes on if the split is no longer due, so that a liar cannot renew its time. It begins
+    /// again after a `bequest`, as the senior may have inherited strays.
+    pub fn handle_section(&mut self, cx: &Context, bequest: Option<Generation>) {
         let seated = cx.section.authority.index_of(&cx.key.public()).is_some();
         self.split_is_due = seated && cx.section.due_split(cx.network.params()).is_some();
         let mut before = std::mem::take(&mut self.searches);
         for half in cx.section.prefix().children().into_iter().flatten().filter(|_| seated) {
             let Some(filled) = filled_since(cx.section, half) else { continue };
-            let adults = cx.section.adults();
-            for (address, senior) in adults.filter(|(a, m)| !half.covers(a) && m.since < filled) {
+            let others = cx.section.adults().filter(|(address, _)| !half.covers(address));
+            for (address, senior) in others.filter(|(_, m)| m.since < filled || bequest.is_some()) {
                 let stands =
                     |s: &Search| (s.senior, s.half) == (*senior, half) && s.began >= filled;
                 let fresh = || self.split_is_due.then(|| Search::new(cx, *senior, half));
                 let search = before.remove(address).filter(stands).or_else(fresh);
-                self.searches.extend(search.map(|search| (*address, search)));
+                self.searches.extend(search.map(|search| (*address, search.since(cx, bequest))));
             }
         }
     }
@@ -148,6 +150,15 @@ impl Search {
         let (began, until, stage) =
             (cx.section.generation, Some(cx.now + PATIENCE), Stage::Pause(cx.now));
         Self { senior, half, began, until, after: None, failures: 0, timeouts: 0, stage }
+    }
+
+    /// This search, or a new one if it is older than `bequest`. That gives a liar no more time.
+    fn since(self, cx: &Context, bequest: Option<Generation>) -> Self {
+        if Some(self.began) >= bequest {
+            return self;
+        }
+        let fresh = Self::new(cx, self.senior, self.half);
+        if self.is_over() { fresh } else { Self { until: self.until, ..fresh } }
     }
 
     fn is_over(&self) -> bool {

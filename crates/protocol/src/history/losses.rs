@@ -97,8 +97,12 @@ impl Losses {
         for Vacancy { heirs, .. } in self.vacancies.values_mut() {
             *heirs = usize::from(*heirs).min(adults.len()).saturating_sub(failures) as u8;
         }
-        if failures > 0 {
-            self.draw_blind_spots(prefix, adults);
+        let lost = self.vacancies.values().filter(|vacancy| vacancy.heirs == 0);
+        let absent: Vec<_> = lost.map(|vacancy| vacancy.key).collect();
+        if failures > 0 && absent.len() >= RECEIPTS {
+            for range in self.thin_ranges(prefix, adults) {
+                self.blind_spots.entry(range).or_default().extend(&absent);
+            }
         }
     }
 
@@ -106,16 +110,6 @@ impl Losses {
     fn add(&mut self, address: Address, vacancy: Vacancy) {
         let open = self.vacancies.entry(address).or_insert(vacancy);
         (open.since, open.heirs) = (open.since.max(vacancy.since), open.heirs.min(vacancy.heirs));
-    }
-
-    fn draw_blind_spots(&mut self, prefix: Prefix, adults: &BTreeSet<Address>) {
-        let lost = self.vacancies.values().filter(|vacancy| vacancy.heirs == 0);
-        let absent: Vec<_> = lost.map(|vacancy| vacancy.key).collect();
-        if absent.len() >= RECEIPTS {
-            for range in self.thin_ranges(prefix, adults) {
-                self.blind_spots.entry(range).or_default().extend(&absent);
-            }
-        }
     }
 
     fn thin_ranges<'a>(
@@ -139,13 +133,8 @@ impl Losses {
         });
     }
 
-    /// Keeps what concerns the child `prefix` of a split, which has the `adults`. A vacancy in the
-    /// other may have had its chunks, and all heirs may be there.
-    pub(super) fn restrict(&mut self, prefix: Prefix, adults: &BTreeSet<Address>) {
-        if self.last_bequest().is_some() {
-            self.vacancies.values_mut().for_each(|vacancy| vacancy.heirs = 0);
-            self.draw_blind_spots(prefix, adults);
-        }
+    /// Keeps what concerns one child of a split. A vacancy in the other may have had its chunks.
+    pub(super) fn restrict(&mut self, prefix: Prefix) {
         self.novices.retain(|address| prefix.covers(address));
         self.blind_spots.retain(|spot, _| spot.overlaps(prefix));
     }

@@ -344,7 +344,8 @@ impl State {
 
     /// Each adult of `parent` that is none now leaves a vacancy, with heirs if it asked to leave.
     fn record_losses(&mut self, parent: &Self, batch: &Batch) {
-        let (adults, since) = (self.adult_addresses(), self.generation);
+        let adults: BTreeSet<_> = self.adults().map(|(address, _)| *address).collect();
+        let since = self.generation;
         let gone = parent.adults().filter(|(address, _)| !adults.contains(address));
         let gone = gone.map(|(address, member)| {
             let has_left = batch.petitions.iter().any(|petition| petition.address == *address);
@@ -352,10 +353,6 @@ impl State {
             (*address, Vacancy { key: member.key, promoted: member.since, since, heirs })
         });
         self.losses.open(self.prefix(), &adults, gone.collect());
-    }
-
-    fn adult_addresses(&self) -> BTreeSet<Address> {
-        self.adults().map(|(address, _)| *address).collect()
     }
 
     fn set_role(&mut self, address: Address, role: Role) {
@@ -394,7 +391,7 @@ impl State {
     fn restrict(&mut self, prefix: Prefix) {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
-        self.losses.restrict(prefix, &self.adult_addresses());
+        self.losses.restrict(prefix);
         self.ancestry.restrict(prefix);
         self.unfit.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));

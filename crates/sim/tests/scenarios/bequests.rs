@@ -142,12 +142,19 @@ fn a_chunk_is_not_denied_if_a_split_takes_the_heirs_of_leavers_away() {
     end_novitiates(&mut world, &chunk.0);
     let address = save(&mut world, chunk);
     let passed = pass_over(&mut world, &address, 14);
-    stop_copies(&mut world);
+    let copies = stop_copies(&mut world);
     restart(&mut world, &passed);
     world.add_node_under(far);
-    world.run_until("it splits", secs(120), |w| w.sections().len() == 2);
+    world.run_for(secs(120));
     restart(&mut world, &passed);
     assert_not_denied(&mut world, address);
+
+    world.unfilter(copies);
+    world.settle();
+    assert_eq!(world.sections().len(), 2);
+    let client = world.add_client();
+    world.read(client, address).unwrap();
+    assert_eq!(world.read(client, address.flip(255)), Err(ReadError::NotFound));
 }
 
 #[test]
