@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use super::messages::{Digest, PAGE, Response};
-use super::share::Share;
 use crate::{Address, Hash, Prefix};
 
 /// Bounds what liars can make a node remember, to about 20 MB. It is 128 GiB of full chunks,
@@ -31,7 +30,8 @@ pub struct Known {
 }
 
 /// A chunk that the node has heard of stays here for as long as it lies in the node's share,
-/// even if nobody is left who claims it. It must not be denied.
+/// even if nobody is left who claims it. It must not be denied, so one that is shed must be
+/// asked about again.
 #[derive(Debug, Default)]
 pub struct Catalog {
     chunks: BTreeMap<Address, Known>,
@@ -131,18 +131,22 @@ impl Catalog {
         self.missing.len() > MAX_MISSING / 2
     }
 
-    /// Forgets the missing chunks outside `share`; and, if it is crowded, those that none of
-    /// `trusted` claims.
-    pub fn prune(&mut self, share: &Share, trusted: Flags) {
-        let crowded = self.is_crowded();
+    /// If it is crowded, forgets the missing chunks that none of `trusted` claims. Says if it has.
+    pub fn shed(&mut self, trusted: Flags) -> bool {
+        self.is_crowded() && self.forget(|_, known| known.claims & trusted == 0)
+    }
+
+    /// Forgets the missing chunks that are `unwanted`, and says if there were any.
+    pub fn forget(&mut self, unwanted: impl Fn(&Address, &Known) -> bool) -> bool {
+        let before = self.missing.len();
         self.missing.retain(|address| {
-            let keep =
-                share.covers(address) && (!crowded || self.chunks[address].claims & trusted != 0);
-            if !keep {
+            let goes = unwanted(address, &self.chunks[address]);
+            if goes {
                 self.chunks.remove(address);
             }
-            keep
+            !goes
         });
+        self.missing.len() < before
     }
 
     /// A page of the held chunks that are `wanted`.

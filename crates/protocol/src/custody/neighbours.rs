@@ -260,15 +260,16 @@ impl Neighbours {
         // Others may have got a chunk from its last known source, or be a leaver's heirs.
         let bequeathed = cx.section.bequeathed(self.duty.prefix());
         let has_moved = catalog.orphans() > orphans || bequeathed > Some(self.grown_at);
-        let grown = self.measure(cx, has_moved);
+        let has_forgotten = catalog.shed(self.flags(Neighbour::is_sound));
+        let grown = self.measure(cx, has_moved || has_forgotten);
         self.choose(cx, catalog);
-        catalog.prune(&self.share, self.flags(Neighbour::is_sound));
+        catalog.forget(|chunk, _| !self.share.covers(chunk));
         self.check_reconciled();
         grown || stirred
     }
 
     /// Finds the shares, and says whether the neighbours must be heard anew.
-    fn measure(&mut self, cx: &Context, chunks_have_moved: bool) -> bool {
+    fn measure(&mut self, cx: &Context, has_lost_track: bool) -> bool {
         let prefix = cx.section.prefix();
         let adults = || cx.section.adults().map(|(address, _)| address);
         let own = cx.member().filter(|member| member.role == Role::Adult);
@@ -291,7 +292,7 @@ impl Neighbours {
         let share = Share::new(self.own, prefix, usable.iter().copied(), self.copies);
         let hoped = usable.into_iter().chain(self.away.keys());
         self.patient = Share::new(self.own, prefix, hoped, self.copies);
-        let gained = promoted || chunks_have_moved || duty.may_exceed(&self.duty);
+        let gained = promoted || has_lost_track || duty.may_exceed(&self.duty);
         let grown = gained || share.may_exceed(&self.share);
         (self.duty, self.share) = (duty, share);
         self.reconciled &= !gained;

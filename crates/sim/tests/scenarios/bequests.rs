@@ -3,9 +3,9 @@
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::Wish;
-use sectionstore_protocol::wire::{Notice, Request};
+use sectionstore_protocol::wire::{Call, Notice, Request};
 use sectionstore_protocol::{Address, Prefix, custody};
-use sectionstore_sim::{FilterId, HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{FilterId, HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -169,20 +169,55 @@ fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() 
     assert_not_denied(&mut world, chunk);
 }
 
-#[test]
-fn a_chunk_is_not_denied_if_novices_leave_before_they_have_heard_of_it() {
-    let (mut world, chunk) = rings(54, 0);
+/// Saves a chunk, and has seven novices displace all its keepers. They get no copy, and hear nothing
+/// of it while the filter lasts. Gives the chunk, the keepers and the novices.
+fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], FilterId) {
+    let (mut world, chunk) = rings(seed, 0);
     let petitions = world.drop_messages(|e| matches!(notice(e), Some(Notice::Petition(_))));
     let (keepers, novices) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
     world.run_for(secs(4));
-    let (deaf, hidden) = (novices.clone(), keepers.clone());
-    world.drop_messages(move |e| {
-        e.kind == Kind::Custody && deaf.contains(&e.to) && hidden.contains(&e.from)
+    let (to, from) = (novices.clone(), keepers.clone());
+    let deaf = world.drop_messages(move |e| {
+        e.kind == Kind::Custody && to.contains(&e.to) && from.contains(&e.from)
     });
     let chunk = save(&mut world, chunk);
     stop_copies(&mut world);
     world.unfilter(petitions);
     world.calm_down();
+    (world, chunk, [keepers, novices], deaf)
+}
+
+#[test]
+fn a_flood_of_false_claims_does_not_make_holders_forget_a_chunk_and_deny_it() {
+    let (mut world, chunk, [keepers, novices], deaf) = displace(56);
+    world.unfilter(deaf);
+    keepers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(60));
+    for (liar, victim) in novices.iter().zip(novices.iter().cycle().skip(1)) {
+        for page in 0..33 {
+            let claim = |n: usize| {
+                let mut phantom = chunk.flip(100);
+                phantom.0[20..23].copy_from_slice(&[page, (n >> 8) as u8, n as u8]);
+                (phantom, 1)
+            };
+            let chunks = (0..custody::PAGE).map(claim).collect();
+            let request = custody::Request::Offer { chunks, fresh: false }.into();
+            world.inject(
+                *liar,
+                *victim,
+                Message::Call(Call { known: Default::default(), request }),
+            );
+        }
+    }
+    world.run_for(secs(1));
+    // Any entry makes them tidy up.
+    add_ranked(&mut world, Prefix::of(&chunk.flip(0), 2), false);
+    assert_not_denied(&mut world, chunk);
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_novices_leave_before_they_have_heard_of_it() {
+    let (mut world, chunk, [keepers, novices], _) = displace(54);
     // They hide the chunk from these, which so vouch without it.
     let veterans = surround(&mut world, &chunk, 11);
     end_novitiates(&mut world, &chunk);

@@ -2,7 +2,9 @@
 
 use sectionstore_protocol::wire::Notice;
 use sectionstore_sim::liar::NeverReady;
-use sectionstore_sim::{Batch, Detail, Load, Scale, Setup, Tally, World, chaos, millis, secs};
+use sectionstore_sim::{
+    Batch, Detail, Load, Scale, Setup, Tally, World, chaos, exodus, millis, secs,
+};
 
 use crate::words::*;
 
@@ -42,6 +44,13 @@ fn seeds_that_once_failed() {
         1200833, 1500087, 2007505, 3006345, 2012574, 1310232, 1472609, 1001111439, 7200528,
         1007100123, 1001373830, 5000383, 1001215531, 1009300207, 1009300338,
     ]);
+}
+
+#[test]
+fn no_chunk_is_denied_while_whole_neighbourhoods_come_and_go() {
+    let batch = Batch { arguments: "exodus".into(), jobs: None, patience: secs(1800) };
+    let tally = batch.run(0..4, |seed| exodus::run(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
 }
 
 /// Has one promotion make both a split and a handover due, and holds the "ready" that both need
