@@ -90,7 +90,8 @@ impl Cast {
     /// A member's petition.
     pub fn petition(&self, section: &Section, address: Address, wish: Wish) -> Petition {
         let member = section.members[&address];
-        Petition::new(&self.network, self.secret(&member.key), address, member.since, wish)
+        let since = section.wish_since(&member, wish);
+        Petition::new(&self.network, self.secret(&member.key), address, since, wish)
     }
 
     /// A bare quorum's reports of `findings`.

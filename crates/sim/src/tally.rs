@@ -115,7 +115,7 @@ impl Tally {
         let granted = batch.petitions.iter().map(|petition| match petition.wish {
             Wish::Promote => "member: promoted",
             Wish::Vouch => "member: vouched",
-            Wish::Leave => "member: let go",
+            Wish::Leave { .. } => "member: let go",
         });
         let found = batch.findings.iter().map(|finding| match finding {
             Finding::Refuses(_) => "member: demoted",

@@ -76,7 +76,7 @@ fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> 
     let petitions = batch.petitions.iter().map(|petition| match petition.wish {
         Wish::Promote => format!("promote {}", name(&petition.address)),
         Wish::Vouch => format!("vouch {}", name(&petition.address)),
-        Wish::Leave => format!("let go {}", name(&petition.address)),
+        Wish::Leave { .. } => format!("let go {}", name(&petition.address)),
     });
     let bans = batch.bans.iter().map(|ban| format!("ban key {:?}", ban.voter()));
     let findings = batch.findings.iter().map(|finding| match finding {

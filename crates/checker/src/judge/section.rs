@@ -128,7 +128,7 @@ impl Section {
         for petition in &batch.petitions {
             match petition.wish {
                 Wish::Promote => self.set_adult(petition.address, true),
-                Wish::Leave => drop(self.members.remove(&petition.address)),
+                Wish::Leave { .. } => drop(self.members.remove(&petition.address)),
                 Wish::Vouch => {}
             }
         }

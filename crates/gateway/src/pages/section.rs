@@ -151,7 +151,7 @@ fn tell_batch(network: &Network, batch: &Batch) -> Markup {
     let joins = batch.joins.iter().map(|join| ("Admitted", join.invitation.address(network)));
     let wishes = batch.petitions.iter().filter_map(|petition| match petition.wish {
         Wish::Promote => Some(("Promoted", petition.address)),
-        Wish::Leave => Some(("Let go", petition.address)),
+        Wish::Leave { .. } => Some(("Let go", petition.address)),
         Wish::Vouch => None,
     });
     let findings = batch.findings.iter().filter_map(|finding| match *finding {

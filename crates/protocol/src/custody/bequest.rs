@@ -66,6 +66,8 @@ pub struct Bequest {
     safe: BTreeSet<Address>,
     /// The adults of its own section whose proofs it relies on.
     heirs: BTreeSet<PublicKey>,
+    /// The fewest proofs that it has made do with.
+    fewest: usize,
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
     cases: BTreeMap<Address, Case>,
@@ -77,14 +79,26 @@ impl Bequest {
     pub fn new(now: Time, catalog: &Catalog) -> Self {
         let (safe, heirs, todo, cases, calls) = Default::default();
         let owed = catalog.held().collect();
-        Self { stage: Stage::Open, owed, safe, heirs, todo, cases, calls, ask_at: now }
+        Self {
+            stage: Stage::Open,
+            owed,
+            safe,
+            heirs,
+            fewest: RECEIPTS,
+            todo,
+            cases,
+            calls,
+            ask_at: now,
+        }
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, catalog: &Catalog) {
         let adults: BTreeSet<_> = cx.section.adults().map(|(_, adult)| adult.key).collect();
-        if !self.is_done() && !self.heirs.is_subset(&adults) {
+        if !self.heirs.is_subset(&adults) {
             self.calls.keys().for_each(|call| cx.out.cancel(*call));
-            *self = Self::new(cx.now, catalog);
+            // Its petition may be on its way, and says nothing of later writes.
+            let stage = if self.is_closed() { Stage::Closed } else { Stage::Open };
+            *self = Self { stage, ..Self::new(cx.now, catalog) };
         }
     }
 
@@ -93,8 +107,13 @@ impl Bequest {
         self.stage != Stage::Open
     }
 
-    pub fn is_done(&self) -> bool {
+    fn is_done(&self) -> bool {
         self.stage == Stage::Done
+    }
+
+    /// Once it is done: how many have proved each chunk.
+    pub fn heirs(&self) -> Option<u8> {
+        self.is_done().then_some(self.fewest as u8)
     }
 
     /// How many chunks it is waiting for.
@@ -138,6 +157,7 @@ impl Bequest {
             let known = shelf.catalog.get(&chunk).filter(|_| is_due);
             let case = known.and_then(|known| Case::new(cx, neighbours, sweeper, (&chunk, known)));
             if let Some(case) = case {
+                self.fewest = self.fewest.min(case.lacking);
                 self.pursue(cx, chunk, case, nonces);
             }
         }

@@ -148,8 +148,8 @@ pub struct Custody {
     strays: Strays,
     mending: Mending,
     leaving: bool,
-    /// Whether its chunks are safe with those who stay. This outlasts its membership.
-    bequeathed: bool,
+    /// With how many of those who stay its chunks are safe. This outlasts its membership.
+    heirs: Option<u8>,
     totals: Stats,
     wake: Option<Time>,
 }
@@ -167,7 +167,7 @@ impl Custody {
             strays: Strays::default(),
             mending: Mending::default(),
             leaving: false,
-            bequeathed: false,
+            heirs: None,
             totals: Stats::default(),
             wake: None,
         }
@@ -409,7 +409,12 @@ impl Custody {
 
     /// Whether a leaving node's chunks are safe with others.
     pub fn may_leave(&self) -> bool {
-        self.bequeathed || self.repair.is_none() && self.shelf.catalog.usage().0 == 0
+        self.heirs.is_some() || self.repair.is_none() && self.shelf.catalog.usage().0 == 0
+    }
+
+    /// Once they are, for a member: how many adults have proved each.
+    pub fn heirs(&self) -> Option<u8> {
+        self.heirs
     }
 
     /// How many chunks a leaving node is waiting for others to prove.
@@ -450,7 +455,7 @@ impl Custody {
         let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
         let strays = self.strays.drive(cx, &self.shelf.catalog);
         let mending = self.mending.drive(cx, self.complete());
-        self.bequeathed |= self.repair.as_ref().is_some_and(|repair| repair.has_bequeathed());
+        self.heirs = self.repair.as_ref().map_or(self.heirs, |repair| repair.heirs());
         self.wake = earliest([repair, strays, mending, self.inquiries.poll_timeout()]);
     }
 }

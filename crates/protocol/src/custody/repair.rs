@@ -140,8 +140,8 @@ impl Repair {
         self.bequest.as_ref().map(Bequest::owed)
     }
 
-    pub fn has_bequeathed(&self) -> bool {
-        self.bequest.as_ref().is_some_and(Bequest::is_done)
+    pub fn heirs(&self) -> Option<u8> {
+        self.bequest.as_ref()?.heirs()
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {

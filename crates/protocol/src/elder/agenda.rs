@@ -261,7 +261,7 @@ impl Agenda {
             _ => false,
         }));
         let granted = |petition: &&Petition| match petition.wish {
-            Wish::Leave => room.take(petition.address, 1),
+            Wish::Leave { .. } => room.take(petition.address, 1),
             Wish::Promote => room.name(petition.address),
             Wish::Vouch => {
                 let member = section.members.get(&petition.address);

@@ -125,9 +125,19 @@ pub enum Wish {
     /// It has fetched its share.
     Promote,
     /// It is going.
-    Leave,
+    Leave {
+        /// How many adults have proved each of its chunks: four, unless fewer stay in the root.
+        heirs: u8,
+    },
     /// It is a [novice](super::Losses), and has lacked nothing as a holder since its promotion.
     Vouch,
+}
+
+impl Wish {
+    /// Whether it is going.
+    pub fn is_leave(self) -> bool {
+        matches!(self, Self::Leave { .. })
+    }
 }
 
 /// A member's signed wish.
@@ -135,7 +145,7 @@ pub enum Wish {
 pub struct Petition {
     /// The member.
     pub address: Address,
-    /// Its [`Member::since`](super::Member::since), so that the petition cannot be replayed.
+    /// From [`State::wish_since`](super::State::wish_since), so that the petition cannot be replayed.
     pub since: Generation,
     /// What it wants.
     pub wish: Wish,

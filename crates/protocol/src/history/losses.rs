@@ -12,7 +12,7 @@
 //! has the chunk.
 //!
 //! In a thin range, the four that last had it as holders may have been displaced, have left or have
-//! failed. A leaver has four *heirs*, who may be any adults, so each failure in the section counts
+//! failed. A leaver has up to four *heirs*, who may be any adults, so each failure in the section counts
 //! as one of them. While fewer than four vacancies are without heirs, some adult has the chunk, and
 //! the keepers find it. Otherwise nobody who is left need ever have heard of it, and the range becomes
 //! a *blind spot*. No time and no number of entries ends that, only the return of all but three of
@@ -49,6 +49,8 @@ pub struct Vacancy {
 pub struct Losses {
     /// By the address of the adult that went.
     pub vacancies: BTreeMap<Address, Vacancy>,
+    /// The generation that last opened one without heirs.
+    pub last_failure: Generation,
     /// The adults that have yet to vouch.
     pub novices: BTreeSet<Address>,
     /// Each with the keys of those who may have its chunks, and are absent.
@@ -92,14 +94,17 @@ impl Losses {
         gone: BTreeMap<Address, Vacancy>,
     ) {
         self.novices.retain(|novice| adults.contains(novice));
-        let failures = gone.values().filter(|vacancy| vacancy.heirs == 0).count();
+        let (left, failed): (Vec<Vacancy>, Vec<_>) = gone.values().partition(|v| v.heirs > 0);
+        self.last_failure = failed.first().map_or(self.last_failure, |vacancy| vacancy.since);
         gone.into_iter().for_each(|(address, vacancy)| self.add(address, vacancy));
+        // Each of those who have gone may have been an heir.
+        let fewest = left.iter().map(|vacancy| usize::from(vacancy.heirs)).fold(RECEIPTS, Ord::min);
         for Vacancy { heirs, .. } in self.vacancies.values_mut() {
-            *heirs = usize::from(*heirs).min(adults.len()).saturating_sub(failures) as u8;
+            *heirs = fewest.min(usize::from(*heirs)).saturating_sub(failed.len()) as u8;
         }
         let lost = self.vacancies.values().filter(|vacancy| vacancy.heirs == 0);
         let absent: Vec<_> = lost.map(|vacancy| vacancy.key).collect();
-        if failures > 0 && absent.len() >= RECEIPTS {
+        if !failed.is_empty() && absent.len() >= RECEIPTS {
             for range in self.thin_ranges(prefix, adults) {
                 self.blind_spots.entry(range).or_default().extend(&absent);
             }
@@ -142,6 +147,7 @@ impl Losses {
     /// Adds those of the other side of a merge.
     pub(super) fn absorb(&mut self, other: &Self) {
         other.vacancies.iter().for_each(|(address, vacancy)| self.add(*address, *vacancy));
+        self.last_failure = self.last_failure.max(other.last_failure);
         self.novices.extend(&other.novices);
         for (spot, absent) in &other.blind_spots {
             self.blind_spots.entry(*spot).or_default().extend(absent);
@@ -209,7 +215,7 @@ mod tests {
                 prop_assert_eq!(losses.may_hide(&chunk), doubtful.min(gone.len()) >= RECEIPTS);
             }
             nodes.keys().for_each(|node| losses.vouch(node, &PublicKey(node.0)));
-            prop_assert_eq!(losses, Losses::default());
+            prop_assert_eq!(Losses { last_failure: 0, ..losses }, Losses::default());
         }
     }
 }

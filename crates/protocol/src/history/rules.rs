@@ -8,7 +8,7 @@ use super::{
     Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
     Section, State, Vacancy, Wish,
 };
-use crate::network::{HOLDERS, RECEIPTS};
+use crate::network::HOLDERS;
 use crate::{Address, Network, Params, Prefix, Signature};
 
 /// Why a change cannot follow a state.
@@ -244,14 +244,20 @@ impl State {
         Ok(address)
     }
 
+    /// The generation that `member` must name in a petition. A wish to leave lapses with each failure,
+    /// as that may have been an heir's.
+    pub fn wish_since(&self, member: &Member, wish: Wish) -> Generation {
+        member.since.max(if wish.is_leave() { self.losses.last_failure } else { 0 })
+    }
+
     /// The member whom `petition` is from, if it can be granted. Checks no signature.
     pub fn petitioner(&self, petition: &Petition) -> Result<&Member, Invalid> {
         let member = self.members.get(&petition.address).ok_or(Invalid::NoSuchMember)?;
-        ensure(member.since == petition.since, Invalid::Stale)?;
+        ensure(self.wish_since(member, petition.wish) == petition.since, Invalid::Stale)?;
         let applies = match petition.wish {
             Wish::Promote => member.role == Role::Newcomer,
             Wish::Vouch => self.losses.novices.contains(&petition.address),
-            Wish::Leave => true,
+            Wish::Leave { .. } => true,
         };
         ensure(applies, Invalid::Stale)?;
         Ok(member)
@@ -308,7 +314,7 @@ impl State {
                     self.losses.novices.insert(address);
                 }
                 Wish::Vouch => self.losses.vouch(&address, &key),
-                Wish::Leave => self.depart(address),
+                Wish::Leave { .. } => self.depart(address),
             }
         }
         for evidence in &batch.bans {
@@ -348,8 +354,8 @@ impl State {
         let since = self.generation;
         let gone = parent.adults().filter(|(address, _)| !adults.contains(address));
         let gone = gone.map(|(address, member)| {
-            let has_left = batch.petitions.iter().any(|petition| petition.address == *address);
-            let heirs = if has_left { RECEIPTS as u8 } else { 0 };
+            let wish = batch.petitions.iter().find(|p| p.address == *address).map(|p| p.wish);
+            let heirs = if let Some(Wish::Leave { heirs }) = wish { heirs } else { 0 };
             (*address, Vacancy { key: member.key, promoted: member.since, since, heirs })
         });
         self.losses.open(self.prefix(), &adults, gone.collect());

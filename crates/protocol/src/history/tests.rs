@@ -68,7 +68,7 @@ fn a_join_admits_once() {
     let joined = next(&cast, &section, admit(&join));
     assert_eq!(judge(&cast, &joined, admit(&join)), Err(Invalid::AddressInUse));
 
-    let leave = cast.petition(&joined, cast.address(9), Wish::Leave);
+    let leave = cast.petition(&joined, cast.address(9), Wish::Leave { heirs: 4 });
     let mut section = next(&cast, &joined, grant(leave));
     for _ in 0..2 * State::JOIN_WINDOW {
         assert_eq!(judge(&cast, &section, admit(&join)), Err(Invalid::Stale));
@@ -164,7 +164,8 @@ fn a_ban_follows_the_key_out_of_the_section_and_is_for_good() {
     };
     let ban = |evidence| Change::Batch(Batch { bans: vec![evidence], ..Batch::default() });
     let value = Some(Hash([1; 32]));
-    let left = next(&cast, &section, grant(cast.petition(&section, liar, Wish::Leave)));
+    let left =
+        next(&cast, &section, grant(cast.petition(&section, liar, Wish::Leave { heirs: 4 })));
     for innocent in
         [Equivocation(vote(0, None), vote(0, None)), Equivocation(vote(0, None), vote(1, value))]
     {

@@ -44,7 +44,7 @@ impl Member {
     /// Takes what the node's owner wants, and what its chunks allow.
     pub fn set_wish(&mut self, now: Time, leaving: bool, custody: &Custody) {
         let wish = match leaving {
-            true => custody.may_leave().then_some(Wish::Leave),
+            true => custody.heirs().map(|heirs| Wish::Leave { heirs }),
             false if custody.may_vouch() => Some(Wish::Vouch),
             false => custody.has_share().then_some(Wish::Promote),
         };
@@ -80,12 +80,13 @@ impl Member {
     pub fn statements(&mut self, cx: &Context) -> Vec<Notice> {
         let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
         if let (Some(wish), Some(member)) = (self.wish, cx.member())
-            && (wish == Wish::Leave || member.role == Role::Newcomer)
+            && (wish.is_leave() || member.role == Role::Newcomer)
         {
-            let petition = Petition::new(cx.network, cx.key, cx.address, member.since, wish);
+            let since = cx.section.wish_since(member, wish);
+            let petition = Petition::new(cx.network, cx.key, cx.address, since, wish);
             notices.push(Notice::Petition(petition));
         }
-        if self.candidate && self.wish != Some(Wish::Leave) {
+        if self.candidate && !self.wish.is_some_and(Wish::is_leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
             notices.push(Notice::Ready(cx.network.sign(cx.key, &Ready(slot))));

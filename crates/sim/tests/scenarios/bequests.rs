@@ -2,7 +2,6 @@
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
-use sectionstore_protocol::history::Wish;
 use sectionstore_protocol::wire::{Call, Notice, Request};
 use sectionstore_protocol::{Address, Prefix, custody};
 use sectionstore_sim::{FilterId, HostId, Kind, Message, Setup, World, secs};
@@ -46,7 +45,7 @@ fn detain(world: &mut World, nodes: &[HostId]) -> FilterId {
     let nodes = nodes.to_vec();
     world.drop_messages(move |e| {
         nodes.contains(&e.from)
-            && matches!(notice(e), Some(Notice::Petition(p)) if p.wish == Wish::Leave)
+            && matches!(notice(e), Some(Notice::Petition(p)) if p.wish.is_leave())
     })
 }
 
@@ -251,4 +250,52 @@ fn a_leaver_does_not_go_on_the_proofs_of_heirs_that_have_failed_since() {
     });
     world.run_for(secs(120));
     assert!(world.is_adult(leaver));
+}
+
+#[test]
+fn a_request_to_leave_lapses_if_the_heirs_fail_before_the_elders_hear_it() {
+    let (mut world, chunk) = rings(57, 2);
+    let chunk = save(&mut world, chunk);
+    let leavers = nearest(&world, &chunk, 7);
+    let petitions = world.record(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let detained = detain(&mut world, &leavers);
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(60));
+    stop_copies(&mut world);
+    let mut heirs = world.keepers(&chunk);
+    heirs.retain(|node| !leavers.contains(node));
+    let (late, seated) = (petitions.take(), elders(&world));
+    fail_in_turn(&mut world, &heirs, 0);
+    world.unfilter(detained);
+    replay(&mut world, &late, &seated);
+    world.run_for(secs(30));
+    assert!(leavers.iter().all(|node| world.is_adult(*node)));
+}
+
+#[test]
+fn a_chunk_is_not_denied_if_the_only_adult_that_was_to_stay_fails() {
+    let mut world = one_section(58, 4, 4);
+    let (seated, chunk) = (world.nodes(), world.new_chunk(1024));
+    let keepers = surround(&mut world, &chunk.0, 9);
+    let heir = add_ranked(&mut world, Prefix::ROOT, false);
+    end_novitiates(&mut world, &chunk.0);
+    let chunk = save(&mut world, chunk);
+    // The others leave too, but are stuck with chunks of their own.
+    let client = world.add_client();
+    world.save(client, 40);
+    let mut passed = world.nodes();
+    passed.retain(|node| *node != heir && !keepers.contains(node));
+    let stuck = passed.clone();
+    world.drop_messages(move |e| {
+        use custody::Request::{Fetch, Prove};
+        let is_lost = |r: &_| matches!(r, Request::Custody(Fetch { .. } | Prove { .. }));
+        stuck.contains(&e.from) && e.message.request().is_some_and(is_lost)
+    });
+    passed.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(30));
+    see_off(&mut world, &keepers);
+    assert!(seated.iter().all(|node| world.is_adult(*node) && !world.disk(*node).has(&chunk)));
+    fail_in_turn(&mut world, &[heir], 0);
+    restart(&mut world, &passed);
+    assert_not_denied(&mut world, chunk);
 }

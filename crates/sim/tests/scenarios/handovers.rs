@@ -195,7 +195,9 @@ impl Busybody {
     fn work(&self, network: &Network, section: &Section) -> Draft {
         let (Identity { key, invite }, mut batch) = (&self.accomplice, Batch::default());
         if let Some((address, member)) = section.member_with(&key.public()) {
-            batch.petitions.push(Petition::new(network, key, *address, member.since, Wish::Leave));
+            let wish = Wish::Leave { heirs: 4 };
+            let since = section.wish_since(member, wish);
+            batch.petitions.push(Petition::new(network, key, *address, since, wish));
         } else {
             let zone = invite.zone.unwrap_or(Zone::Unknown);
             batch.joins.push(Join::new(network, invite, key, zone, section.generation));
