@@ -134,13 +134,11 @@ minutes. So a gateway with no readers took a quarter of a core and 630 MiB among
 entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
-**A range that has lost four holders for good never says "not found" again.** And by reasoning, with no test, it can still be wrong
-if a chunk's holders are all leaving or lying and lack it, and its four heirs fail. Full holders can keep a leaver waiting. See "Limits" in [not-found.md](not-found.md).
+**A range that has lost four holders for good never says "not found" again.** Without an index of saved chunks nobody can know better.
+Four failures of which one is unseen can still end in a wrong one, and full holders can keep a leaver waiting. See "Limits" in [not-found.md](not-found.md).
 
 **A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
 does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
-
-**Two liars that come just before a dead adult on the ring can keep it a member**, by our reading. Its neighbours stand in for it all the same.
 
 **An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. No promise depends
 on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
@@ -192,6 +190,13 @@ over a minute in four of them, and never two.
 
 **A saved chunk was "not found" where its keepers were full**, after the earlier ones had left, or had died in turn. See "Full keepers"
 in [not-found.md](not-found.md).
+
+**A saved chunk could be "not found" in eight more ways**, one of them with no failure at all: its keepers left before neighbours that were
+leaving too. See "Leavers are vacancies" in [not-found.md](not-found.md). Tests: `bequests`.
+
+**Two liars just before a dead adult on the ring kept it a member.** Now a neighbour that has found it silent for a minute tells the
+elders, at each of its visits. That sends nothing while all answer. It keeps quiet if four are overdue, as after a lost quorum, so
+well-placed liars can still keep four dead neighbours at once. A dead newcomer is nobody's neighbour, but holds nothing up. Test: `a_dead_adult_is_removed_although`.
 
 **A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only
 displace a holder that works. Now it tries one chunk at a time, at pauses that grow to five minutes. Test:

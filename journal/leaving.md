@@ -27,4 +27,4 @@ Three things followed from it.
 If the others have no room, the node never goes. Its owner can still stop it, which counts as a failure like any other.
 
 The first three tests in `scenarios/leaving.rs` failed before. Later, any four that stay turned out not to be enough: they must be
-the next holders. See "Full keepers" in [not-found.md](not-found.md).
+the next holders. See "Full keepers" in [not-found.md](not-found.md). Nor was that enough: see "Leavers are vacancies" there.

@@ -154,6 +154,53 @@ If it never said so, one full node would make a blind spot out of ordinary death
 Tests: the two that end in `while_the_next_are_full`. The one with deaths at first passed without its fix: with the stand-ins running,
 the denial depends on the run. Now they fail too.
 
+## Leavers are vacancies
+
+We had listed one more case by reasoning, and thought that it took four failures. Built, it took none. Fourteen neighbours leave, the
+seven keepers pass over the other seven and go first, and those are now the keepers, with no witness that has the chunk.
+
+Most holes so far had one cause. The state took a change of members for proof that the new holders have the chunks, on the word of a node
+that had counted by its own view of who is usable. So we looked for each place where such a view decides what the state believes, and built it:
+
+| how a saved chunk was denied, or left to be | fix |
+|---|---|
+| The keepers leave, and pass over other leavers. | A leaver opens a vacancy. Where four of five places are in doubt, every adult is a witness. |
+| The same, and the heirs fail, together or in turn. | The vacancy counts its heirs, and each failure in the section is taken for one of them. |
+| The same, and a split takes the heirs away. | While such a vacancy is not mended, the split asks every adult for strays. |
+| Novices leave, and uncover adults that vouched behind them. | The vacancy again. |
+| The keepers die in turn while no fetch gets through. Their successors took the chunk for a rumour, and said that they lacked nothing. | A holder lacks whatever anyone claims. |
+| A flood of false claims makes the holders forget it. | Whoever forgets a chunk reconciles again. |
+| The heirs fail while the leaver waits, or while its petition is on the way. | It begins again, and the petition lapses with each failure. |
+| In the root only one adult stays, and fails. | The petition says how many heirs there are. |
+
+Each is a test in `scenarios/bequests.rs`, and failed first. The invariant is at the top of `history/losses.rs`: every change of members only
+adds doubt, and doubt ends only on the word of the holders by membership. Of the options, only the last was built.
+
+| option | |
+|---|---|
+| A leaver passes over nobody. | Leavers that each lack another's chunks wait for ever, or copy a whole side among themselves. |
+| Those that pass over each other go in one entry. | Petitions need lists, and one liar who says that it is leaving holds its neighbours up. |
+| A leaver that passes over anyone has failed. | A side that leaves in good order would never say "not found" again. |
+| **Every leaver is a vacancy, with a count of heirs.** | Chosen. No leaver waits for another, and who was passed over no longer matters. |
+
+**The price**, in `sim sweep --seed 6100000 --seeds 120`, which has a fault or a leave about every second. Each leave also has each elder
+ask about a dozen adults, as a failure does.
+
+| | seeds that end with a blind spot | batches | events |
+|---|---|---|---|
+| before | 14 | 8,412 | 14.5 million |
+| a split gives up on all heirs (`ba34be2`) | 33 | 8,873 | 15.1 million |
+| a split asks every adult (`969c5d0`, before a rebase) | 20 | not noted | not noted |
+
+We had not expected the second row: splits drew blind spots where nobody had failed. We saw it only because we had just begun to count them.
+
+**Random runs find little of this.** The sweep excuses the denial of a chunk whose every copy has failed, so we added `sim exodus`, which
+excuses none, and moves whole neighbourhoods. Its first form caught the old code in 1 of 300 seeds, and four in five end with a blind spot,
+which hides any mistake. But it found the last row of the first table, which we had taken for covered (seed 479 of 1,200, before a rebase).
+
+**"Never again" stays.** A write is saved on four receipts, and elders learn no addresses. So once four holders are gone for good, a chunk
+that only they had looks to everyone else exactly like one that was never saved. Only the index in "When every keeper has gone" could tell.
+
 ## Limits
 
 - While a witness is dead and not yet removed, or answers pings but hangs every survey, the nodes that have gained a range
@@ -163,9 +210,11 @@ the denial depends on the run. Now they fail too.
 - A blind spot lasts until all but three of the absent return with their keys. Otherwise missing chunks in it stay
   "unavailable" for good, and its bytes stay in the state. A liar that keeps vacancies open makes more of them.
 - Only failures that the history shows are counted. Three removed holders and a fourth that lied or lost its files can still
-  end in "not found". Promise 1 allows that loss.
-- By reasoning, with no test: a leaver passes over other leavers and over adults that were caught lying. If those are a chunk's
-  holders and lack it, and the four that proved it all fail while they are still members, the state sees too few vacancies.
+  end in "not found". Promise 1 allows that loss. By reasoning, the fourth can also be a leaver that is restarted, and takes a write
+  while its petition is held back.
+- One liar that claims a chunk which does not exist keeps that chunk's holders from closing vacancies and from vouching.
+- Four failures anywhere in a section use up the heirs of every open vacancy. Leavers never return, so such a blind spot may stay.
+- A node keeps at most 128 adults in view. In a larger section it denies nothing where every adult is a witness, and those vacancies stay open.
 - A leaver waits while two of a chunk's next holders lack it. It gets full ones demoted only if they are holders already, and
   two thirds of the section have room. Two that never fetch and do not say that they are full keep it until a write exposes them.
 - Where two of a chunk's holders are full and lack it, vacancies stay open, so deaths far apart in time can add up to a blind spot.
