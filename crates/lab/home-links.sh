@@ -15,11 +15,15 @@ load() {
         --writes 0 --first-reads 0 "${@:2}" | grep -v '^[a-z]* *\(popular\|range\) '
 }
 
-# Options: a round of faults that takes a minute.
+# Options: a round of faults that takes a minute. Afterwards it times the repair.
 disturb() {
     local rounds=$1
     for _ in $(seq 2 $((LENGTH / 60))); do rounds+=,$1; done
     lab load --dir "$DIR/net" --records 1 --kib 1 --rate 1 --first-reads 0 --phases "$rounds" >/dev/null
+    SECONDS=0
+    until sectionstore audit --quick --json --ticket "$DIR/net/dev.json" --map-dir "$DIR/map" 2>/dev/null |
+        jq -e '.copies.short == []' >/dev/null || ((SECONDS > 600)); do sleep 2; done
+    echo "seconds from the last round to five holders: $SECONDS"
 }
 
 # Runs one figure behind the links, through gateways that have never seen loopback's speed.
