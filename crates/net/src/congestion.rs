@@ -48,6 +48,7 @@ impl ControllerFactory for Factory {
             gauge: self.0.clone(),
             in_flight: 0,
             best: BestTrip::new(now),
+            is_far: false,
             acked: (0, Duration::MAX),
             loss: 0.0,
             delay: Duration::ZERO,
@@ -69,6 +70,8 @@ struct Path {
     gauge: Arc<Gauge>,
     in_flight: u64,
     best: BestTrip,
+    /// Whether it is known to cross the uplink.
+    is_far: bool,
     /// The bytes of the acknowledgment at hand, and their shortest round trip.
     acked: (u64, Duration),
     loss: f64,
@@ -85,7 +88,8 @@ impl Path {
         };
         let best = self.best.after(now, trip);
         self.delay = trip - best;
-        if best >= NEAR {
+        self.is_far = best >= NEAR;
+        if self.is_far {
             self.gauge.acknowledged(now, bytes, self.delay);
         }
         self.loss /= 1.0 + bytes as f64 / LOSS_MEMORY_BYTES;
@@ -157,6 +161,9 @@ impl Controller for Bbr {
 
     fn on_packet_lost(&mut self, bytes: u16, packet: u64, now: Instant) {
         self.path.loss += f64::from(bytes) / LOSS_MEMORY_BYTES;
+        if self.path.is_far {
+            self.path.gauge.lost(bytes.into());
+        }
         self.inner.on_packet_lost(bytes, packet, now);
     }
 

@@ -4,10 +4,12 @@
 //! queue. So every connection reports its acknowledgments here, and whether each took longer than
 //! its path's best. If most bytes are late, look after look, the link is full, and what was delivered
 //! meanwhile is its speed. The rate is set a little below that, and rises for as long as it is used
-//! and no queue shows.
+//! and no queue shows. A queue that never empties comes to be taken for part of the path, and then
+//! shows only by overflowing. So heavy loss counts as a queue too.
 //!
 //! Jitter, a busy processor or the household's own uploads look like a queue too, and backing off
-//! does not cure them. They must not stop repair, so the rate stays above half of the best seen.
+//! does not cure them. They must not stop repair, so the rate stays above half of the best that was
+//! kept up for seconds, unless that much overflows the link.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -27,6 +29,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LEAST_BYTES: u64 = 14_000;
 /// A queue of this length is no jitter, and not yet felt by a reader.
 pub const QUEUED: Duration = Duration::from_millis(15);
+/// A queue overflows if one byte is lost for so many that arrive. Random loss is a tenth of that.
+const OVERFLOW: u64 = 20;
+/// Acknowledgments that a hiccup has held up all come at once. Over this long that evens out.
+const SPELL: Duration = Duration::from_secs(3);
 /// The share of a full link that the rate falls to. The rest drains the queue.
 const BACK_OFF: f64 = 0.85;
 /// The rate rises only while this share of it is delivered, so it never gets far beyond the link.
@@ -49,9 +55,38 @@ struct State {
     /// Since the last queue, the looks at which the rate was in use.
     clear_looks: u32,
     last: Look,
-    looked: Instant,
-    bytes: u64,
-    late_bytes: u64,
+    look: Count,
+    spell: Count,
+}
+
+/// What has become of our bytes for a while.
+#[derive(Clone, Copy, Debug)]
+struct Count {
+    since: Instant,
+    arrived: u64,
+    late: u64,
+    lost: u64,
+}
+
+impl Count {
+    fn new(since: Instant) -> Self {
+        Self { since, arrived: 0, late: 0, lost: 0 }
+    }
+
+    /// Once it is `length` old: what it came to, and how many bytes arrived each second.
+    fn take_after(&mut self, now: Instant, length: Duration) -> Option<(Self, f64)> {
+        let count =
+            (now >= self.since + length).then(|| std::mem::replace(self, Self::new(now)))?;
+        Some((count, count.arrived as f64 / (now - count.since).as_secs_f64()))
+    }
+
+    fn overflows(&self) -> bool {
+        self.arrived >= LEAST_BYTES && OVERFLOW * self.lost > self.arrived
+    }
+
+    fn is_queued(&self) -> bool {
+        self.arrived >= LEAST_BYTES && 2 * self.late > self.arrived || self.overflows()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,19 +98,9 @@ struct Look {
 
 impl Default for Gauge {
     fn default() -> Self {
-        let (last, looked) = (Look::default(), Instant::now());
-        Self(
-            State {
-                rate: HOME_RATE,
-                least_rate: LEAST_RATE,
-                clear_looks: 0,
-                last,
-                looked,
-                bytes: 0,
-                late_bytes: 0,
-            }
-            .into(),
-        )
+        let (last, look) = (Look::default(), Count::new(Instant::now()));
+        let (rate, least_rate) = (HOME_RATE, LEAST_RATE);
+        Self(State { rate, least_rate, clear_looks: 0, last, look, spell: look }.into())
     }
 }
 
@@ -87,31 +112,43 @@ impl Gauge {
 
     /// `bytes` have arrived, and have spent `delay` in queues.
     pub fn acknowledged(&self, now: Instant, bytes: u64, delay: Duration) {
-        let mut state = lock(&self.0);
-        state.bytes += bytes;
-        state.late_bytes += if delay >= QUEUED { bytes } else { 0 };
-        if now >= state.looked + LOOK_EVERY {
-            state.look(now);
+        let state = &mut *lock(&self.0);
+        for count in [&mut state.look, &mut state.spell] {
+            count.arrived += bytes;
+            count.late += if delay >= QUEUED { bytes } else { 0 };
         }
+        if let Some((spell, delivered)) = state.spell.take_after(now, SPELL) {
+            let before = if spell.overflows() { LEAST_RATE } else { state.least_rate };
+            state.least_rate = before.max(delivered / 2.0);
+        }
+        if let Some((look, delivered)) = state.look.take_after(now, LOOK_EVERY) {
+            state.adjust(Look { delivered, is_queued: look.is_queued() });
+        }
+    }
+
+    pub fn lost(&self, bytes: u64) {
+        let mut state = lock(&self.0);
+        state.look.lost += bytes;
+        state.spell.lost += bytes;
     }
 }
 
 impl State {
     /// It takes two looks to be sure, as acknowledgments come in bunches.
-    fn look(&mut self, now: Instant) {
-        let delivered = self.bytes as f64 / (now - self.looked).as_secs_f64();
-        let is_queued = self.bytes >= LEAST_BYTES && 2 * self.late_bytes > self.bytes;
-        let last = std::mem::replace(&mut self.last, Look { delivered, is_queued });
-        if is_queued && last.is_queued {
-            (self.rate, self.clear_looks) = (self.rate / 2.0, 0);
-        } else if !is_queued && delivered >= IN_USE * self.rate {
+    fn adjust(&mut self, look: Look) {
+        let last = std::mem::replace(&mut self.last, look);
+        if look.is_queued && last.is_queued {
+            let link = look.delivered.max(last.delivered);
+            self.rate = (BACK_OFF * link).clamp(self.rate / 2.0, self.rate);
+            self.clear_looks = 0;
+        } else if !look.is_queued && look.delivered >= IN_USE * self.rate {
             self.clear_looks += 1;
             self.rate *= (1.0 + GROWTH * f64::from(self.clear_looks)).min(1.25);
         }
-        let mean = delivered.midpoint(last.delivered);
-        self.least_rate = self.least_rate.max(mean / 2.0);
-        self.rate = self.rate.max(BACK_OFF * mean).max(self.least_rate);
-        (self.looked, self.bytes, self.late_bytes) = (now, 0, 0);
+        // Under jitter the rate has fallen before the first spell is over, so this much counts sooner.
+        let glimpse = look.delivered.min(last.delivered).min(HOME_RATE);
+        self.least_rate = self.least_rate.max(glimpse / 2.0);
+        self.rate = self.rate.max(self.least_rate);
     }
 }
 
@@ -146,19 +183,37 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(10);
 
-    /// Sends at the gauge's rate for a minute, over a path that adds `delay` at each step.
-    /// Gives the share of the link that was used in the last 20 s, and the longest queue then.
-    fn fill(link: f64, delay: impl Fn(u32) -> Duration) -> (f64, Duration) {
+    /// A link, and the path behind it.
+    struct Way {
+        link: fn(u32) -> f64,
+        /// What the path adds to a round trip at each step.
+        delay: fn(u32) -> Duration,
+        /// Whether acknowledgments are held up at that step.
+        hiccups: fn(u32) -> bool,
+        /// The longest queue that the router keeps.
+        buffer: Duration,
+    }
+
+    const HOME: Way =
+        Way { link: |_| HOME_RATE, delay: |_| Duration::ZERO, hiccups: |_| false, buffer: SPELL };
+
+    /// Sends at the gauge's rate for a minute. Gives the share of the link that was used in the
+    /// last 20 s, and the longest queue then.
+    fn fill(way: Way) -> (f64, Duration) {
         let (gauge, start) = (Gauge::default(), Instant::now());
-        let (mut best, mut under_way) = (BestTrip::new(start), VecDeque::from([None; 6]));
+        let (mut best, mut under_way) = (BestTrip::new(start), VecDeque::new());
         let (mut queued, mut used, mut longest) = (0.0, 0.0, Duration::ZERO);
         for step in 0..6000 {
+            let link = (way.link)(step);
             queued += gauge.rate() * STEP.as_secs_f64();
             let passed = f64::min(queued, link * STEP.as_secs_f64());
-            queued -= passed;
+            let lost = f64::max(0.0, queued - passed - link * way.buffer.as_secs_f64());
+            queued -= passed + lost;
+            gauge.lost(lost as u64);
             let (now, wait) = (start + STEP * step, Duration::from_secs_f64(queued / link));
-            under_way.push_back(Some((passed, 6 * STEP + wait + delay(step))));
-            if let Some((bytes, trip)) = under_way.pop_front().flatten() {
+            under_way.push_back((passed, 6 * STEP + wait + (way.delay)(step)));
+            let due = if (way.hiccups)(step) { 0 } else { under_way.len().saturating_sub(6) };
+            for (bytes, trip) in under_way.drain(..due) {
                 gauge.acknowledged(now, bytes as u64, trip - best.after(now, trip));
             }
             if step >= 4000 {
@@ -168,22 +223,35 @@ mod tests {
         (used, longest)
     }
 
+    #[track_caller]
+    fn assert_full_without_a_queue(way: Way) {
+        let (used, longest) = fill(way);
+        assert!(used > 0.85 && longest < 6 * STEP, "{used}, {longest:?}");
+    }
+
     #[test]
     fn any_link_is_kept_nearly_full_and_its_queue_short_also_after_a_detour() {
-        for link in [625_000.0, HOME_RATE, 125_000_000.0] {
-            for detour in [0, 100].map(Duration::from_millis) {
-                let (used, longest) = fill(link, |step| detour * u32::from(step > 500));
-                assert!(
-                    used > 0.85 && longest < 6 * STEP,
-                    "{link}, {detour:?}: {used}, {longest:?}"
-                );
-            }
+        for link in [|_| 625_000.0, HOME.link, |_| 125_000_000.0] {
+            assert_full_without_a_queue(Way { link, ..HOME });
+            let delay = |step| 10 * STEP * u32::from(step > 500);
+            assert_full_without_a_queue(Way { link, delay, ..HOME });
         }
     }
 
     #[test]
+    fn acknowledgments_that_come_all_at_once_are_not_taken_for_a_faster_link() {
+        assert_full_without_a_queue(Way { hiccups: |step| (1000..1100).contains(&step), ..HOME });
+    }
+
+    #[test]
+    fn a_link_that_has_become_much_slower_is_found_out_by_its_losses() {
+        let link = |step| if step < 1500 { 5.0 * HOME_RATE } else { HOME_RATE };
+        assert_full_without_a_queue(Way { link, buffer: 10 * STEP, ..HOME });
+    }
+
+    #[test]
     fn jitter_costs_half_of_the_link_at_most() {
-        let (used, _) = fill(HOME_RATE, |step| STEP * (step % 7));
+        let (used, _) = fill(Way { delay: |step| STEP * (step % 7), ..HOME });
         assert!(used > 0.45, "{used}");
     }
 }
