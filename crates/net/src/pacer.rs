@@ -6,7 +6,8 @@
 //! one and do not all run into their timeouts together.
 //!
 //! With or without a limit, repair also keeps to the rate of the uplink's [`Gauge`]. There readers
-//! do not wait either: repair stands still while their bytes go, and they find no queue.
+//! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
+//! afterwards: repair stands still while they go, and they find no queue.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -25,12 +26,15 @@ use crate::hub::lock;
 const TINY_BYTES: usize = 256;
 /// Proofs of a copy are shorter than this. A gauge may be wrong, and must not make them late.
 const BULK_BYTES: usize = 20 * 1024;
-/// A piece is this fraction of a second's bytes, which bounds the wait of a higher priority.
-const PIECES_PER_SECOND: f64 = 100.0;
+/// A piece takes this long, which bounds the wait of a higher priority.
+const PIECE: Duration = Duration::from_millis(10);
 /// Smaller pieces would waste packets.
 const MIN_PIECE_BYTES: usize = 1200;
 /// How far those who never wait can push back those who do.
 const MAX_DEBT: Duration = Duration::from_secs(2);
+/// For this long readers who come to a link may have all of it. They come in bursts, and repair
+/// has the time between those.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// Packet headers add about a twentieth, and the limit is meant for the wire.
 const OVERHEAD: f64 = 1.05;
 
@@ -75,14 +79,17 @@ impl Rate {
         Duration::from_millis(if matches!(self, Self::Set(_)) { 50 } else { 10 })
     }
 
-    /// How many of the `bytes` that did not wait are taken from those who do.
-    fn debt(&self, bytes: usize) -> usize {
-        match self {
-            Self::Set(_) => bytes,
-            Self::Gauged(_) if bytes <= SMALL_BYTES => 0,
-            // The gauge's rate is nearly all that readers take or more, so repair is never starved.
-            Self::Gauged(_) => bytes / 4 * 3,
-        }
+    fn bytes_in(&self, time: Duration) -> usize {
+        (self.per_second() * time.as_secs_f64()) as usize
+    }
+
+    fn piece_bytes(&self) -> usize {
+        self.bytes_in(PIECE).max(MIN_PIECE_BYTES)
+    }
+
+    /// Whether `bytes` that did not wait are taken from those who do.
+    fn counts(&self, bytes: usize) -> bool {
+        matches!(self, Self::Set(_)) || bytes > SMALL_BYTES
     }
 }
 
@@ -105,10 +112,6 @@ impl Limit {
         let (asks, asked) = mpsc::unbounded_channel();
         tokio::spawn(Schedule::new(rate.clone()).run(asked));
         Self { rate, asks }
-    }
-
-    fn piece_bytes(&self) -> usize {
-        ((self.rate.per_second() / PIECES_PER_SECOND) as usize).max(MIN_PIECE_BYTES)
     }
 }
 
@@ -157,8 +160,8 @@ impl Transfer<'_> {
     pub async fn piece(&mut self, wanted: usize) -> usize {
         let Self { pacer, priority, len, left } = *self;
         let waits = |limit: &Limit| limit.rate.holds_up(priority, len);
-        let pieces = pacer.limits.iter().filter(|limit| waits(limit)).map(Limit::piece_bytes);
-        let bytes = pieces.fold(wanted, usize::min);
+        let limits = pacer.limits.iter().filter(|limit| waits(limit));
+        let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
         self.left -= bytes;
         // Asking and waiting fail only while the runtime shuts down, when nothing moves any more.
         for limit in &pacer.limits {
@@ -166,7 +169,7 @@ impl Transfer<'_> {
                 let (grant, granted) = oneshot::channel();
                 limit.asks.send(Ask { priority, bytes, left, grant: Some(grant) }).ok();
                 granted.await.ok();
-            } else if let bytes @ 1.. = limit.rate.debt(bytes) {
+            } else if limit.rate.counts(bytes) {
                 limit.asks.send(Ask { priority, bytes, left, grant: None }).ok();
             }
         }
@@ -179,8 +182,26 @@ impl Transfer<'_> {
 struct Class {
     /// By bytes left, and then by arrival.
     waiting: BTreeMap<(usize, u64), (usize, oneshot::Sender<()>)>,
+    /// Bytes that have gone before their turn.
+    gone: usize,
     /// The cost of what it has had. The class that has had least goes next.
     spent: u64,
+}
+
+impl Class {
+    fn is_busy(&self) -> bool {
+        self.gone > 0 || !self.waiting.is_empty()
+    }
+
+    /// Lets the next piece go, and says how long it is.
+    fn take_turn(&mut self, piece_bytes: usize) -> Option<usize> {
+        if let bytes @ 1.. = self.gone.min(piece_bytes) {
+            self.gone -= bytes;
+            return Some(bytes);
+        }
+        let (_, (bytes, grant)) = self.waiting.pop_first()?;
+        grant.send(()).is_ok().then_some(bytes)
+    }
 }
 
 struct Schedule {
@@ -188,7 +209,7 @@ struct Schedule {
     /// When all that has been granted will have gone.
     free_at: Instant,
     classes: BTreeMap<Priority, Class>,
-    /// What the last class to go had spent. An idle class cannot save up beyond it.
+    /// The most that a class had spent when it went. An idle class cannot save up beyond it.
     level: u64,
     arrivals: u64,
 }
@@ -200,7 +221,7 @@ impl Schedule {
 
     async fn run(mut self, mut asked: mpsc::UnboundedReceiver<Ask>) {
         loop {
-            let waiting = self.classes.values().any(|class| !class.waiting.is_empty());
+            let waiting = self.classes.values().any(Class::is_busy);
             tokio::select! {
                 biased;
                 ask = asked.recv() => match ask {
@@ -223,27 +244,40 @@ impl Schedule {
         }
     }
 
-    fn take(&mut self, ask: Ask) {
-        let Some(grant) = ask.grant else {
-            let cap = self.free_at.max(Instant::now() + MAX_DEBT);
-            self.charge(ask.bytes);
-            self.free_at = self.free_at.min(cap);
-            return;
-        };
-        let class = self.classes.entry(ask.priority).or_default();
-        class.spent = class.spent.max(self.level);
-        class.waiting.retain(|_, (_, grant)| !grant.is_closed());
+    fn take(&mut self, Ask { priority, bytes, left, grant }: Ask) {
         self.arrivals += 1;
-        class.waiting.insert((ask.left, self.arrivals), (ask.bytes, grant));
+        let (arrival, most) = (self.arrivals, self.rate.bytes_in(MAX_DEBT));
+        match (grant, &self.rate) {
+            (Some(grant), _) => {
+                let waiting = &mut self.wake(priority).waiting;
+                waiting.retain(|_, (_, grant)| !grant.is_closed());
+                waiting.insert((left, arrival), (bytes, grant));
+            }
+            (None, Rate::Gauged(_)) => {
+                let readers = self.wake(Priority::Reader);
+                readers.gone = most.min(readers.gone + bytes);
+            }
+            (None, Rate::Set(_)) => {
+                let cap = self.free_at.max(Instant::now() + MAX_DEBT);
+                self.charge(bytes);
+                self.free_at = self.free_at.min(cap);
+            }
+        }
+    }
+
+    /// The class of `priority`, which may have been idle.
+    fn wake(&mut self, priority: Priority) -> &mut Class {
+        let saved = if priority == Priority::Reader { self.rate.bytes_in(HEAD_START) } else { 0 };
+        let class = self.classes.entry(priority).or_default();
+        class.spent = class.spent.max(self.level.saturating_sub(saved as u64));
+        class
     }
 
     fn grant_next(&mut self) {
-        let busy = self.classes.iter_mut().filter(|(_, class)| !class.waiting.is_empty());
+        let busy = self.classes.iter_mut().filter(|(_, class)| class.is_busy());
         let Some((priority, class)) = busy.min_by_key(|(_, class)| class.spent) else { return };
-        if let Some((_, (bytes, grant))) = class.waiting.pop_first()
-            && grant.send(()).is_ok()
-        {
-            self.level = class.spent;
+        if let Some(bytes) = class.take_turn(self.rate.piece_bytes()) {
+            self.level = self.level.max(class.spent);
             class.spent += cost(*priority) * bytes as u64;
             self.charge(bytes);
         }
@@ -313,8 +347,30 @@ mod tests {
         pass(&pacer, Priority::Reader, 2_500_000).await;
         pass(&pacer, Priority::Scrub, 17_000).await;
         assert_eq!(start.elapsed(), Duration::ZERO);
-        pass(&pacer, Priority::Urgent, 2_500_000).await;
-        assert!((1700..1900).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
+        pass(&pacer, Priority::Spare, 100_000).await;
+        assert!(start.elapsed() > Duration::from_secs(1), "{:?}", start.elapsed());
+        pass(&pacer, Priority::Urgent, 2_400_000).await;
+        assert!((2000..2200).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn urgent_repair_pauses_for_a_burst_of_readers_and_gets_its_share_of_a_flood() {
+        let pacer = Arc::new(Pacer::new(None).yielding(Arc::default()));
+        let repair = pacer.clone();
+        tokio::spawn(async move { pass(&repair, Priority::Urgent, usize::MAX).await });
+        sleep(Duration::from_secs(2)).await;
+        let urgent_beside = async |readers: usize, time| {
+            let before = pacer.tally().urgent;
+            pass(&pacer, Priority::Reader, readers).await;
+            sleep(time).await;
+            pacer.tally().urgent - before
+        };
+        assert!(urgent_beside(1_250_000, Duration::from_millis(500)).await <= 25_000);
+        let mut passed = 0;
+        for _ in 0..20 {
+            passed += urgent_beside(5_000_000, Duration::from_secs(1)).await;
+        }
+        assert!(passed > 10_000_000, "{passed}");
     }
 
     #[tokio::test(start_paused = true)]
