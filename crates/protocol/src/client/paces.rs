@@ -79,6 +79,8 @@ struct Node {
     samples: u32,
     /// Until when it is remembered to have lacked a chunk.
     lacking: Time,
+    /// Whether it has been overtaken while it sent nothing, and has not answered since.
+    is_mute: bool,
 }
 
 impl Node {
@@ -147,14 +149,16 @@ impl Paces {
     /// `key` has delivered right bytes.
     pub fn delivered(&mut self, now: Time, key: PublicKey, load: Load, took: Duration) {
         let pace = took / load.total_kib;
-        self.learn(now, key, pace).moved = now;
+        let node = self.learn(now, key, pace);
+        (node.moved, node.is_mute) = (now, false);
         // One node that has been frozen for seconds says little about the rest.
         self.mean = (self.mean * (SAMPLES - 1) + pace.min(4 * self.mean.max(FAST))) / SAMPLES;
     }
 
     /// `key` has no copy of a chunk that it should have.
     pub fn lacked(&mut self, now: Time, key: PublicKey) {
-        self.nodes.entry(key).or_default().lacking = now + FADE;
+        let node = self.nodes.entry(key).or_default();
+        (node.lacking, node.is_mute) = (now + FADE, false);
     }
 
     /// Whether that has lately been so.
@@ -164,7 +168,13 @@ impl Paces {
 
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
     pub fn overtaken(&mut self, now: Time, key: PublicKey, load: Load, waited: Duration) {
-        self.learn(now, key, 2 * waited / load.total_kib);
+        let node = self.learn(now, key, 2 * waited / load.total_kib);
+        node.is_mute = now - node.moved >= waited;
+    }
+
+    /// Whether `key` sent nothing at all before it was last overtaken, nor since. It may be dead.
+    pub fn is_mute(&self, key: &PublicKey) -> bool {
+        self.nodes.get(key).is_some_and(|node| node.is_mute)
     }
 
     fn learn(&mut self, now: Time, key: PublicKey, sample: Duration) -> &mut Node {

@@ -2,8 +2,9 @@
 //!
 //! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
 //! each from the copy that is expected to deliver it first, behind what that copy owes this read
-//! and all others. So a fast copy gets many stripes, and a slow one few or none. A spare
-//! that is waiting for its copies looks idle, so it gets only an even share until it delivers.
+//! and all others. So a fast copy gets many stripes, and a slow one few or none. A node
+//! that is waiting for its copies looks idle, so it gets only an even share until it delivers. One
+//! that may be dead is asked only for a stripe that another is asked for too.
 //!
 //! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
 //! loser is cancelled; but only from a copy that owes this read nothing. So when all copies are
@@ -25,7 +26,6 @@ use super::read::{CALL_TIMEOUT, copies, verify};
 use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
-use crate::network::HOLDERS;
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
@@ -50,8 +50,10 @@ pub(super) struct Stripes {
     stripes: Vec<Stripe>,
     /// The copies that have not let this read down.
     copies: Vec<PublicKey>,
-    /// The spares that have lately lacked a chunk, and have yet to show that they have this one.
+    /// Those that have lately lacked a chunk, and have yet to show that they have this one.
     unproved: Vec<PublicKey>,
+    /// The most stripes that one of those is given: an even share.
+    share: usize,
     delivered: Deliveries,
 }
 
@@ -83,15 +85,17 @@ impl Stripes {
             cx.nudge();
         }
         let shared = &mut *cx.shared;
-        let spares = copies.iter().skip(HOLDERS).copied();
-        let unproved = spares.filter(|key| shared.paces.is_lacking(shared.now, key)).collect();
+        let mut unproved = copies.clone();
+        unproved.retain(|key| shared.paces.is_lacking(shared.now, key));
         copies.retain(|key| {
             !shared.speeds.has_failed(shared.now, key) && shared.navigator.book().get(key).is_some()
         });
         // Or all new clients would give the same copies the most.
         shared.rng.shuffle(&mut copies);
+        let stripes: Vec<_> = stripes.collect();
         Some(Self {
-            stripes: stripes.collect(),
+            share: stripes.len() / copies.len().max(1),
+            stripes,
             copies,
             unproved,
             delivered: Deliveries::default(),
@@ -99,6 +103,7 @@ impl Stripes {
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Step {
+        let starts = matches!(input, Input::Start);
         if let Input::Reply(id, result) = input {
             self.handle_reply(cx, id, result);
         }
@@ -110,12 +115,20 @@ impl Stripes {
             return ControlFlow::Break(None);
         }
         self.hand_out(cx);
+        if starts {
+            self.try_mute(cx);
+        }
         let busy: BTreeSet<_> = cx.op.calls.values().map(|sent| sent.to).collect();
         let silence = busy.iter().map(|key| cx.shared.paces.silence(cx.shared.now, key)).min();
         if silence.is_some_and(|silence| silence >= GIVE_UP) {
             return ControlFlow::Break(None);
         }
-        let free: Vec<_> = self.copies.iter().copied().filter(|key| !busy.contains(key)).collect();
+        let free: Vec<_> = self
+            .copies
+            .iter()
+            .copied()
+            .filter(|key| !busy.contains(key) && !cx.shared.paces.is_mute(key))
+            .collect();
         cx.op.due = self
             .stripes
             .iter_mut()
@@ -126,13 +139,23 @@ impl Stripes {
 
     /// Asks for the stripes that nobody owes.
     fn hand_out(&mut self, cx: &mut Cx) {
-        let share = self.stripes.len() / self.copies.len();
         for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
             let mut open = self.copies.clone();
-            open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < share);
+            open.retain(|key| !cx.shared.paces.is_mute(key));
+            open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < self.share);
             if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
                 stripe.ask(cx, best);
             }
+        }
+    }
+
+    /// Asks each mute copy for one of the last stripes too. Nothing waits for that call.
+    fn try_mute(&mut self, cx: &mut Cx) {
+        let mut mute = self.copies.clone();
+        mute.retain(|key| cx.shared.paces.is_mute(key) && owed(cx, key) == 0);
+        for (stripe, key) in self.stripes.iter_mut().rev().zip(mute) {
+            let id = cx.read(key, Some(stripe.range.clone()), stripe.expected_bytes, CALL_TIMEOUT);
+            stripe.calls.insert(0, (id, Duration::ZERO));
         }
     }
 

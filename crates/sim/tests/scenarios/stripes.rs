@@ -87,6 +87,28 @@ fn a_frozen_copy_costs_less_than_a_second_read_however_often_it_is_tried() {
 }
 
 #[test]
+fn a_copy_that_has_fallen_silent_holds_up_one_read_and_is_used_again_when_it_is_back() {
+    let (mut world, client, chunk) = stocked(Setup::new(11));
+    let burst = |world: &mut World| {
+        let began = world.now();
+        let reads = Vec::from_iter((0..2).map(|_| world.begin_read(client, chunk, None)));
+        reads.into_iter().for_each(|read| _ = world.finish(read));
+        world.now() - began
+    };
+    let calm = (0..5).map(|_| burst(&mut world)).last().expect("there are five");
+    let holder = world.holders(&chunk)[0];
+    world.pause(holder);
+    burst(&mut world);
+    let costs = Vec::from_iter((0..5).map(|_| burst(&mut world)));
+    assert!(costs.iter().all(|took| *took < calm * 5 / 4), "{calm:?}, and then {costs:?}");
+    world.resume(holder);
+    world.run_for(secs(60));
+    let before = world.sent_by(holder).of(Kind::Read).bytes;
+    (0..5).for_each(|_| _ = burst(&mut world));
+    assert!(world.sent_by(holder).of(Kind::Read).bytes - before > MIB as u64);
+}
+
+#[test]
 fn spares_that_wait_for_their_copies_do_not_draw_the_stripes() {
     let (mut world, client, chunk) = stocked(Setup::new(10));
     for spare in &world.keepers(&chunk)[5..] {
