@@ -35,6 +35,8 @@ const OVERFLOW: u64 = 20;
 const SPELL: Duration = Duration::from_secs(3);
 /// The share of a full link that the rate falls to. The rest drains the queue.
 const BACK_OFF: f64 = 0.85;
+/// The rate keeps this share of what the link has just carried. A queue then is the readers' own.
+const KEPT: f64 = 0.8;
 /// The rate rises only while this share of it is delivered, so it never gets far beyond the link.
 const IN_USE: f64 = 0.9;
 /// Each look without a queue adds this much more than the last: back at the link's speed after
@@ -52,6 +54,8 @@ pub struct Gauge(Mutex<State>);
 struct State {
     rate: f64,
     least_rate: f64,
+    /// The most that two looks in a row have delivered, in the last spell and in this one.
+    peaks: [f64; 2],
     /// Since the last queue, the looks at which the rate was in use.
     clear_looks: u32,
     last: Look,
@@ -100,7 +104,10 @@ impl Default for Gauge {
     fn default() -> Self {
         let (last, look) = (Look::default(), Count::new(Instant::now()));
         let (rate, least_rate) = (HOME_RATE, LEAST_RATE);
-        Self(State { rate, least_rate, clear_looks: 0, last, look, spell: look }.into())
+        Self(
+            State { rate, least_rate, peaks: [0.0; 2], clear_looks: 0, last, look, spell: look }
+                .into(),
+        )
     }
 }
 
@@ -120,6 +127,7 @@ impl Gauge {
         if let Some((spell, delivered)) = state.spell.take_after(now, SPELL) {
             let before = if spell.overflows() { LEAST_RATE } else { state.least_rate };
             state.least_rate = before.max(delivered / 2.0);
+            state.peaks = [if spell.overflows() { 0.0 } else { state.peaks[1] }, 0.0];
         }
         if let Some((look, delivered)) = state.look.take_after(now, LOOK_EVERY) {
             state.adjust(Look { delivered, is_queued: look.is_queued() });
@@ -145,10 +153,11 @@ impl State {
             self.clear_looks += 1;
             self.rate *= (1.0 + GROWTH * f64::from(self.clear_looks)).min(1.25);
         }
+        let seen = look.delivered.min(last.delivered);
+        self.peaks[1] = self.peaks[1].max(seen);
         // Under jitter the rate has fallen before the first spell is over, so this much counts sooner.
-        let glimpse = look.delivered.min(last.delivered).min(HOME_RATE);
-        self.least_rate = self.least_rate.max(glimpse / 2.0);
-        self.rate = self.rate.max(self.least_rate);
+        self.least_rate = self.least_rate.max(seen.min(HOME_RATE) / 2.0);
+        self.rate = self.rate.max(self.least_rate).max(KEPT * self.peaks[0].max(self.peaks[1]));
     }
 }
 
