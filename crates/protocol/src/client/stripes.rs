@@ -3,7 +3,7 @@
 //! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
 //! each from the copy that is expected to deliver it first, behind what that copy owes this read
 //! and all others. So a fast copy gets many stripes, and a slow one few or none. A node
-//! that is waiting for its copies looks idle, so it gets only an even share until it delivers. One
+//! that is waiting for its copies looks idle, so it seldom gets more than an even share until it delivers. One
 //! that may be dead is asked only for a stripe that another is asked for too.
 //!
 //! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
@@ -33,6 +33,9 @@ use crate::{PublicKey, Time};
 const STRIPES: u32 = 32;
 /// A stripe is a multiple of this: 13 ms of a home link.
 const UNIT_BYTES: u32 = 2 * LEAF_BYTES;
+/// Beyond an even share, a copy that may lack the chunk is asked only if the others would take this
+/// many times as long. They are then still busy when its refusals come back.
+const UNPROVED: u32 = 2;
 /// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
 const GIVE_UP: Duration = Duration::from_secs(4);
 
@@ -52,7 +55,7 @@ pub(super) struct Stripes {
     copies: Vec<PublicKey>,
     /// Those that have lately lacked a chunk, and have yet to show that they have this one.
     unproved: Vec<PublicKey>,
-    /// The most stripes that one of those is given: an even share.
+    /// An even share of the stripes.
     share: usize,
     delivered: Deliveries,
 }
@@ -140,10 +143,11 @@ impl Stripes {
     /// Asks for the stripes that nobody owes.
     fn hand_out(&mut self, cx: &mut Cx) {
         for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
-            let mut open = self.copies.clone();
-            open.retain(|key| !cx.shared.paces.is_mute(key));
-            open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < self.share);
-            if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
+            let rank = |(key, expected): &(PublicKey, Duration)| {
+                let has_enough = self.unproved.contains(key) && owed(cx, key) >= self.share;
+                (cx.shared.paces.is_mute(key), *expected * if has_enough { UNPROVED } else { 1 })
+            };
+            if let Some(best) = stripe.offers(cx, &self.copies).min_by_key(rank) {
                 stripe.ask(cx, best);
             }
         }
@@ -185,10 +189,10 @@ impl Stripes {
 }
 
 impl Stripe {
-    /// Which of `copies` would deliver it first, and how soon.
-    fn best(&self, cx: &Cx, copies: &[PublicKey]) -> Option<(PublicKey, Duration)> {
-        let expect = |key| cx.shared.paces.expect(cx.shared.now, key, self.expected_bytes);
-        copies.iter().map(|key| (*key, expect(key))).min_by_key(|(_, time)| *time)
+    /// How soon each of `copies` would deliver it.
+    fn offers(&self, cx: &Cx, copies: &[PublicKey]) -> impl Iterator<Item = (PublicKey, Duration)> {
+        let (now, paces) = (cx.shared.now, &cx.shared.paces);
+        copies.iter().map(move |key| (*key, paces.expect(now, key, self.expected_bytes)))
     }
 
     fn ask(&mut self, cx: &mut Cx, (key, expected): (PublicKey, Duration)) {
@@ -209,7 +213,8 @@ impl Stripe {
         if waited < patience {
             return Some(sent.at + patience.min(waited + GIVE_UP));
         }
-        if let Some(best) = self.best(cx, free).filter(|(_, expected)| *expected <= waited)
+        let best = self.offers(cx, free).min_by_key(|(_, expected)| *expected);
+        if let Some(best) = best.filter(|(_, expected)| *expected <= waited)
             && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
         {
             cx.shared.stats.hedges += 1;
