@@ -54,7 +54,7 @@ pub struct Gauge(Mutex<State>);
 struct State {
     rate: f64,
     least_rate: f64,
-    /// The most that two looks in a row have delivered, in the last spell and in this one.
+    /// The most that two looks in a row have proved, in the last spell and in this one.
     peaks: [f64; 2],
     /// Since the last queue, the looks at which the rate was in use.
     clear_looks: u32,
@@ -70,11 +70,12 @@ struct Count {
     arrived: u64,
     late: u64,
     lost: u64,
+    longest_delay: Duration,
 }
 
 impl Count {
     fn new(since: Instant) -> Self {
-        Self { since, arrived: 0, late: 0, lost: 0 }
+        Self { since, arrived: 0, late: 0, lost: 0, longest_delay: Duration::ZERO }
     }
 
     /// Once it is `length` old: what it came to, and how many bytes arrived each second.
@@ -97,6 +98,8 @@ impl Count {
 struct Look {
     /// In bytes a second.
     delivered: f64,
+    /// The same, or 0 if the bytes may have been held up and have come all at once.
+    proved: f64,
     is_queued: bool,
 }
 
@@ -122,15 +125,17 @@ impl Gauge {
         let state = &mut *lock(&self.0);
         for count in [&mut state.look, &mut state.spell] {
             count.arrived += bytes;
+            count.longest_delay = count.longest_delay.max(delay);
             count.late += if delay >= QUEUED { bytes } else { 0 };
         }
         if let Some((spell, delivered)) = state.spell.take_after(now, SPELL) {
             let before = if spell.overflows() { LEAST_RATE } else { state.least_rate };
             state.least_rate = before.max(delivered / 2.0);
-            state.peaks = [if spell.overflows() { 0.0 } else { state.peaks[1] }, 0.0];
+            state.peaks = [state.peaks[1], 0.0];
         }
         if let Some((look, delivered)) = state.look.take_after(now, LOOK_EVERY) {
-            state.adjust(Look { delivered, is_queued: look.is_queued() });
+            let proved = if look.longest_delay < LOOK_EVERY { delivered } else { 0.0 };
+            state.adjust(Look { delivered, proved, is_queued: look.is_queued() });
         }
     }
 
@@ -153,7 +158,7 @@ impl State {
             self.clear_looks += 1;
             self.rate *= (1.0 + GROWTH * f64::from(self.clear_looks)).min(1.25);
         }
-        let seen = look.delivered.min(last.delivered);
+        let seen = look.proved.min(last.proved);
         self.peaks[1] = self.peaks[1].max(seen);
         // Under jitter the rate has fallen before the first spell is over, so this much counts sooner.
         self.least_rate = self.least_rate.max(seen.min(HOME_RATE) / 2.0);
@@ -197,14 +202,14 @@ mod tests {
         link: fn(u32) -> f64,
         /// What the path adds to a round trip at each step.
         delay: fn(u32) -> Duration,
-        /// Whether acknowledgments are held up at that step.
-        hiccups: fn(u32) -> bool,
+        /// How many steps' acknowledgments can get through at each.
+        acks: fn(u32) -> usize,
         /// The longest queue that the router keeps.
         buffer: Duration,
     }
 
     const HOME: Way =
-        Way { link: |_| HOME_RATE, delay: |_| Duration::ZERO, hiccups: |_| false, buffer: SPELL };
+        Way { link: |_| HOME_RATE, delay: |_| Duration::ZERO, acks: |_| 4, buffer: SPELL };
 
     /// Sends at the gauge's rate for a minute. Gives the share of the link that was used in the
     /// last 20 s, and the longest queue then.
@@ -220,9 +225,10 @@ mod tests {
             queued -= passed + lost;
             gauge.lost(lost as u64);
             let (now, wait) = (start + STEP * step, Duration::from_secs_f64(queued / link));
-            under_way.push_back((passed, 6 * STEP + wait + (way.delay)(step)));
-            let due = if (way.hiccups)(step) { 0 } else { under_way.len().saturating_sub(6) };
-            for (bytes, trip) in under_way.drain(..due) {
+            under_way.push_back((passed, now - wait - (way.delay)(step)));
+            let due = under_way.len().saturating_sub(6).min((way.acks)(step));
+            for (bytes, sent) in under_way.drain(..due) {
+                let trip = now - sent;
                 gauge.acknowledged(now, bytes as u64, trip - best.after(now, trip));
             }
             if step >= 4000 {
@@ -249,7 +255,10 @@ mod tests {
 
     #[test]
     fn acknowledgments_that_come_all_at_once_are_not_taken_for_a_faster_link() {
-        assert_full_without_a_queue(Way { hiccups: |step| (1000..1100).contains(&step), ..HOME });
+        assert_full_without_a_queue(Way {
+            acks: |step| if step % 1000 < 100 { 0 } else { 4 },
+            ..HOME
+        });
     }
 
     #[test]
