@@ -194,8 +194,8 @@ in [not-found.md](not-found.md).
 **A saved chunk could be "not found" in eight more ways**, one of them with no failure at all: its keepers left before neighbours that were
 leaving too. See "Leavers are vacancies" in [not-found.md](not-found.md). Tests: `bequests`.
 
-**Two liars just before a dead adult on the ring kept it a member.** Now a neighbour that has found it silent for a minute tells the
-elders, at each of its visits. That sends nothing while all answer. It keeps quiet if four are overdue, as after a lost quorum, so
+**Two liars just before a dead adult on the ring kept it a member.** Now a neighbour that has found it silent for a minute tells an
+elder, at each of its visits. That sends nothing while all answer. It keeps quiet if four are overdue, as after a lost quorum, so
 well-placed liars can still keep four dead neighbours at once. A dead newcomer is nobody's neighbour, but holds nothing up. Test: `a_dead_adult_is_removed_although`.
 
 **A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only

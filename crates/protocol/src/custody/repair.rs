@@ -38,7 +38,7 @@ const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 const REUNION: Duration = Duration::from_secs(20);
 
 /// A neighbour that has been silent for this long should have been removed, so those who watch it
-/// on the ring may be keeping quiet. Each visit then tells the elders.
+/// on the ring may be keeping quiet. Each visit then tells an elder, who passes it on.
 const OVERDUE: Duration = Duration::from_secs(60);
 
 /// What the owner of a [`Repair`] must act on.
@@ -441,12 +441,15 @@ impl Repair {
 
     /// Not if several are: then the quorum is lost or this node is starved, and dialling the elders
     /// would only add to that.
-    fn report_overdue(&self, cx: &mut Context) {
+    fn report_overdue(&mut self, cx: &mut Context) {
         let silent = self.neighbours.iter().filter_map(|(a, n)| Some((*a, n.silent_since?)));
         let overdue = silent.filter(|(_, since)| cx.now - *since >= OVERDUE).map(|(a, _)| a);
         let overdue = Vec::from_iter(overdue);
-        if (1..RECEIPTS).contains(&overdue.len()) {
-            cx.notify_elders(&Notice::Suspect(overdue));
+        if (1..RECEIPTS).contains(&overdue.len())
+            && let Some(seat) = self.nonces.rng().choice(&cx.section.authority.seats)
+            && seat.address != cx.address
+        {
+            cx.notify(seat.key, Notice::Suspect(overdue));
         }
     }
 }
