@@ -198,6 +198,9 @@ We had not expected the second row: splits drew blind spots where nobody had fai
 excuses none, and moves whole neighbourhoods. Its first form caught the old code in 1 of 300 seeds, and four in five end with a blind spot,
 which hides any mistake. But it found the last row of the first table, which we had taken for covered (seed 479 of 1,200, before a rebase).
 
+At `eb075ec`, `sim sweep` broke no promise in 1,500 seeds from 6300000 and 1,000 from 1063000000; 295 of them ended with a blind spot.
+`sim exodus --seeds 1000` denied nothing, on that commit before a rebase.
+
 **"Never again" stays.** A write is saved on four receipts, and elders learn no addresses. So once four holders are gone for good, a chunk
 that only they had looks to everyone else exactly like one that was never saved. Only the index in "When every keeper has gone" could tell.
 
