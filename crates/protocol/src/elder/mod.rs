@@ -22,7 +22,9 @@ pub use voter::{Input, Logged, Message, Proposal, Step};
 use voter::{Voter, VoterEvent};
 
 use crate::disk::DiskResult;
-use crate::history::{Change, Entry, Finding, Invalid, Join, Mark, Report, Role, Section, Wish};
+use crate::history::{
+    Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Role, Section, Wish,
+};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Map;
@@ -147,6 +149,11 @@ impl Elder {
         for evidence in self.agenda.bans() {
             cx.notify_elders(&Notice::Equivocation(Box::new(*evidence)));
         }
+    }
+
+    /// The drafts that are known for the next entry.
+    pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        self.voter.drafts()
     }
 
     /// The contact that came with the pending join of `address`.

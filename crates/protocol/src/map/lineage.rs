@@ -31,11 +31,9 @@ impl Lineage {
         }
     }
 
-    /// The hash of the step that filled `slot`.
-    pub fn step_in(&self, slot: Slot) -> Option<Hash> {
-        let headers = self.0.values().map(|step| &step.header);
-        let mut after_parent = headers.filter(|header| header.parent == slot.parent);
-        after_parent.find(|header| header.slot() == slot).map(|header| header.hash())
+    /// The step that filled `slot`.
+    pub fn step_in(&self, slot: Slot) -> Option<&Arc<Certified>> {
+        self.0.values().find(|step| step.header.slot() == slot)
     }
 
     /// Proves `section` to someone who has followed its signers up to generation `since`.

@@ -68,18 +68,24 @@ impl Archive {
         !self.gaps.is_empty() && self.failures < FAILURES_TO_DESPAIR
     }
 
-    /// The records that go with a new head, which came with its `entry` or without.
-    pub fn extend(&mut self, head: &Section, entry: Option<&Entry>) -> Vec<Record> {
-        let opened = match entry {
-            Some(entry) => absorbed(entry).is_some_and(|sealed| self.open_side(sealed)),
-            None => {
-                let deciders = head.certified.iter().flat_map(|last| &last.header.authority.seats);
-                self.deciders.extend(deciders.map(|seat| seat.key).filter(|key| !head.knows(key)));
-                self.gaps.insert(head.head())
-            }
-        };
+    /// The records that go with a new head, which came with its `entry` or without. `salvaged` is
+    /// the entry that followed the old head.
+    pub fn extend(
+        &mut self,
+        head: &Section,
+        entry: Option<&Entry>,
+        salvaged: Option<Entry>,
+    ) -> Vec<Record> {
+        let mut opened = false;
+        if entry.is_none() {
+            let deciders = head.certified.iter().flat_map(|last| &last.header.authority.seats);
+            self.deciders.extend(deciders.map(|seat| seat.key).filter(|key| !head.knows(key)));
+            opened = self.gaps.insert(head.head());
+        }
+        let entry = entry.cloned().or(salvaged);
+        opened |= entry.as_ref().and_then(absorbed).is_some_and(|sealed| self.open_side(sealed));
         let gaps = opened.then(|| self.gaps.clone());
-        entry.cloned().map(Record::Entry).into_iter().chain(gaps.map(Record::Gaps)).collect()
+        entry.map(Record::Entry).into_iter().chain(gaps.map(Record::Gaps)).collect()
     }
 
     /// Notes the gap that an absorbed side makes, and says whether it is new.

@@ -1,15 +1,16 @@
 //! The node's own section, and the verified history behind it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
-use crate::history::{Change, Entry, Generation, Invalid, Seat, Section, Slot};
+use crate::history::{Certified, Change, Entry, Generation, Invalid, Seat, Section, Slot};
 use crate::io::{Context, Outbox};
 use crate::map::{Correction, Lineage, Map, Navigator, Routes};
 use crate::wire::Notice;
-use crate::{Address, Contact, Hash, Network, PublicKey, Time};
+use crate::{Address, Contact, Network, PublicKey, Time};
 
 /// Who the node is and what it has verified: all that goes into a [`Context`].
 pub struct Chain {
@@ -161,8 +162,8 @@ impl Chain {
         self.lineage.correction(&self.section, since, contacts)
     }
 
-    /// The hash of the step that filled `slot`, if the node has followed it.
-    pub fn step_in(&self, slot: Slot) -> Option<Hash> {
+    /// The step that filled `slot`, if the node has followed it.
+    pub fn step_in(&self, slot: Slot) -> Option<&Arc<Certified>> {
         self.lineage.step_in(slot)
     }
 

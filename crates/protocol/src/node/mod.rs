@@ -45,7 +45,7 @@ use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
 use crate::disk::{DiskOp, DiskResult, Record};
 use crate::elder::{Elder, Logged, Need, Senses};
-use crate::history::{Entry, Mark, Petition, Role, Section, Wish};
+use crate::history::{Draft, Entry, Mark, Petition, Role, Section, Wish};
 use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Routes;
@@ -182,7 +182,7 @@ impl Node {
                 response
             }
             Request::Split(slot) => {
-                let Some(last) = chain.step_in(slot) else {
+                let Some(last) = chain.step_in(slot).map(|step| step.header.hash()) else {
                     return Some(Response::Entries(vec![]));
                 };
                 self.archive.serve(&mut chain.cx(now), id, &from.key, last, 0);
@@ -543,12 +543,11 @@ impl Node {
     fn follow_map(&mut self, now: Time, entry: Option<&Entry>, contacts: Vec<Contact>) {
         let mut records = self.chain.take_steps();
         let before = self.chain.advance();
-        if before.is_some() {
+        if let Some(before) = &before {
             let head = self.chain.section.head();
-            records.extend(
-                self.archive
-                    .extend(&self.chain.section, entry.filter(|e| e.header().hash() == head)),
-            );
+            let entry = entry.filter(|e| e.header().hash() == head);
+            let salvaged = entry.is_none().then(|| self.salvage_step(before)).flatten();
+            records.extend(self.archive.extend(&self.chain.section, entry, salvaged));
             records.push(Record::Head(self.chain.section.clone()));
         }
         if !records.is_empty() {
@@ -567,6 +566,18 @@ impl Node {
             Phase::Starting { log, .. } => log.clear(),
             _ => self.take_place(now, &before, Vec::new()),
         }
+    }
+
+    /// The step after `before`, if a proof has brought its header and this node was voting on it.
+    /// Whoever decided it may have been the only one, and be gone, but a quorum has the draft.
+    fn salvage_step(&self, before: &Section) -> Option<Entry> {
+        let certified = self.chain.step_in(before.slot())?.clone();
+        let is_decided = |draft: &&Draft| draft.header == certified.header;
+        let draft = match &self.phase {
+            Phase::Starting { log, .. } => log.iter().filter_map(Logged::draft).find(is_decided),
+            _ => self.elder.as_ref()?.drafts().find(is_decided),
+        };
+        Some(Entry { change: draft?.change.clone(), certified })
     }
 
     /// Takes the place that the section gives this node. `log` has its votes in the next slot.

@@ -3,7 +3,7 @@
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, VoteKind};
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::Notice;
+use sectionstore_protocol::wire::{Notice, Response};
 use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
@@ -223,6 +223,32 @@ fn two_halves_that_have_all_moved_while_apart_are_reunited_by_a_client_that_meet
     world.run_for(secs(30));
     let writer = world.add_client();
     world.save(writer, 1);
+}
+
+/// Sweep seeds 1011200024 and 1011200714.
+#[test]
+fn a_handover_outlives_its_only_decider_through_those_who_voted_for_it() {
+    for restart in [false, true] {
+        let mut world = one_section(0, 4, 10);
+        let (leaver, voters) = (elders(&world)[0], elders(&world).split_off(1));
+        world.leave(leaver);
+        let is_let_go =
+            |w: &World| !w.is_member(leaver) && voters.iter().all(|n| w.is_up_to_date(*n));
+        world.step_until("it is let go", secs(30), is_let_go);
+        // The others get the header from the leaver's proof, and nothing else.
+        world.drop_messages(move |e| {
+            let precommits = votes(e).iter().any(|v| v.vote.kind == VoteKind::Precommit);
+            let entries = matches!(e.message.response(), Some(Response::Entries(_)));
+            (precommits || entries || e.kind == Kind::Decided) && e.to != leaver
+        });
+        world.step_until("it has decided", secs(60), |w| !w.is_elder(leaver));
+        if restart {
+            voters.iter().for_each(|voter| world.restart(*voter));
+        }
+        world.run_for(secs(10));
+        let handover = root(&world).head();
+        assert!(voters.iter().any(|voter| world.disk(*voter).has_entry(&handover)), "{restart}");
+    }
 }
 
 /// Sweep seed 1009300338.

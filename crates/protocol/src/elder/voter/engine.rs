@@ -82,6 +82,11 @@ impl Engine {
         self.host.round
     }
 
+    /// The drafts that have been proposed.
+    pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        self.host.drafts.values()
+    }
+
     /// Whether it is our turn to propose, and the engine needs an [`Input::Value`].
     pub fn wants_value(&self) -> bool {
         self.host.wants_value

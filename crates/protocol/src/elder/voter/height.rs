@@ -135,6 +135,15 @@ impl Height {
         }
     }
 
+    /// The drafts that are known for this slot.
+    pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        let proposed = match &self.phase {
+            Phase::Running(running) => Some(running.engine.drafts()),
+            _ => None,
+        };
+        proposed.into_iter().flatten().chain(&self.inbox.work)
+    }
+
     /// Starts the height with `draft`, or proposes it.
     pub fn offer(&mut self, cx: &mut Context, log: &mut Log, draft: Option<Draft>) {
         if let Phase::Asleep(alarm) = &mut self.phase {

@@ -106,3 +106,14 @@ pub enum Logged {
     /// The elder has lost track of its own votes, and signs nothing more in this slot.
     Abstained,
 }
+
+impl Logged {
+    /// The draft that it records, if any.
+    pub fn draft(&self) -> Option<&Draft> {
+        match self {
+            Self::Input(Input::Proposal { proposal, .. }) => Some(&proposal.draft),
+            Self::Input(Input::Value(draft)) => Some(draft),
+            _ => None,
+        }
+    }
+}

@@ -39,7 +39,7 @@ pub use message::{Input, Logged, Message, Proposal, Step};
 use recall::Recall;
 
 use crate::disk::DiskResult;
-use crate::history::{Change, Entry, Equivocation, Mark};
+use crate::history::{Change, Draft, Entry, Equivocation, Mark};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, PublicKey, Time};
@@ -180,6 +180,11 @@ impl Voter {
     /// The seats that can be reached, but have cast no vote in several heights.
     pub fn silent(&self) -> Vec<Address> {
         self.attendance.silent(&self.absent)
+    }
+
+    /// The drafts that are known for this slot.
+    pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        self.height.drafts()
     }
 
     /// The next event.
