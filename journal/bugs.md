@@ -140,7 +140,8 @@ Four failures of which one is unseen can still end in a wrong one, and full hold
 **A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
 does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
 
-**An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. No promise depends
+**An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. For a step, that now
+takes those who voted on it too. No promise depends
 on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
 
 **A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
@@ -166,6 +167,11 @@ rival for an old entry, and would even have followed some longer ones. See [fork
 
 **A dead elder held up the replacement of another**, which cost a section its quorum in one run of the churn test. In the simulator, one
 death every 6 s did so in every seed. See [elders.md](elders.md#deaths-that-add-up). Test: `s10_a_dead_elder_does_not_hold_up`.
+
+**A handover ended up on no running node** (sweep seeds 1011200024 and 1011200714 at 4bd3815, 2 of 828). The others had only its header, from a proof.
+In the first, its leaver stayed for 15 s, and we did not find out why nobody fetched it. But a quorum has voted on any entry, and so has had the draft. An elder that
+gets a step's header now joins the two, also from its log after a restart. Test: `a_handover_outlives_its_only_decider`.
+After it, one of 754 seeds from 1011200000 still lost entries (1011200309, four of them, not traced). So the sweep shows no gain yet.
 
 **A section fell into two halves that had no address of each other** (sweep seed 1007100123, in a build that we did not keep), as all five members had moved
 while others were down. Clients talked to both for minutes. Now whoever is given an old contact in a correction answers with the newer one.
