@@ -115,17 +115,11 @@ entry. Any other vote still counts.
 **Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
 sweep gives that ticket only to a node that is alone, so a seed can fail for this.
 
-**Cutting off a fifth of the nodes starves a crowded fleet**, at 1.6% of a core for each node, tunnels included. For two minutes reads took seconds, and
-150 nodes were removed that should have been within reach. It calmed down by itself. A gateway that starts with an old map, or none, also keeps
-some reads waiting for seconds. Neither was traced. See [scale.md](../docs/scale.md).
+**Cutting off a fifth of the nodes can still starve a crowded fleet**, and a node whose machine is full is then removed. In a model it now takes
+under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md).
 
-**A client with thousands of connections and too little processor time may not recover.** One with 5,400, in a process that got
-1.2 cores of a full machine, wrote ever more slowly for four minutes. Then all of its writes and lookups failed, for the two minutes that we
-watched. Its sockets had dropped 80,000 packets each, and its profile was full of handshakes. By our reading, silent peers are dialled
-again, and a client's dials have no limit. It was seen once, in the first attempt at 5,400 processes ([scale.md](../docs/scale.md)).
-
-**A gateway's page keeps it connected to most of the network.** It asks 50 members a second, and each connection lingers for five
-minutes. So a gateway with no readers took a quarter of a core and 630 MiB among 5,400 nodes. [scale.md](../docs/scale.md) has more.
+**A client with thousands of connections and too little processor time once did not recover.** Its dials are bounded now, but the failure was
+never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clients-dials).
 
 **After fast growth, a few old nodes are everyone's leads** for some minutes: over 130 peers at 25,000 nodes, against a mean of
 10. See [scale.md](../docs/scale.md).
@@ -431,6 +425,12 @@ of only new relays could reach nobody**, and **a gateway never heard of a new li
 
 **In the checker:** a stall and the join after it fell in one millisecond, so a vote without a sync passed. And storms of kills
 could leave nothing decided, so a quorum of 4 in 7 passed. See [planted-bugs.md](planted-bugs.md#two-plants-that-got-through-later).
+
+**A gateway's page kept it connected to most of the network** (`members_are_asked_only_while_someone_looks`, [page.md](page.md)), and **a new
+gateway's reads waited for seconds behind its proofs** ([maps.md](maps.md#a-cold-start-on-real-machines)).
+
+**A denied link got 503 and not 451 while its folder could not be read**, as the list was consulted only afterwards. Test:
+`what_is_denied_is_refused_while_the_network_is_out_of_reach`.
 
 ## Under attack
 

@@ -69,6 +69,26 @@ The first does most of the work. The third is for a case that the others cannot 
 that one section knew of its sibling left within 18 s. The sibling still called it, but leads are never taken from
 callers. Now the caller is asked to *prove* a section there, and the leads are that section's members.
 
+## A cold start on real machines
+
+Among 12,300 processes, a new gateway kept 1% of its reads waiting for 5 to 9 s, in its first ten seconds only. The run's "old map" had four sections,
+so that was a cold start too. We suspected dead leads and long timeouts. But the simulator has those, and takes about one second. What it lacks is
+handshakes and signatures. The run's 6,400 splits and handovers and its contacts make about 70,000, which is 7 s at 0.1 ms each. All were checked on the one task that
+also answers every read.
+
+Now each correction is checked on another thread first, and true signatures are remembered (`client/src/proofs.rs`). The machine is unchanged, and
+finds them known. Marking a correction as checked was rejected on paper: a late lookup is sent to more nodes, and each copy would be checked in full.
+
+Among 400 local nodes in 18 sections, a new gateway's first 200 reads in 2 s, four times each and in turn, with test builds on a busy machine. The
+second row also has the page's [quiet start](page.md#asking-only-while-someone-looks), so the gain is of both:
+
+| | p90, ms | slowest, ms |
+|---|---|---|
+| before | 339, 132, 51, 121 | 699, 388, 252, 356 |
+| after | 31, 33, 20, 25 | 264, 266, 216, 281 |
+
+What is left is that a new client finds the sections a level at a time, each with a few handshakes.
+
 ## Limits
 
 - A stranger cannot plant a lead, but a lying node that has become a lead keeps that route for as long as it answers, and new

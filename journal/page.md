@@ -35,3 +35,21 @@ The first sketch compared links. But a file in a denied folder has a link of its
 every chunk of a large file is a small file. So a line is followed down to its chunks, and whatever starts with one of them is
 refused. Refusing the chunks themselves, wherever they are read, was rejected: a scan with one blank megabyte in common with a
 denied one would be cut off in the middle, with no status to say why.
+
+## Asking only while someone looks
+
+Among 12,300 nodes an idle gateway took 0.7 cores. It asked 50 members a second, and each connection then sent keep-alives for five minutes.
+Stopping when nobody looks is not enough, as a real gateway is always scraped. So the metrics get 20 members a second, and a connection that
+was only used for such a question or a lookup is closed after 4 s, before its first keep-alive. Sections are looked up in one place, and the
+picture is drawn again only after a look, or every 15 s for the fork alarm.
+
+Three gateways side by side among 400 local nodes in 18 sections, for 90 s, with test builds:
+
+| | % of a core | MiB resident |
+|---|---|---|
+| before | 2.6 | 81 |
+| now, scraped every 15 s | 1.8 | 63 |
+| now, with nobody looking | 0.4 | 43 |
+
+The gain should grow with the network, as connections no longer do. The price is that the page no longer warms connections for readers, and
+that its first look says "not yet asked". A small network that is scraped pays a handshake for each member each minute, in place of keep-alives.

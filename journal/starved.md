@@ -31,3 +31,60 @@ about seven seconds longer to notice a neighbour that is really dead, or that it
 keeper without it. Scenarios 32 and 33 failed with no spares.
 
 **Not solved.** Once the first answers take over nine seconds, suspicion and lookups spread as before.
+
+## A fifth of the nodes is cut off
+
+**The problem.** Among 12,300 processes such a cut filled the hosts for two minutes, and 150 healthy nodes were removed
+([scale.md](../docs/scale.md)). An adult's dials went from 0.1 to 1.7 a second.
+
+We gave each zone of the simulator one machine, where a handshake takes each end 7 ms and a message 0.3 ms, and counted which
+message opened each connection. The queue never drops anything and timers are never late, so this is harsher than a real machine.
+
+- **With enough time, routes were the largest cost:** 0.75 of about 1.2 handshakes a second for each node, in the first 15 s. A node
+  checks its leads sooner as members leave, and a fifth leaving made all of them due at once. That is about 12 in the model, and 27 at 400 sections.
+- **With too little, it never calmed down.** Late answers made suspects, each reported to 13 elders. Then nodes took themselves for stranded,
+  and their lookups dialled one more node every half second. Those lookups were over half of the load.
+
+The table has the longest wait for a machine, in seconds, between one and two minutes after the cut has healed. It is one seed, with 400 nodes and
+sections of about 30. Each row includes those above it. An idle node needs 0.3% of a core.
+
+| share of a core for each node | 1.4% | 1.7% | 2% | 2.8% |
+|---|---|---|---|---|
+| before | 160 | | 84 | 24 |
+| a live lead is checked at most every 5 s (`c303fbc`) | 164 | | 85 | |
+| an adult tells two elders, and none while it is deaf; a node that has been running looks its section up only once a removal is overdue | 106 | | | |
+| and then rests four times as long as that took | 93 | | a healthy node is removed | calm |
+| lookups and routes wait for as long as probes take | 32 | 10 | calm | |
+| and so do the probes (`ecc8bdf`) | 27 | calm | calm | |
+
+`crowded_machines_calm_down_after_a_fifth_of_the_nodes_has_been_cut_off` is the same with 200 nodes, at 2.5%. Before, it failed
+there and passed at 3%. Now it passes at 1.7% and fails at 1.4%.
+
+**Our wrong guesses.** That the routes were all of it: pacing them took the first 15 s from 2.7% of a core to 1.7%, and did nothing for
+the collapse. And that a late timer, as in Lifeguard, shows starvation: the observer is often well, and it is the answers that are late.
+So a node now keeps its *lag*, the quicker of the last two members' answers. One liar cannot raise that. Several who answer late on purpose
+might stretch a watcher's probes, by five times at most. We have not tried it.
+
+**The price is a second.** The two elders probe before they tell the others. With `sim scale --nodes 2000 --minutes 5 --reads 100`, one seed:
+
+| | before | after |
+|---|---|---|
+| seconds from an adult's death to its removal: median, most | 11.1, 15.7 | 11.8, 17.5 |
+| the same for an elder | 7.6, 10.4 | 7.7, 9.0 |
+| read p99 and p99.9 under churn, ms (calm: 80, 80) | 80, 180 | 80, 180 |
+| the same in the 90 s after 5% are killed | 80, 185 | **170**, **270** |
+
+A read has two speeds there: at once, or 100 ms later if its first holder is dead. Close to 1% meet a dead one, so p99 jumps between the two.
+We tried to win the second back by telling the two elders after one missed probe. At 1.7% of a core a healthy node was then removed, so that was dropped.
+And a running node whose neighbours have all gone for good looks for its section after about a minute, and not 5 s. One that restarts looks at once.
+
+**Not solved.** Below the threshold the load now settles at about what the machines can do, and does not fall. It is then probes, and rounds
+of voting that time out. A node that is silent for seven probes because its own machine is full is still removed.
+
+## A client's dials
+
+A client with 5,400 connections and too little time once failed for minutes, with a profile full of handshakes. Its dials had no bound. Now each of
+its endpoints has 128 turns, as a node has 4, and a late dial gives up its turn after half a second and four usual handshakes. So one that hears nothing
+begins 256 a second, and a read on a calm client never queues. A dial that has queued is dropped if nobody waits for it any more.
+A hard limit on dials under way was rejected on paper: after the loss of a zone, dead peers would hold all the turns for 4 s each.
+The bound has a test. **The collapse itself was not reproduced**, so that this cures it is reasoning.

@@ -11,7 +11,7 @@
 //! the silent lead until it has a better one, or a partition would leave nobody to call afterwards.
 //!
 //! Routes are checked in turn, at one rate however many there are, and sooner when the node's own
-//! section shows that members come and go fast. Leads are taken only from
+//! section shows that members come and go fast, though never all at once. Leads are taken only from
 //! nodes that were asked, so a stranger cannot plant one, and a lying lead can pass on only its
 //! own route or one that has no live lead.
 //!
