@@ -73,7 +73,7 @@ callers. Now the caller is asked to *prove* a section there, and the leads are t
 
 Among 12,300 processes, a new gateway kept 1% of its reads waiting for 5 to 9 s, in its first ten seconds only. The run's "old map" had four sections,
 so that was a cold start too. We suspected dead leads and long timeouts. But the simulator has those, and takes about one second. What it lacks is
-handshakes and signatures. The run's 6,400 splits and handovers and its contacts make about 70,000, which is 7 s at 0.1 ms each. All were checked on the one task that
+handshakes and signatures. By arithmetic, with no profile, the run's 5,000 to 7,000 splits and handovers and its contacts make about 70,000, which is 7 s at 0.1 ms each. All were checked on the one task that
 also answers every read.
 
 Now each correction is checked on another thread first, and true signatures are remembered (`client/src/proofs.rs`). The machine is unchanged, and

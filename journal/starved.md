@@ -74,7 +74,8 @@ might stretch a watcher's probes, by five times at most. We have not tried it.
 | read p99 and p99.9 under churn, ms (calm: 80, 80) | 80, 180 | 80, 180 |
 | the same in the 90 s after 5% are killed | 80, 185 | **170**, **270** |
 
-A read has two speeds there: at once, or 100 ms later if its first holder is dead. Close to 1% meet a dead one, so p99 jumps between the two.
+A read has two speeds there: at once, or 100 ms later if its first holder is dead. Close to 1% meet a dead one, so p99 jumps between the two:
+with seeds 1 to 3 it was 170, 80 and 165 before, and 165, 80 and 165 after. Their median removal was 0.5 to 1.1 s later.
 We tried to win the second back by telling the two elders after one missed probe. At 1.7% of a core a healthy node was then removed, so that was dropped.
 And a running node whose neighbours have all gone for good looks for its section after about a minute, and not 5 s. One that restarts looks at once.
 
@@ -85,6 +86,6 @@ of voting that time out. A node that is silent for seven probes because its own 
 
 A client with 5,400 connections and too little time once failed for minutes, with a profile full of handshakes. Its dials had no bound. Now each of
 its endpoints has 128 turns, as a node has 4, and a late dial gives up its turn after half a second and four usual handshakes. So one that hears nothing
-begins 256 a second, and a read on a calm client never queues. A dial that has queued is dropped if nobody waits for it any more.
+begins 256 a second, and a calm one queues only beyond 128 new holders at once. A dial that has queued is dropped if nobody waits for it any more.
 A hard limit on dials under way was rejected on paper: after the loss of a zone, dead peers would hold all the turns for 4 s each.
 The bound has a test. **The collapse itself was not reproduced**, so that this cures it is reasoning.
