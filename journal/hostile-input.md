@@ -28,7 +28,20 @@ left (8%), and the deleting of copies (20%). The disk never fails in these targe
 - The one alarm was false. Seeds written by a stable build held an entry that the nightly, instrumented build took for a
   fork. The two builds seem to simulate different histories; we did not find out why. Each target now writes its own seeds.
 
-So the fuzzers found nothing. Every bug below came from reading, or from the flood.
+All four were run again, from new seeds, after entries got an ancestry and handovers stopped waiting for the dead. `node` ran as two
+processes of 5,000,000 inputs with one corpus. At c12a218, just before the second change, they also had 10,000,000 each and no finding.
+
+| target, at cbca4de | inputs | edges: from the seeds; at the end | findings |
+|---|---|---|---|
+| `decoders` | 10,000,000 | 3,328; 6,846 | none |
+| `proofs` | 10,000,000 | 2,202; 4,108 | none |
+| `client` | 10,000,000 | 3,201; 7,427 | none |
+| `node` | 10,000,000 | 10,658; 17,253 | none |
+
+At 3f693fa, `proofs` had said "a lie was accepted" after 5,894,366 inputs. That alarm was false too: the liar had once been a term's only elder,
+which is more than f. The stage excluded only the founder from lying, and now excludes everyone who sat alone (c12a218).
+
+So the fuzzers found no bug in the system. Every bug below came from reading, or from the flood.
 
 ## Found by reading
 

@@ -93,17 +93,18 @@ and in one of those the storms had again decided nothing.
 Without a plant, no trial gave a violation: 30 nodes with each of the two plants' commands, and 210 to 238 with all faults and six kinds of
 liar (`--seed 8001 --rounds 1`, 13 sections). The run with `--faults kill,lost-quorum` was rightly refused for its idle storms.
 
-`plants/run` then passed, in 25 minutes on a busy machine. Each plant failed its `cargo test`, as in the tables above, and the checker said:
+`plants/run` then passed twice, in 25 minutes each on a busy machine. Each plant failed its `cargo test`, as in the tables above. In the second
+run, three plants also got **Vacuity**: their storms decided nothing. In the two that we looked at, every quorum was gone within seconds. The checker said:
 
-| plant | check | violations |
-|---|---|---|
-| `three-receipts` | **Receipts** | 497 |
-| `no-confirmation` | **Currency** | 603 |
-| `unsynced-chunk` | **Durability** | 103 |
-| `unsynced-vote` | **Durability** | 10, of which 3 in the trial |
-| `majority-quorum` | **Quorum** | 4, all in the trial; and 609 of **Currency** |
-| `unproved-deletion` | **Deletion** | 79 |
-| `unverified-read` | **Bytes** | 396 |
+| plant | check | violations, with these changes on 89f1ec1 | at 4bd3815 |
+|---|---|---|---|
+| `three-receipts` | **Receipts** | 497 | 407 |
+| `no-confirmation` | **Currency** | 603 | 608 |
+| `unsynced-chunk` | **Durability** | 103 | 72 |
+| `unsynced-vote` | **Durability** | 10, of which 3 in the trial | 9 |
+| `majority-quorum` | **Quorum** | 4, all in the trial; and 609 of **Currency** | 2; and 652 |
+| `unproved-deletion` | **Deletion** | 79 | 94 |
+| `unverified-read` | **Bytes** | 396 | 73 |
 
 ## Liars as real processes
 
