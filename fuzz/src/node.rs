@@ -1,8 +1,8 @@
 //! A node among liars: f elders, a member and a stranger, whose signatures always verify. Any
 //! reply may be a lie too. It must not panic, leave the true history or raise a false alarm.
 
+use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::elder::{Message, Proposal};
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::{Boot, Event, Node};
 use sectionstore_protocol::wire::{Note, Notice};

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use sectionstore_net::Incoming;
-use sectionstore_protocol::client::{Client as Machine, OpId, Outcome, verify_ahead};
+use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
-use sectionstore_protocol::wire::{Call, Refusal, Reply, Response};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
 use sectionstore_protocol::{PublicKey, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use sectionstore_protocol::Address;
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::io::CallError;
-use sectionstore_protocol::map::LookupError;
+use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::network::BadParams;
 
 /// Why an operation failed.

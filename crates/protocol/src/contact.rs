@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Statement;
-use crate::{Network, PublicKey, SecretKey, Signature, codec};
+use crate::{Address, Network, PublicKey, SecretKey, Signature, codec};
 
 /// Where a node can be dialled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +70,31 @@ impl Contact {
                 &ReachableAt(&self.peer, self.version),
                 &self.signature,
             )
+    }
+}
+
+/// A node that is said to be at an address. It is unproved, and good only for asking the way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// Where in the address space.
+    pub address: Address,
+    /// Whom to dial.
+    pub peer: Peer,
+}
+
+impl Lead {
+    /// How many one answer gives: a chunk's holders and spares, or a bucket and some to fall back on.
+    pub const PER_ANSWER: usize = 7;
+
+    /// The lead to a member, if `book` can dial it.
+    pub(crate) fn to(address: Address, key: &PublicKey, book: &Book) -> Option<Self> {
+        Some(Self { address, peer: book.get(key)?.peer.clone() })
+    }
+
+    /// As much of a peer's answer as is worth keeping.
+    pub(crate) fn screen(leads: impl IntoIterator<Item = Self>) -> impl Iterator<Item = Self> {
+        let small = |lead: &Self| codec::encoded_len(&lead.peer.reach) <= Contact::MAX_REACH_BYTES;
+        leads.into_iter().take(Self::PER_ANSWER).filter(small)
     }
 }
 

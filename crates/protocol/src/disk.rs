@@ -7,9 +7,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Chunk, Slice};
-use crate::elder::Logged;
+use crate::consensus::Logged;
+use crate::contact::Lead;
 use crate::history::{Certified, Entry, Section};
-use crate::map::Lead;
 use crate::{Address, Contact, Hash, Invite, SecretKey};
 
 /// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sectionstore_protocol::elder::Logged;
+use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::history::{Change, Section, Vote, VoteKind};
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::node::Standing;

@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::disk::{DiskError, Identity, Record};
-use sectionstore_protocol::elder::Logged;
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::{Address, Invite, Params, codec};

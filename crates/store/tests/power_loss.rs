@@ -16,8 +16,8 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::elder::Logged;
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params};

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use super::op::Shared;
-use super::read::verify;
 use crate::history::Mark;
 use crate::io::{CallId, CallResult};
-use crate::map::walk::{CALL_TIMEOUT, Hop, Walk};
-use crate::map::{LookupError, Map};
+use crate::lookup::LookupError;
+use crate::lookup::walk::{CALL_TIMEOUT, Hop, Walk};
+use crate::map::Map;
 use crate::wire::{Request, Response};
 use crate::{Address, Time, codec};
 
@@ -61,7 +61,7 @@ impl Bootstrap {
         self.answered |= result.is_ok();
         shared.stats.proof_bytes += result.as_ref().map_or(0, codec::encoded_len) as u64;
         match result.map(|reply| reply.response) {
-            Ok(response) if let Some(bytes) = verify(chunk, None, response.clone()) => {
+            Ok(response) if let Some(bytes) = response.clone().verified(chunk, None) => {
                 self.bytes.extend_from_slice(&bytes);
                 self.fetched += 1;
                 self.stop(shared);

@@ -16,7 +16,6 @@ mod round;
 mod speeds;
 mod stragglers;
 mod stripes;
-mod verified;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,14 +28,14 @@ use op::{Input, Kind, Op, Shared};
 pub use outcome::{OpId, Outcome, ReadError, WriteError};
 pub use proof::{BadProof, Confirmed, Proof};
 use read::Read;
-pub use verified::{Verified, verify_ahead};
 use write::Write;
 
 use crate::chunk::Chunk;
 use crate::contact::Book;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, earliest};
-use crate::map::{LookupError, Map, Navigator, tiles};
+use crate::lookup::{LookupError, Navigator};
+use crate::map::{Map, tiles};
 use crate::{Address, Hash, Network, Prefix, Ticket, Time};
 
 /// What a client keeps between runs. One from another network is ignored.

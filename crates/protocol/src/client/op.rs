@@ -16,7 +16,8 @@ use super::{Confirmed, OpId, Outcome, ReadError, Stats, WriteError};
 use crate::crypto::Nonces;
 use crate::history::Mark;
 use crate::io::{CallId, CallResult, Outbox};
-use crate::map::{LookupError, Map, Navigator};
+use crate::lookup::{LookupError, Navigator};
+use crate::map::Map;
 use crate::wire::Request;
 use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::Proof;
 use crate::chunk::BadChunk;
 use crate::history::Section;
-use crate::map::LookupError;
+use crate::lookup::LookupError;
 use crate::network::{HOLDERS, RECEIPTS};
 
 /// Names an operation of a [`Client`](super::Client).

@@ -22,11 +22,11 @@ use super::ReadError;
 use super::op::{Cx, Input};
 use super::speeds::UNPAID_DELAY;
 use super::stripes::Stripes;
+use crate::PublicKey;
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
 use crate::wire::{Refusal, Reply, Response};
-use crate::{Address, PublicKey};
 
 /// About as long as an HTTP client waits.
 const MAX_TIME: Duration = Duration::from_secs(30);
@@ -200,7 +200,7 @@ impl Read {
                 self.denials.extend(denied.then_some((sent.to, mark.generation)));
                 self.lacking.insert(sent.to);
             }
-            Ok(Reply { response, .. }) => match verify(address, self.range.as_ref(), response) {
+            Ok(Reply { response, .. }) => match response.verified(address, self.range.as_ref()) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
                     speeds.delivered(now, sent.to, now - sent.at);
@@ -320,20 +320,6 @@ impl Read {
             self.waiting = Waiting::NextPass;
         }
         over
-    }
-}
-
-/// The bytes in `response`, if they are the right ones.
-pub(super) fn verify(
-    address: Address,
-    range: Option<&Range<u32>>,
-    response: Response,
-) -> Option<Bytes> {
-    match (response, range) {
-        (Response::Whole(bytes), None) => Some(bytes).filter(|b| Address::of_chunk(b) == address),
-        (Response::Slice(slice), Some(range)) => slice.verify(address, range).ok(),
-        (Response::Verified(verified), _) => verified.of(address, range),
-        _ => None,
     }
 }
 

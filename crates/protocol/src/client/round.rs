@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::Confirmed;
 use crate::history::{Generation, Mark, SeatIndex, Section};
 use crate::io::{CallId, CallResult, Outbox};
-use crate::map::Navigator;
+use crate::lookup::Navigator;
 use crate::wire::{Confirmation, Reply, Request, Response};
 use crate::{Address, Hash, Network, PublicKey, Signature, Time};
 

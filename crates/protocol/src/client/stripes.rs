@@ -22,7 +22,7 @@ use bytes::Bytes;
 
 use super::op::{Cx, Input};
 use super::paces::Deliveries;
-use super::read::{CALL_TIMEOUT, copies, verify};
+use super::read::{CALL_TIMEOUT, copies};
 use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
@@ -173,7 +173,7 @@ impl Stripes {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
             Ok(Response::Refused(_)) => {}
             Ok(Response::Absent { .. }) => cx.shared.paces.lacked(now, sent.to),
-            Ok(response) => match verify(cx.op.address, Some(&stripe.range), response) {
+            Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {
                     cx.shared.paces.delivered(now, sent.to, sent.load, now - sent.at);

@@ -18,7 +18,7 @@ use super::{Confirmed, Proof, WriteError};
 use crate::chunk::Chunk;
 use crate::history::Section;
 use crate::io::{CallId, CallResult};
-use crate::map::LookupError;
+use crate::lookup::LookupError;
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::{Receipt, Refusal, Request, Response};
 use crate::{Address, Hash, PublicKey, Signature, Time};

@@ -18,9 +18,9 @@ use agenda::Agenda;
 use envoy::Envoy;
 use leavers::Leavers;
 use throttle::Throttle;
-pub use voter::{Input, Logged, Message, Proposal, Step};
 use voter::{Voter, VoterEvent};
 
+use crate::consensus::Logged;
 use crate::disk::DiskResult;
 use crate::history::{
     Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Role, Section, Wish,
@@ -42,14 +42,14 @@ const ADMISSIONS: (u32, Duration) = (2, Duration::from_secs(5));
 const PROMOTIONS: (u32, Duration) = (0, Duration::from_secs(60));
 
 /// What the node's other parts have observed.
-pub(crate) struct Senses<'a> {
+pub struct Senses<'a> {
     pub liveness: &'a Liveness,
     pub map: &'a Map,
     pub custody: &'a crate::custody::Custody,
 }
 
 /// What an elder needs its node to do.
-pub(crate) enum Need {
+pub enum Need {
     /// Apply and announce this entry.
     Decided(Entry),
     /// Catch up: this member is further on.
@@ -60,7 +60,7 @@ pub(crate) enum Need {
 }
 
 /// A node's duties while its key has a seat.
-pub(crate) struct Elder {
+pub struct Elder {
     voter: Voter,
     agenda: Agenda,
     envoy: Envoy,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Anchor;
+use super::anchor::Anchor;
 use crate::history::{Certified, Mark, Section};
 use crate::{Hash, Prefix};
 

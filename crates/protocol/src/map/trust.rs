@@ -13,9 +13,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Correction, Rivals};
+use super::anchor::{Anchor, tiles};
+use super::rivals::Rivals;
 use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mandate, Mark, Section};
-use crate::{Address, Hash, Network, Prefix};
+use crate::{Address, Contact, Hash, Network, Prefix};
 
 /// Ended terms serve only to recognise a rival past. This many take 2.5 MB, and are three days'
 /// handovers in 400 sections. A rival from before them is refused, but raises no alarm.
@@ -29,24 +30,15 @@ const MAX_GENERATION: Generation = Generation::MAX / 2;
 /// that has gone further had a quorum after all, and consents from back then are a rival past.
 const MAX_ABANDONED: Generation = 64;
 
-/// The latest that is known of one prefix.
+/// A node's section, with only the part of its proof that the asker lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Anchor {
-    /// The id of its authority.
-    pub authority: Hash,
-    /// The latest generation seen under that authority.
-    pub generation: Generation,
-    /// The hash of that entry.
-    pub head: Hash,
-    /// The last full section that covered the prefix, which may be older than the anchor.
-    pub last_seen: Option<Section>,
-}
-
-impl Anchor {
-    /// The section at the anchor's generation, if it is known in full.
-    pub fn section(&self) -> Option<&Section> {
-        self.last_seen.as_ref().filter(|section| section.generation == self.generation)
-    }
+pub struct Correction {
+    /// The entries that changed authority, oldest first.
+    pub steps: Vec<Arc<Certified>>,
+    /// The section; none if the steps fill a message, and the asker must come back for the rest.
+    pub section: Option<Section>,
+    /// How to reach its members.
+    pub contacts: Vec<Contact>,
 }
 
 /// How a term that was trusted ended.
@@ -78,7 +70,7 @@ pub enum Rejected {
 /// All that has been verified of the network's sections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Map {
-    anchors: BTreeMap<Prefix, Anchor>,
+    pub(super) anchors: BTreeMap<Prefix, Anchor>,
     ended: BTreeMap<Hash, End>,
     /// The first for each prefix.
     rivals: BTreeMap<Prefix, Rivals>,
@@ -139,37 +131,13 @@ impl Map {
     }
 
     /// How many steps [`Self::take_steps`] would give.
-    pub(super) fn fresh_steps(&self) -> usize {
+    pub(crate) fn fresh_steps(&self) -> usize {
         self.fresh_steps.len()
     }
 
     /// The generation before the earliest step accepted. No rival can be told from before it.
-    pub(super) fn start(&self) -> Option<Generation> {
+    pub(crate) fn start(&self) -> Option<Generation> {
         self.ended.values().map(|end| end.generation.saturating_sub(1)).min()
-    }
-
-    /// Moves up to a trusted `checkpoint` wherever that is not behind this map.
-    pub fn skip_to(&mut self, checkpoint: &Self) {
-        let mut anchors = BTreeMap::new();
-        let both = self.anchors.keys().chain(checkpoint.anchors.keys());
-        let mut regions: Vec<Prefix> = both.copied().collect();
-        regions.sort_unstable();
-        regions.dedup_by(|inner, outer| outer.contains(*inner));
-        for region in regions {
-            let latest = |map: &Self| map.overlapping(region).map(|(_, a)| a.generation).max();
-            let head = |map: &Self| map.anchor(&region.first()).1.head;
-            if latest(self) > latest(checkpoint) || head(self) == head(checkpoint) {
-                anchors.extend(self.overlapping(region).map(|(p, anchor)| (*p, anchor.clone())));
-                continue;
-            }
-            for (prefix, anchor) in checkpoint.overlapping(region) {
-                let old = self.anchor(&prefix.first()).1.last_seen.clone();
-                let last_seen = old
-                    .filter(|s| s.prefix().contains(*prefix) && s.generation < anchor.generation);
-                anchors.insert(*prefix, Anchor { last_seen, ..anchor.clone() });
-            }
-        }
-        self.anchors = anchors;
     }
 
     /// Whether two certified histories have been seen for `address`.
@@ -353,7 +321,7 @@ impl Map {
     }
 
     /// The anchors that share an address with `prefix`.
-    pub(super) fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = (&Prefix, &Anchor)> {
+    pub(crate) fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = (&Prefix, &Anchor)> {
         let first = self.anchor(&prefix.first()).0;
         self.anchors.range(first..).take_while(move |(other, _)| other.overlaps(prefix))
     }
@@ -411,19 +379,4 @@ fn check_outcomes(header: &Header) -> Result<(), Rejected> {
         _ => false,
     };
     (possible && header.generation <= MAX_GENERATION).then_some(()).ok_or(Rejected::Malformed)
-}
-
-/// Whether `parts`, in order, cover every address of `whole` exactly once.
-pub fn tiles(whole: Prefix, parts: impl IntoIterator<Item = Prefix>) -> bool {
-    let mut unmerged: Vec<Prefix> = Vec::new();
-    for mut part in parts {
-        while let Some(parent) = part.parent().filter(|_| part.is_one_child()) {
-            if unmerged.pop_if(|last| Some(*last) == part.sibling()).is_none() {
-                break;
-            }
-            part = parent;
-        }
-        unmerged.push(part);
-    }
-    unmerged == [whole]
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use crate::disk::{DiskOp, DiskResult, Done, Record};
 use crate::history::{Change, Entry, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
-use crate::map::Routes;
+use crate::lookup::Routes;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
 use crate::{Hash, Peer, PublicKey, Time};
 

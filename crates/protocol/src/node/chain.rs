@@ -8,7 +8,8 @@ use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
 use crate::history::{Certified, Change, Entry, Generation, Invalid, Seat, Section, Slot};
 use crate::io::{Context, Outbox};
-use crate::map::{Correction, Lineage, Map, Navigator, Routes};
+use crate::lookup::{Lineage, Navigator, Routes};
+use crate::map::{Correction, Map};
 use crate::wire::Notice;
 use crate::{Address, Contact, Network, PublicKey, Time};
 

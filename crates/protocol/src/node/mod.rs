@@ -12,7 +12,7 @@
 //! | `applicant`, `member` | what the node asks of the elders |
 //! | `farewell` | when an elder that has left may stop |
 //! | `vigil` | whether to consent to a re-founding |
-//! | [`Routes`] | leads into other sections |
+//! | `Routes` | leads into other sections |
 //! | `Liveness` | who answers |
 //! | [`Custody`] | the chunks |
 //! | `Elder` | deciding entries, while the node has a seat |
@@ -41,14 +41,15 @@ pub use outside::{Boot, Event, Health, Standing};
 pub use vigil::REFOUND_AFTER;
 use vigil::Vigil;
 
+use crate::consensus::Logged;
 use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
 use crate::disk::{DiskOp, DiskResult, Record};
-use crate::elder::{Elder, Logged, Need, Senses};
+use crate::elder::{Elder, Need, Senses};
 use crate::history::{Draft, Entry, Mark, Petition, Role, Section, Wish};
 use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
-use crate::map::Routes;
+use crate::lookup::Routes;
 use crate::wire::{Call, Note, Notice, Refusal, Reply, Request, Response};
 use crate::{Address, Contact, PublicKey, Reach, Time};
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use sectionstore_protocol::elder::Proposal;
+use sectionstore_protocol::consensus::Proposal;
 use sectionstore_protocol::history::{
     Change, Finding, Report, Section, SignedVote, Vote, VoteKind,
 };
 use sectionstore_protocol::wire::{Confirmation, Note, Notice, Receipt, Reply, Request, Response};
-use sectionstore_protocol::{PublicKey, elder};
+use sectionstore_protocol::{PublicKey, consensus};
 
 use super::{Liar, Lies};
 use crate::Message;
@@ -28,16 +28,16 @@ impl Liar for Equivocator {
         };
         let empty = section.draft(cx.network, Change::empty().into()).ok()?;
         let message = match message {
-            elder::Message::Proposal(Proposal { round, .. }) if misled => {
-                elder::Message::Proposal(Proposal::new(cx.network, cx.key, round, empty))
+            consensus::Message::Proposal(Proposal { round, .. }) if misled => {
+                consensus::Message::Proposal(Proposal::new(cx.network, cx.key, round, empty))
             }
-            elder::Message::Votes(votes) => {
+            consensus::Message::Votes(votes) => {
                 let mut vote = votes.iter().find(|signed| signed.voter == cx.key.public())?.vote;
                 if misled {
                     vote.value = Some(empty.header.hash()).filter(|hash| Some(*hash) != vote.value);
                 }
                 let sign = |kind| SignedVote::new(cx.network, cx.key, Vote { kind, ..vote });
-                elder::Message::Votes([VoteKind::Prevote, VoteKind::Precommit].map(sign).into())
+                consensus::Message::Votes([VoteKind::Prevote, VoteKind::Precommit].map(sign).into())
             }
             other => other,
         };

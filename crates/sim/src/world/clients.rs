@@ -8,7 +8,7 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{Client, OpId, Outcome, Proof, ReadError, Saved, WriteError};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::io::CallResult;
-use sectionstore_protocol::map::LookupError;
+use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, PublicKey, Ticket, Time};
 

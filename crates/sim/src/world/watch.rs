@@ -1,7 +1,7 @@
 //! Showing the checkers what happens.
 
+use sectionstore_protocol::consensus::{self, Logged};
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::elder::{self, Logged};
 use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::node::{Event, Standing};
 use sectionstore_protocol::wire::{Confirmation, Note, Notice, Request, Response};
@@ -133,10 +133,10 @@ impl World {
 
     pub(super) fn watch_note(&mut self, from: HostId, note: &Note) {
         match &note.notice {
-            Notice::Consensus(elder::Message::Votes(votes)) => self.watch_votes(from, votes),
+            Notice::Consensus(consensus::Message::Votes(votes)) => self.watch_votes(from, votes),
             Notice::Consensus(
-                elder::Message::Work(draft)
-                | elder::Message::Proposal(elder::Proposal { draft, .. }),
+                consensus::Message::Work(draft)
+                | consensus::Message::Proposal(consensus::Proposal { draft, .. }),
             ) if !self.is_liar(from) => self.watch_draft(draft),
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! The checkers can fail: each of these breaks an assumption, and is caught.
 
-use sectionstore_protocol::elder::Message as Consensus;
+use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{SignedVote, Vote, VoteKind};
 use sectionstore_protocol::wire::{Note, Notice, Receipt, Reply, Request, Response};
 use sectionstore_protocol::{Address, PublicKey};

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::elder::{Message, Proposal};
 use sectionstore_protocol::history::{
     Batch, Change, Draft, Generation, Join, Petition, Section, Wish,
 };

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::client::Outcome;
-use sectionstore_protocol::map::{Lead, LookupError};
+use sectionstore_protocol::contact::Lead;
+use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Reply, Request, Response};
 use sectionstore_protocol::{Address, Prefix, PublicKey, Ticket};
 use sectionstore_sim::liar::{Liar, Lies};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sectionstore_protocol::elder::Message as Consensus;
+use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
     Change, Draft, Finding, Member, Role, Section, SignedVote, State,
 };

@@ -12,8 +12,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::ballots::{Ballots, is_far, voters};
 use super::log::Log;
-use super::message::Message;
 use crate::PublicKey;
+use crate::consensus::Message;
 use crate::history::{Equivocation, SignedVote, Slot, Vote};
 use crate::io::Context;
 

@@ -15,7 +15,7 @@ use arc_malachitebft_core_consensus::{
 use arc_malachitebft_core_types::{self as bft, SignedMessage, Timeout, TimeoutKind, Vote as _};
 
 use super::malachite::{Bft, BftProposal, Only, Proposers, from_bft, number, to_bft};
-use super::message::{Input, Message, Proposal, Step};
+use crate::consensus::{Input, Message, Proposal, Step};
 use crate::history::{Certificate, Certified, Draft, Entry, SignedVote, Slot};
 use crate::io::Context;
 use crate::{Hash, Time};

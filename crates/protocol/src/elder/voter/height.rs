@@ -12,7 +12,7 @@ use super::ballots::{Ballots, voters};
 use super::engine::{Broken, Engine, Output};
 use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
-use super::message::{Input, Logged, Message, Step};
+use crate::consensus::{Input, Logged, Message, Step};
 use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
 use crate::{PublicKey, Time};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::ballots::{Ballots, is_far, voters};
 use super::malachite::Proposers;
-use super::message::{Input, Message, Proposal};
+use crate::consensus::{Input, Message, Proposal};
 use crate::history::{Change, Draft, Seat, Section, SignedVote, Vote, VoteKind};
 use crate::io::Context;
 use crate::{PublicKey, Signature};

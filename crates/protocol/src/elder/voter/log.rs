@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use super::message::{Logged, Message};
 use crate::PublicKey;
+use crate::consensus::{Logged, Message};
 use crate::disk::{DiskOp, Record};
 use crate::history::Entry;
 use crate::io::{Context, DiskId};

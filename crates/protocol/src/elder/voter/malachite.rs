@@ -8,8 +8,8 @@ use std::fmt;
 use arc_malachitebft_core_types as bft;
 use bft::{NilOrVal, Round, SignedExtension, VoteType};
 
-use super::message::Proposing;
 use crate::codec::{self, Malformed};
+use crate::consensus::Proposing;
 use crate::history::{SignedVote, Slot, Vote, VoteKind};
 use crate::{Hash, PublicKey, SecretKey, Signature};
 
@@ -145,7 +145,7 @@ impl bft::Value for Hash {
 /// A proposal without its draft.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BftProposal {
-    pub statement: Proposing,
+    pub(crate) statement: Proposing,
     pub proposer: PublicKey,
 }
 

@@ -23,7 +23,6 @@ mod height;
 mod inbox;
 mod log;
 mod malachite;
-mod message;
 mod recall;
 #[cfg(test)]
 mod tests;
@@ -35,9 +34,9 @@ use attendance::Attendance;
 use confirm::Confirmations;
 use height::Height;
 use log::Log;
-pub use message::{Input, Logged, Message, Proposal, Step};
 use recall::Recall;
 
+use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::history::{Change, Draft, Entry, Equivocation, Mark};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};

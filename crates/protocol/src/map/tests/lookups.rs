@@ -2,11 +2,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::*;
-use crate::Time;
+use crate::contact::{Book, Lead};
 use crate::history::Mark;
 use crate::io::{NetOp, Outbox};
+use crate::lookup::{Navigator, walk};
 use crate::testing::key;
 use crate::wire::{Reply, Request, Response};
+use crate::{Peer, PublicKey, Time};
 
 const ROOT: Prefix = Prefix::ROOT;
 const ROUND_TRIP: Duration = Duration::from_millis(60);

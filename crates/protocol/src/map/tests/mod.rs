@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::*;
-use crate::history::{Change, Entry, Finding, Generation};
+use crate::history::{Certified, Change, Entry, Finding, Generation, Section};
+use crate::lookup::{Lineage, LookupError};
 use crate::testing::Cast;
-use crate::{Network, Params, Prefix};
+use crate::{Address, Contact, Network, Params, Prefix};
 
 const SMALL: Params = Params { elders: 4, split_at: 5, merge_at: 5, spares: 0, chunk_kib: 1 };
 

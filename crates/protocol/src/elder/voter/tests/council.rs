@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::consensus::{Logged, Message};
 use crate::contact::Book;
 use crate::disk::{DiskOp, Done, Record};
-use crate::elder::voter::{Logged, Message, Voter, VoterEvent};
+use crate::elder::voter::{Voter, VoterEvent};
 use crate::history::{Batch, Change, Entry, Generation, Section, SignedVote, Slot, Vote, VoteKind};
 use crate::io::{CallError, CallId, CallResult, Context, DiskId, NetOp, Outbox, RequestId};
 use crate::testing::Cast;

@@ -5,8 +5,8 @@ mod council;
 
 use council::Council;
 
-use super::{Input, Logged, Message, Proposal};
 use crate::Hash;
+use crate::consensus::{Input, Logged, Message, Proposal};
 use crate::history::{Change, Draft, SignedVote, Vote, VoteKind};
 use crate::wire::{Confirmation, Notice, Refusal, Response};
 

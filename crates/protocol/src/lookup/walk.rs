@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Lead;
+use crate::contact::Lead;
 use crate::{Address, Peer, Time};
 
 /// A new connection and an answer take four round trips, or 240 ms on a home link.
@@ -18,7 +18,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(500);
 /// The same in round trips.
 const ROUND_TRIPS: u32 = 8;
 /// Lets a page of proof through a busy home uplink. Nobody waits for it, thanks to the hedge.
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for two or three trails of liars who answer just before each hedge.
 const MAX_TIME: Duration = Duration::from_secs(20);
 /// Each honest hop gains at least one bit, and 400 sections have nine or ten.
@@ -28,7 +28,7 @@ const MAX_ASKS: usize = 64;
 
 /// A node that is being asked.
 #[derive(Clone, Debug)]
-pub(crate) struct Hop {
+pub struct Hop {
     pub peer: Peer,
     /// Counts the seeds, and names the one that this node was reached from.
     pub trail: usize,
@@ -43,7 +43,7 @@ struct Trail {
 
 /// One bounded search.
 #[derive(Debug)]
-pub(crate) struct Walk {
+pub struct Walk {
     target: Address,
     seeds: VecDeque<Peer>,
     trails: Vec<Trail>,

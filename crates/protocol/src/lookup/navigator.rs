@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::lineage::STEPS_PER_CORRECTION;
+use super::seeds::seeds;
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
-use super::{Correction, Map, Rejected, seeds};
 use crate::contact::Book;
 use crate::history::Generation;
 use crate::io::{CallId, CallResult, Outbox};
+use crate::map::{Correction, Map, Rejected};
 use crate::wire::{Notice, Request, Response};
 use crate::{Address, Contact, Network, Peer, PublicKey, Time, codec};
 
@@ -230,8 +231,8 @@ impl Navigator {
     }
 
     /// Whom a walk to `target` should start from.
-    pub(crate) fn seeds(&mut self, target: &Address) -> Vec<Peer> {
-        seeds::seeds(&self.map, &self.book, &self.fallback, target, &mut self.rng)
+    pub fn seeds(&mut self, target: &Address) -> Vec<Peer> {
+        seeds(&self.map, &self.book, &self.fallback, target, &mut self.rng)
     }
 
     fn take(&mut self, target: Address) -> Lookup {

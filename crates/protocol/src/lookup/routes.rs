@@ -24,9 +24,8 @@
 
 use std::time::Duration;
 
-use super::Lead;
 use super::walk::CALL_TIMEOUT;
-use crate::contact::Book;
+use crate::contact::{Book, Lead};
 use crate::disk::{DiskOp, Record};
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, Context};

@@ -1,17 +1,16 @@
-//! Checking a reply's bytes before the machine sees them.
+//! Checking the bytes in a reply against their address.
 //!
-//! The machine is one task, and hashing is most of its work. So a driver may pass each reply through
-//! [`verify_ahead`] on another thread. That changes no outcome: the machine takes what comes out only
-//! for the very bytes that it asked for, and checks everything else itself.
+//! A client's machine is one task, and hashing is most of its work. So a driver may pass each reply
+//! through [`verify_ahead`] on another thread. That changes no outcome: the machine takes what comes
+//! out only for the very bytes that it asked for, and checks everything else itself.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::read::verify;
+use super::{Request, Response};
 use crate::Address;
-use crate::wire::{Request, Response};
 
 /// Bytes that this process has proved against their address. Only [`verify_ahead`] makes one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -21,10 +20,17 @@ pub struct Verified {
     bytes: Bytes,
 }
 
-impl Verified {
-    /// The bytes, if they are those of this read.
-    pub(super) fn of(self, address: Address, range: Option<&Range<u32>>) -> Option<Bytes> {
-        (self.address == address && self.range.as_ref() == range).then_some(self.bytes)
+impl Response {
+    /// Its bytes, if they are the right ones for this read.
+    pub(crate) fn verified(self, address: Address, range: Option<&Range<u32>>) -> Option<Bytes> {
+        match (self, range) {
+            (Self::Whole(bytes), None) => Some(bytes).filter(|b| Address::of_chunk(b) == address),
+            (Self::Slice(slice), Some(range)) => slice.verify(address, range).ok(),
+            (Self::Verified(ahead), _) => {
+                (ahead.address == address && ahead.range.as_ref() == range).then_some(ahead.bytes)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -43,7 +49,7 @@ pub fn verify_ahead(request: &Request) -> impl FnOnce(Response) -> Response + Se
     };
     move |response| {
         let verified = read.and_then(|(address, range)| {
-            let bytes = verify(address, range.as_ref(), response.clone())?;
+            let bytes = response.clone().verified(address, range.as_ref())?;
             Some(Verified { address, range, bytes })
         });
         verified.map_or(response, |verified| Response::Verified(verified.into()))
@@ -60,13 +66,13 @@ mod tests {
         let (address, bytes) = (Address::of_chunk(b"record"), Bytes::from("record"));
         let ahead = |bytes| verify_ahead(&Request::Read { address, range: None })(bytes);
         let wrong = ahead(Response::Whole("forgery".into()));
-        assert_eq!(verify(address, None, wrong), None);
+        assert_eq!(wrong.verified(address, None), None);
 
         let right = ahead(Response::Whole(bytes.clone()));
         assert!(matches!(right, Response::Verified(_)));
-        assert_eq!(verify(address, None, right.clone()), Some(bytes));
-        assert_eq!(verify(address, Some(&(0..3)), right.clone()), None);
-        assert_eq!(verify(Address::of_chunk(b"other"), None, right.clone()), None);
+        assert_eq!(right.clone().verified(address, None), Some(bytes));
+        assert_eq!(right.clone().verified(address, Some(&(0..3))), None);
+        assert_eq!(right.clone().verified(Address::of_chunk(b"other"), None), None);
         assert_eq!(codec::decode::<Response>(&codec::encode(&right)), Err(codec::Malformed));
     }
 }

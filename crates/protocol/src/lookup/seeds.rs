@@ -1,8 +1,8 @@
 //! Where a lookup starts.
 
-use super::Map;
 use crate::contact::Book;
 use crate::history::Section;
+use crate::map::Map;
 use crate::{Address, Peer, Prefix};
 
 /// Members asked before the lookup tries other sections too. Three are seldom all gone.
@@ -13,7 +13,7 @@ const NEIGHBOURS: usize = 4;
 /// Whom to ask for `target`: a few members of its section as last seen, and then in turn members
 /// of the closest other sections, the `fallback` peers and the section's other members. The order
 /// within each group is drawn afresh, so that no stale or lying node is always asked first.
-pub(crate) fn seeds(
+pub fn seeds(
     map: &Map,
     book: &Book,
     fallback: &[Peer],

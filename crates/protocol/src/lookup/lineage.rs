@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Correction;
 use crate::history::{Certified, Generation, Section, Slot};
+use crate::map::Correction;
 use crate::wire::MAX_CONTROL_BYTES;
 use crate::{Address, Contact, Hash, Prefix, codec};
 

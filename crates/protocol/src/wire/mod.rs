@@ -6,20 +6,24 @@
 //! Every message says which generation its sender knows, and **whoever is behind pulls**, with
 //! [`Request::Map`]. So a correction never echoes a payload and never causes another one.
 
+mod verified;
+
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use verified::{Verified, verify_ahead};
+
 use crate::chunk::{BadChunk, Chunk, Slice};
-use crate::client::Verified;
+use crate::contact::Lead;
 use crate::crypto::Statement;
 use crate::history::{
     Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
 };
-use crate::map::{Correction, Lead};
+use crate::map::Correction;
 use crate::relays::Relays;
-use crate::{Address, Contact, Hash, Params, Signature, Zone, custody, elder};
+use crate::{Address, Contact, Hash, Params, Signature, Zone, consensus, custody};
 
 /// Parties with different versions refuse each other.
 pub const VERSION: u32 = 3;
@@ -151,7 +155,7 @@ pub enum Response {
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
     /// What the elder holds of the caller's votes for the entry after the reply's mark.
-    Recalled(Vec<elder::Message>),
+    Recalled(Vec<consensus::Message>),
     /// The elder's signature on a [`Confirmation`] of the generation in the reply's mark.
     Confirmed(Signature),
     Whole(Bytes),
@@ -218,7 +222,7 @@ pub enum Notice {
     /// Only the note's mark: the receiver has shown that it is behind. Never answered.
     Ahead,
     /// Between elders: deciding the entry after the note's mark.
-    Consensus(elder::Message),
+    Consensus(consensus::Message),
     /// Between elders: what the sender finds, for the slot after the note's mark.
     Report(Report),
     /// To elders: the sender's signature on [`Ready`](crate::history::Ready) for that slot.

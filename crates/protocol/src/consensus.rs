@@ -1,4 +1,4 @@
-//! What voters send each other, and what they write down.
+//! What elders send each other to decide an entry, and what they write down meanwhile.
 
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ impl Proposal {
     }
 
     /// What the proposer signed.
-    pub(super) fn statement(&self) -> Proposing {
+    pub(crate) fn statement(&self) -> Proposing {
         let Self { round, valid_round, .. } = *self;
         Proposing { round, valid_round, value: self.draft.header.hash() }
     }
@@ -59,7 +59,7 @@ impl Proposal {
 
 /// The signed part of a proposal. The value covers the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Proposing {
+pub(crate) struct Proposing {
     pub round: u32,
     pub valid_round: Option<u32>,
     pub value: Hash,
