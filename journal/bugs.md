@@ -141,8 +141,9 @@ on it, but `audit` then fails for good, unless it was an absorbed side's. [simul
 **A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
 detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
 
-**Reads take seconds when half of the nodes are replaced within five minutes**, and nodes without an upload limit then repair a third
-less than those with one. See [performance.md](../docs/performance.md).
+**Reads under faults miss their aim** of 1.25 times calm: by a little with steady faults, and at 1.5 to 1.6 in a storm. The latest changes
+to repair's pace showed no gain on real machines, where five holders took 101 s after a storm, and 44 before. That is one run each, on
+a disturbed machine. See [performance.md](../docs/performance.md).
 
 **An uplink under 4 Mbit/s gives readers no priority** unless its node has a limit. See [uplinks.md](uplinks.md).
 

@@ -34,4 +34,4 @@ with the pacing they were 331.
 
 [uplinks.md](uplinks.md) has what came after: a floor under BBR3, and repair that yields.
 
-Not tried: shorter acknowledgment delays or earlier probes for a lost last packet. The hedge covers that case.
+We thought that the hedge covered a lost last packet. It did not: see [tails.md](tails.md).

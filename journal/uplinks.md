@@ -77,6 +77,6 @@ better. It also paces readers, and has the source refuse less pressing fetches a
 layout of nodes, which matters much here.
 
 A new gateway for each read seemed the honest way to measure cold connections (p99 656 ms), but a gateway dials every member of a small
-network as it starts. Those figures were dropped.
+network as it starts. Those figures were dropped. Since a21da10 it no longer does, and `home-fleet.sh cold` measures that way.
 
 Not measured: a household's own uploads beside ours, round trips that differ, and links that are faster than a home's.

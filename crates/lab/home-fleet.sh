@@ -10,12 +10,12 @@
 #   On the gateway's machine:
 #     save                    waits for all nodes, and saves the records
 #     measure FIGURE IP       calm, slow, faults, drop, storm, ranges, crowd or ceiling
-#     cold                    starts a new gateway for each read
+#     cold                    starts a new gateway for each read, and lists the times in $WORK/cold.csv
 #
 # Machines share nothing but $KIT and their clocks: a run begins at the Unix time $START.
 # Nodes with different $PORT and $WORK can share a machine.
 # Delay and loss are left to the fleet.
-# Needs Linux, iproute2, curl and jq, and root for `shape`.
+# Needs Linux, iproute2, curl and jq, and root for `shape` and `measure`.
 set -eu
 : "${BIN:=$PWD/target/release}" "${SECTIONSTORE:=$BIN/sectionstore}" "${NODE_FLAGS:=}"
 : "${KIT:=$PWD/kit}" "${WORK:=$PWD/work}" "${PORT:=4919}" "${MACHINES:=60}" "${SEED:=1}" "${LOCAL:=127.0.0.1}"

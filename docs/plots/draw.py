@@ -110,27 +110,27 @@ def many_machines():
 
 @plot
 def home_links():
-    figure, (tails, drop) = plt.subplots(1, 2, figsize=(8, 2.8))
+    figure, (tails, storm) = plt.subplots(1, 2, figsize=(8, 2.8))
     runs = {(run["figure"], run["version"]): run for run in json_lines("home-links.jsonl")}
-    for version, colour in [("now", BLUE), ("v0.1.0", GREY)]:
+    for version, colour in [("3f693fa", GREEN), ("cbca4de", BLUE), ("v0.1.0", GREY)]:
         for name, style in [("calm", "-"), ("faults", "--")]:
             times = sorted(runs[name, version]["ms"], reverse=True)
             shares = [100 * (rank + 1) / len(times) for rank in range(len(times))]
-            tails.plot(times, shares, style, color=colour, label=f"{version}, {name}")
-    tails.set(title="Reads of 2 MiB that took longer", xlabel="ms", xscale="log", xlim=(150, 6000), yscale="log")
+            tails.plot(times, shares, style, color=colour, label=version if name == "calm" else None)
+    tails.set(title="Reads that took longer: calm, and with faults (dashed)", xlabel="ms", xscale="log", xlim=(150, 12000), yscale="log")
     tails.set_xticks([200, 500, 1000, 2000, 5000], ["200", "500", "1,000", "2,000", "5,000"])
     tails.set_yticks([0.1, 1, 10, 100], ["0.1%", "1%", "10%", "100%"])
     tails.minorticks_off(), tails.legend()
-    run, starts = runs["drop", "now"], range(0, 315, 15)
+    run, starts = runs["storm", "cbca4de"], range(0, 315, 15)
     spans = [sorted(ms for due, ms in zip(run["due_s"], run["ms"]) if 0 <= due - start < 15) for start in starts]
     middles = [start + 7.5 for start in starts]
-    drop.plot(middles, [span[-1] for span in spans], color=BLUE, label="slowest read")
-    drop.plot(middles, [span[len(span) // 2] for span in spans], ":", color=BLUE, label="median")
-    drop.set(title="A tenth of the nodes killed in the first minute", xlabel="s", ylabel="ms", ylim=(0, 800))
-    missing = drop.twinx()
-    missing.fill_between(*zip(*[(time, spares) for time, _, spares in run["repair"]]), color=ORANGE, alpha=0.25, linewidth=0)
-    missing.set_ylabel("copies that spares lack", color=ORANGE), missing.set_ylim(0)
-    drop.legend(loc="upper right")
+    storm.plot(middles, [span[-1] for span in spans], color=BLUE, label="slowest read")
+    storm.plot(middles, [span[len(span) // 2] for span in spans], ":", color=BLUE, label="median")
+    storm.set(title="Half of the nodes replaced in five minutes", xlabel="s", ylabel="ms", ylim=(0, 1600))
+    missing = storm.twinx()
+    missing.fill_between(*zip(*[(time, short) for time, short, _ in run["repair"]]), color=ORANGE, alpha=0.25, linewidth=0)
+    missing.set_ylabel("chunks short of five holders", color=ORANGE), missing.set_ylim(0)
+    storm.legend(loc="upper right")
     return figure
 
 

@@ -2,8 +2,8 @@
 //!
 //! QUIC learns of a loss from the acknowledgment of a later packet, and sends the bytes again one
 //! round trip late. The last packet of a burst has none after it. noq then waits for a timeout, asks
-//! what has arrived, and sends the bytes two and a half round trips late. A striped read is dozens
-//! of bursts, so every seventh meets that at 0.5% loss. An empty datagram is the later packet.
+//! what has arrived, and sends the bytes two and a half round trips late. A short read is several
+//! bursts, so at 0.5% loss those are its slowest 1%. An empty datagram is the later packet.
 
 use std::convert::Infallible;
 use std::time::Duration;
