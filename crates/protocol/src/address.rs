@@ -1,6 +1,7 @@
 //! Addresses, prefixes and XOR order.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +128,11 @@ impl Prefix {
     /// The highest address covered.
     pub fn last(self) -> Address {
         padded(self.bits | !self.mask(), 0xff)
+    }
+
+    /// All of its addresses.
+    pub fn range(self) -> RangeInclusive<Address> {
+        self.first()..=self.last()
     }
 
     fn mask(self) -> u64 {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::contact::Book;
 use crate::disk::DiskOp;
-use crate::history::{Mark, Section};
+use crate::history::{Mark, Member, Section};
 use crate::wire::{Call, Note, Notice, Reply, Request, Response};
 use crate::{Address, Network, Peer, PublicKey, SecretKey};
 
@@ -217,7 +217,7 @@ impl Context<'_> {
     }
 
     /// The node's own record in the section, if it is a member.
-    pub fn member(&self) -> Option<&crate::history::Member> {
+    pub fn member(&self) -> Option<&Member> {
         self.section.members.get(&self.address).filter(|member| member.key == self.key.public())
     }
 }

@@ -143,7 +143,7 @@ impl Liveness {
 
     /// Probes a member that somebody doubts, until it answers.
     pub fn check(&mut self, cx: &Context, address: Address) {
-        let Some(key) = cx.section.members.get(&address).map(|member| member.key) else { return };
+        let Some(key) = cx.section.key_of(&address) else { return };
         if key != cx.key.public() && !self.answers(cx.now, &key) {
             let watch = self.watches.entry(key).or_insert_with(|| Watch::new(address, cx.now));
             if !watch.waiting {
@@ -155,7 +155,7 @@ impl Liveness {
 
     /// The same for an elder that an adult has told of it, and who tells the others if it is true.
     pub fn take_up(&mut self, cx: &Context, address: Address) {
-        let Some(key) = cx.section.members.get(&address).map(|member| member.key) else { return };
+        let Some(key) = cx.section.key_of(&address) else { return };
         let is_news = !self.watches.contains_key(&key);
         self.check(cx, address);
         self.watches.entry(key).and_modify(|watch| watch.is_news |= is_news);
@@ -164,8 +164,8 @@ impl Liveness {
     /// Judges a member that is being checked as fast as an elder, because a split waits for it. A
     /// split needs so many that under steady deaths the next would die before this one is removed.
     pub fn hasten(&mut self, cx: &Context, address: Address) {
-        let key = cx.section.members.get(&address).map(|member| member.key);
-        if let Some(watch) = key.and_then(|key| self.watches.get_mut(&key)) {
+        if let Some(watch) = cx.section.key_of(&address).and_then(|key| self.watches.get_mut(&key))
+        {
             watch.awaited = true;
         }
     }
@@ -279,7 +279,7 @@ impl Liveness {
         let slowest = RETRY * (1 + MAX_STRAIN);
         let (now, retry) =
             (cx.now, (2 * self.lag(cx.now)).clamp(RETRY * (1 + self.strain), slowest));
-        let is_elder = cx.section.authority.index_of(&cx.key.public()).is_some();
+        let is_elder = cx.section.authority.has(&cx.key.public());
         let (mut missed_any, mut to_report) = (false, Vec::new());
         for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
             if watch.waiting {
@@ -330,7 +330,7 @@ impl Liveness {
 
     fn judge(&mut self, cx: &Context) {
         let authority = &cx.section.authority;
-        let seated = |key: &PublicKey| authority.index_of(key).is_some();
+        let seated = |key: &PublicKey| authority.has(key);
         let cut_off =
             self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
         let awaited = self.watches.iter().filter(|(_, w)| w.awaited).map(|(key, _)| *key);

@@ -74,7 +74,7 @@ impl Rounds {
 
     fn round_of(&mut self, line: &Line, address: &Address) -> Option<(&Address, &mut Running)> {
         let prefix = line.navigator.map().anchor(address).0;
-        self.rounds.range_mut(prefix.first()..=prefix.last()).next()
+        self.rounds.range_mut(prefix.range()).next()
     }
 
     /// Queues each waiter behind its section's round, or begins one.

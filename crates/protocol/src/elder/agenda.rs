@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{
-    Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Role, Seat,
-    SeatIndex, Section, Slot, Wish,
+    Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Seat, SeatIndex,
+    Section, Slot, Wish,
 };
 use crate::liveness::Liveness;
 use crate::wire::Refusal;
@@ -272,8 +272,8 @@ impl Agenda {
         // Last of those that cost an adult, as the floor holds for the batch as a whole.
         let floor = section.demotion_floor(network.params());
         batch.findings.extend(agreed.iter().filter(|finding| match **finding {
-            Finding::Refuses(address) => room.is_adult(&address) && room.take(address, floor),
-            Finding::Unfit(address) => room.is_adult(&address) && room.name(address),
+            Finding::Refuses(address) => section.is_adult(&address) && room.take(address, floor),
+            Finding::Unfit(address) => section.is_adult(&address) && room.name(address),
             _ => false,
         }));
         // These mostly matter only to a later failure, and are not worth an entry of their own.
@@ -312,10 +312,6 @@ struct Room<'a> {
 }
 
 impl Room<'_> {
-    fn is_adult(&self, address: &Address) -> bool {
-        self.section.members.get(address).is_some_and(|member| member.role == Role::Adult)
-    }
-
     fn spare(&self) -> usize {
         self.places - self.named.len()
     }
@@ -327,7 +323,7 @@ impl Room<'_> {
 
     /// The same for a change after which it is no adult, if `floor` others remain.
     fn take(&mut self, address: Address, floor: usize) -> bool {
-        let left = self.adults - usize::from(self.is_adult(&address));
+        let left = self.adults - usize::from(self.section.is_adult(&address));
         let fits = left >= floor && self.name(address);
         if fits {
             self.adults = left;

@@ -209,7 +209,7 @@ impl Elder {
             _ if !cx.section.knows(&from) => {}
             Notice::Suspect(addresses) => {
                 let at_most = cx.section.members.len();
-                let from_elder = cx.section.authority.index_of(&from).is_some();
+                let from_elder = cx.section.authority.has(&from);
                 let look = if from_elder { Liveness::check } else { Liveness::take_up };
                 addresses.into_iter().take(at_most).for_each(|a| look(liveness, cx, a));
             }
@@ -250,7 +250,7 @@ impl Elder {
                     || self.promotions.allows(cx.now, &petition.address) =>
             {
                 self.agenda.add_petition(network, section, petition)?;
-                if petition.wish == Wish::Vouch && section.authority.index_of(&from).is_none() {
+                if petition.wish == Wish::Vouch && !section.authority.has(&from) {
                     cx.notify_elders(&notice);
                 }
                 Ok(())
@@ -328,7 +328,7 @@ impl Elder {
             if self.agenda.split_awaits(&address) {
                 liveness.hasten(cx, address);
             }
-            if cx.section.members.get(&address).is_some_and(|m| liveness.answers(cx.now, &m.key)) {
+            if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
                 let delays = self.delays.entry(address).or_default();
                 *delays = delays.saturating_add(1);
             }

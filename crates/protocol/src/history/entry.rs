@@ -22,6 +22,11 @@ pub struct Seat {
 /// A position in [`Authority::seats`].
 pub type SeatIndex = u8;
 
+/// How many of so many `elders` may lie: f.
+pub(super) fn tolerated(elders: usize) -> usize {
+    elders.saturating_sub(1) / 3
+}
+
 /// One set of elders, for one term over one prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Authority {
@@ -41,9 +46,9 @@ impl Authority {
         Hash::of("authority", self)
     }
 
-    /// How many elders may lie: f.
+    /// How many of its elders may lie: f.
     pub fn tolerated(&self) -> usize {
-        self.seats.len().saturating_sub(1) / 3
+        tolerated(self.seats.len())
     }
 
     /// How many elders must agree.
@@ -59,6 +64,11 @@ impl Authority {
     /// Where `key` sits, if it does.
     pub fn index_of(&self, key: &PublicKey) -> Option<SeatIndex> {
         self.indexed().find(|(_, seat)| seat.key == *key).map(|(index, _)| index)
+    }
+
+    /// Whether `key` has a seat.
+    pub fn has(&self, key: &PublicKey) -> bool {
+        self.index_of(key).is_some()
     }
 
     /// The seats with their positions.

@@ -9,7 +9,7 @@ use super::{
     Section, State, Vacancy, Wish,
 };
 use crate::network::HOLDERS;
-use crate::{Address, Network, Params, Prefix, Signature};
+use crate::{Address, Network, Params, Prefix, PublicKey, Signature};
 
 /// Why a change cannot follow a state.
 #[derive(
@@ -281,7 +281,7 @@ impl State {
     }
 
     /// The addresses that `key` has, sits for, or lately had.
-    fn addresses_of(&self, key: crate::PublicKey) -> impl Iterator<Item = Address> {
+    fn addresses_of(&self, key: PublicKey) -> impl Iterator<Item = Address> {
         let seats = self.authority.seats.iter().map(|seat| (seat.address, seat.key));
         let members = self.members.iter().map(|(address, member)| (*address, member.key));
         let departed = self.departures.iter().map(|departure| (departure.address, departure.key));
@@ -322,20 +322,18 @@ impl State {
             self.depart(address);
             self.banned.insert(address);
         }
-        let is_adult =
-            |address| parent.members.get(&address).is_some_and(|m| m.role == Role::Adult);
         let mut floor = 1;
         for finding in &batch.findings {
             match *finding {
                 Finding::Unreachable(address) if parent.members.contains_key(&address) => {
                     self.depart(once(address)?);
                 }
-                Finding::Refuses(address) if is_adult(address) => {
+                Finding::Refuses(address) if parent.is_adult(&address) => {
                     self.set_role(once(address)?, Role::Newcomer);
                     self.unfit.insert(address, since);
                     floor = parent.demotion_floor(network.params());
                 }
-                Finding::Unfit(address) if is_adult(address) => {
+                Finding::Unfit(address) if parent.is_adult(&address) => {
                     self.unfit.insert(once(address)?, since);
                 }
                 Finding::Mended(address) if parent.losses.vacancies.contains_key(&address) => {

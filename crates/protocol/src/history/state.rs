@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::entry::tolerated;
 use super::{
     Ancestry, Authority, Certified, Finding, Generation, Losses, Outcome, Seat, Slot, Term,
 };
@@ -120,6 +121,16 @@ impl State {
         self.unfit.iter().filter(move |(a, at)| is_demoted(*a, **at)).map(|(address, _)| address)
     }
 
+    /// Whether the member at `address` is an adult.
+    pub fn is_adult(&self, address: &Address) -> bool {
+        self.members.get(address).is_some_and(|member| member.role == Role::Adult)
+    }
+
+    /// The node key of the member at `address`.
+    pub fn key_of(&self, address: &Address) -> Option<PublicKey> {
+        self.members.get(address).map(|member| member.key)
+    }
+
     /// The member with this node key.
     pub fn member_with(&self, key: &PublicKey) -> Option<(&Address, &Member)> {
         self.members.iter().find(|(_, member)| member.key == *key)
@@ -133,12 +144,12 @@ impl State {
 
     /// Whether `key` is one of [`Self::keys`].
     pub fn knows(&self, key: &PublicKey) -> bool {
-        self.authority.index_of(key).is_some() || self.member_with(key).is_some()
+        self.authority.has(key) || self.member_with(key).is_some()
     }
 
     /// Whether the member at `address` has this key.
     pub fn is_member(&self, address: &Address, key: &PublicKey) -> bool {
-        self.members.get(address).is_some_and(|member| member.key == *key)
+        self.key_of(address) == Some(*key)
     }
 
     /// Whether the elder in `seat` is still a member.
@@ -179,7 +190,7 @@ impl State {
             .map(|(address, m)| (self.unfit.get(address), Hash::of("rank", address), address, m))
             .collect();
         ranked.sort_unstable_by_key(|(unfit, rank, ..)| (*unfit, *rank));
-        let tolerated = ranked.len().min(params.elders.into()).saturating_sub(1) / 3;
+        let tolerated = tolerated(ranked.len().min(params.elders.into()));
 
         let mut ahead = BTreeMap::<Zone, usize>::new();
         let mut spread: Vec<_> = ranked
@@ -209,7 +220,7 @@ impl State {
     pub fn excuses(&self, seats: &[Seat], silent: &[Seat]) -> bool {
         let has_excuse =
             |s: &Seat| self.authority.seats.contains(s) || self.is_ranked_last(&s.address);
-        silent.len() <= seats.len().saturating_sub(1) / 3 && silent.iter().all(has_excuse)
+        silent.len() <= tolerated(seats.len()) && silent.iter().all(has_excuse)
     }
 
     /// Whether the adult at `address` has been found unfit in this very term.

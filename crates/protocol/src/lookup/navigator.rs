@@ -155,7 +155,7 @@ impl Navigator {
         ask_first: Vec<Peer>,
     ) {
         let prefix = self.map.anchor(&address).0;
-        if let Some((_, lookup)) = self.lookups.range_mut(prefix.first()..=prefix.last()).next() {
+        if let Some((_, lookup)) = self.lookups.range_mut(prefix.range()).next() {
             let wanted = lookup.wanted.entry(address).or_default();
             if at_least > *wanted {
                 *wanted = at_least;
@@ -336,10 +336,10 @@ impl Navigator {
     /// Answers those who wait for the section of `target`, and says whether that was all of them.
     fn satisfy(&mut self, target: &Address, lookup: &mut Lookup) -> bool {
         let Some(section) = self.map.section(target) else { return false };
-        let range = section.prefix().first()..=section.prefix().last();
-        let met = lookup.wanted.extract_if(range.clone(), |_, at| *at <= section.generation);
+        let met =
+            lookup.wanted.extract_if(section.prefix().range(), |_, at| *at <= section.generation);
         self.done.extend(met.map(|(address, _)| (address, Ok(()))));
-        lookup.wanted.range(range).next().is_none()
+        lookup.wanted.range(section.prefix().range()).next().is_none()
     }
 
     fn learn_contacts(&mut self, target: &Address, contacts: Vec<Contact>) {
@@ -359,7 +359,7 @@ impl Navigator {
     /// Puts a lookup back, or ends it.
     fn settle(&mut self, now: Time, out: &mut Outbox, target: Address, lookup: Lookup) {
         let prefix = self.map.anchor(&target).0;
-        let wanted = lookup.wanted.range(prefix.first()..=prefix.last()).next().is_some();
+        let wanted = lookup.wanted.range(prefix.range()).next().is_some();
         let hopeful = !lookup.asks.is_empty() && lookup.behind.len() < TRAILS_BEHIND;
         if wanted && hopeful && !lookup.walk.is_over(now) {
             self.timers.insert((lookup.walk.due(), target));

@@ -49,6 +49,6 @@ pub fn seeds(
 
 /// The members under `prefix` that can be dialled.
 fn members(section: Option<&Section>, prefix: Prefix, book: &Book) -> Vec<Peer> {
-    let members = section.into_iter().flat_map(|s| s.members.range(prefix.first()..=prefix.last()));
+    let members = section.into_iter().flat_map(|s| s.members.range(prefix.range()));
     members.filter_map(|(_, member)| Some(book.get(&member.key)?.peer.clone())).collect()
 }

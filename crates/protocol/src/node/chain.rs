@@ -78,7 +78,7 @@ impl Chain {
     }
 
     pub fn is_seated(&self) -> bool {
-        !self.section.sealed && self.section.authority.index_of(&self.key()).is_some()
+        !self.section.sealed && self.section.authority.has(&self.key())
     }
 
     /// Puts the outcome of the next entry on the map.

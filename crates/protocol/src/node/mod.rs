@@ -46,7 +46,7 @@ use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
 use crate::disk::{DiskOp, DiskResult, Record};
 use crate::elder::{Elder, Need, Senses};
-use crate::history::{Draft, Entry, Mark, Petition, Role, Section, Wish};
+use crate::history::{Draft, Entry, Mark, Petition, Section, Wish};
 use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::lookup::Routes;
@@ -461,7 +461,7 @@ impl Node {
             _ if self.elder.is_some() => Standing::Elder,
             Phase::Parting(_) => Standing::Elder,
             Phase::Joining(_) => Standing::Joining,
-            Phase::Member(_) if section.members[address].role == Role::Adult => Standing::Adult,
+            Phase::Member(_) if section.is_adult(address) => Standing::Adult,
             Phase::Member(_) => Standing::Newcomer,
             Phase::Out if section.banned.contains(address) => Standing::Banned,
             Phase::Out => Standing::Left,
@@ -481,7 +481,7 @@ impl Node {
     /// Whether it hears from those that it needs.
     pub fn health(&self) -> Health {
         let authority = &self.chain.section.authority;
-        let silent = self.liveness.suspects().filter(|(_, key)| authority.index_of(key).is_some());
+        let silent = self.liveness.suspects().filter(|(_, key)| authority.has(key));
         let lacks_quorum = silent.count() > authority.tolerated();
         Health { is_stranded: self.liveness.is_stranded(), lacks_quorum }
     }

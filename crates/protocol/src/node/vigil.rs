@@ -68,8 +68,7 @@ impl Vigil {
     pub fn handle_section(&mut self, cx: &Context, before: &Section) {
         self.roll_call = None;
         let mandate = cx.section.certified.as_ref().and_then(|last| last.mandate.as_ref());
-        if let (Some(mandate), Some(_)) = (mandate, cx.section.authority.index_of(&cx.key.public()))
-        {
+        if let Some(mandate) = mandate.filter(|_| cx.section.authority.has(&cx.key.public())) {
             let seats = before.authority.seats.iter();
             let absent = seats.filter(|seat| !mandate.motion.consents.contains_key(&seat.address));
             self.deposed = absent.map(|seat| cx.book.peer(seat.key)).collect();

@@ -39,7 +39,7 @@ impl Ballots {
         votes.len() <= 2 * self.authority.seats.len()
             && votes.iter().all(|signed| {
                 (signed.vote.slot, signed.vote.round) == (self.slot, votes[0].vote.round)
-                    && self.authority.index_of(&signed.voter).is_some()
+                    && self.authority.has(&signed.voter)
                     && (self.first(signed) == Some(signed) || signed.verify(network))
             })
     }
