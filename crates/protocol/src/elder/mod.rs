@@ -28,7 +28,7 @@ use crate::history::{
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Map;
-use crate::wire::{Note, Notice, Refusal, Request};
+use crate::wire::{Note, Notice, Refusal, Request, Response};
 use crate::{Address, Contact, PublicKey, Time, Zone};
 
 /// How often an elder reviews what it finds, and says it again.
@@ -161,7 +161,23 @@ impl Elder {
         self.agenda.contact(address)
     }
 
-    pub fn handle_join(
+    /// Takes [`Request::Join`], [`Request::Recall`] and [`Request::Confirm`].
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        id: RequestId,
+        from: Origin,
+        request: Request,
+    ) {
+        if let Request::Join(join) = request {
+            let taken = self.take_join(cx, from, join.0, join.1);
+            cx.out.reply(id, taken.map_or_else(Response::Refused, |()| Response::Noted));
+        } else {
+            self.voter.handle_request(cx, id, from.key, request);
+        }
+    }
+
+    fn take_join(
         &mut self,
         cx: &Context,
         from: Origin,
@@ -183,17 +199,6 @@ impl Elder {
         }
         self.stirred = true;
         self.agenda.add_join(cx.network, address, join, contact)
-    }
-
-    /// Takes [`Request::Recall`] and [`Request::Confirm`].
-    pub fn handle_request(
-        &mut self,
-        cx: &mut Context,
-        id: RequestId,
-        from: PublicKey,
-        request: Request,
-    ) {
-        self.voter.handle_request(cx, id, from, request);
     }
 
     pub fn handle_note(

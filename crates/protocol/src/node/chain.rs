@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
-use crate::history::{Certified, Change, Entry, Generation, Invalid, Seat, Section, Slot};
+use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot};
 use crate::io::{Context, Outbox};
 use crate::lookup::{Lineage, Navigator, Routes};
 use crate::map::{Correction, Map};
@@ -207,13 +207,5 @@ impl Chain {
                 );
             }
         }
-    }
-}
-
-/// The addresses that `entry` admits.
-pub fn admitted(network: &Network, entry: &Entry) -> Vec<Address> {
-    match &*entry.change {
-        Change::Batch(batch) => batch.joins.iter().map(|j| j.invitation.address(network)).collect(),
-        _ => Vec::new(),
     }
 }

@@ -1,7 +1,8 @@
 //! A whole node, as a state machine.
 //!
-//! [`Node`] owns no rule of its own. It hands each event to the part that waits for it, and
-//! afterwards lets the parts see what the others have made of it.
+//! [`Node`] owns no rule of its own. It hands each event to the part that waits for it: requests and
+//! notes in `serve`, and the rest here. Afterwards `settle` lets the parts see what the others have
+//! made of it.
 //!
 //! | part | owns |
 //! |---|---|
@@ -9,6 +10,7 @@
 //! | `follower` | when to catch up |
 //! | `archive` | the entries on disk |
 //! | `directory` | how to reach the members |
+//! | `phase` | whether it is starting, joining, a member or parting |
 //! | `applicant`, `member` | what the node asks of the elders |
 //! | `farewell` | when an elder that has left may stop |
 //! | `vigil` | whether to consent to a re-founding |
@@ -25,60 +27,33 @@ mod farewell;
 mod follower;
 mod member;
 mod outside;
+mod phase;
+mod serve;
+mod settle;
 mod vigil;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use applicant::Applicant;
 use archive::Archive;
 use chain::Chain;
 use directory::Directory;
-use farewell::Farewell;
 use follower::Follower;
-use member::Member;
 pub use outside::{Boot, Event, Health, Standing};
+use phase::Phase;
 pub use vigil::REFOUND_AFTER;
 use vigil::Vigil;
 
-use crate::consensus::Logged;
 use crate::crypto::Nonces;
 use crate::custody::{self, Custody};
-use crate::disk::{DiskOp, DiskResult, Record};
-use crate::elder::{Elder, Need, Senses};
-use crate::history::{Draft, Entry, Mark, Petition, Section, Wish};
-use crate::io::{CallId, CallResult, DiskId, NetOp, Origin, RequestId, earliest};
+use crate::disk::{DiskOp, DiskResult};
+use crate::elder::Elder;
+use crate::history::{Mark, Section};
+use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
 use crate::lookup::Routes;
-use crate::wire::{Call, Note, Notice, Refusal, Reply, Request, Response};
-use crate::{Address, Contact, PublicKey, Reach, Time};
-
-/// How long a starting member waits for neighbours that do not answer. Safety does not rest on
-/// this: an elder votes only once a quorum has told it where they are, and a client takes a
-/// receipt or a denial only for a generation that it has confirmed.
-const START_PATIENCE: Duration = Duration::from_secs(3);
-
-/// What the node is about, apart from a seat, which can outlast its membership.
-enum Phase {
-    /// Hearing from its neighbours. `log` holds its votes for the slot after its stored head.
-    Starting {
-        log: Vec<Logged>,
-        patience: Option<Time>,
-    },
-    Joining(Box<Applicant>),
-    Member(Member),
-    /// It has left, but its successors may still need the entry that ended its seat.
-    Parting(Farewell),
-    /// It has left, or is banned.
-    Out,
-}
-
-impl Phase {
-    /// For a node that wants to go, and is no member.
-    fn after_leaving(now: Time, chain: &Chain) -> Self {
-        Farewell::owed(now, &chain.section, &chain.key()).map_or(Self::Out, Self::Parting)
-    }
-}
+use crate::wire::{Note, Reply, Response};
+use crate::{Contact, PublicKey, Reach, Time};
 
 /// A node. After any `handle_*`, drain every `poll_*`.
 pub struct Node {
@@ -106,7 +81,7 @@ impl Node {
         let mut nonces = Nonces::new(seed);
         let chain = Chain::new(network, identity, &journal, nonces.rng());
         let mut node = Self {
-            phase: Phase::Starting { log: journal.votes, patience: Some(now + START_PATIENCE) },
+            phase: Phase::starting(now, journal.votes),
             elder: None,
             follower: Follower::default(),
             archive: Archive::new(journal.gaps),
@@ -141,129 +116,6 @@ impl Node {
     /// Sets another time than [`REFOUND_AFTER`].
     pub fn refound_after(&mut self, patience: Duration) {
         self.vigil.patience = patience;
-    }
-
-    /// Takes a request, which gets exactly one reply, now or later.
-    pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
-        self.notice_mark(now, from.key, call.known);
-        if let Some(response) = self.serve(now, id, from, call.request) {
-            self.chain.out.reply(id, response);
-        }
-        self.settle(now);
-    }
-
-    /// Gives the response, unless a part has taken it upon itself to reply.
-    fn serve(
-        &mut self,
-        now: Time,
-        id: RequestId,
-        from: Origin,
-        request: Request,
-    ) -> Option<Response> {
-        let Self { chain, routes, .. } = self;
-        let leads = |to| Response::Leads(routes.leads(&chain.section, chain.navigator.book(), to));
-        Some(match request {
-            Request::Ping => Response::Pong {
-                contacts: self.directory.digest(),
-                filling: self.archive.is_filling(),
-            },
-            Request::Map { .. } if chain.section.generation == 0 && !chain.is_member() => {
-                Response::Refused(Refusal::Starting)
-            }
-            Request::Map { address, since } if chain.section.prefix().covers(&address) => {
-                Response::Map(chain.correction(since))
-            }
-            Request::Map { ref address, .. } => leads(address),
-            Request::Leads(ref address) => {
-                // Routes that took it for a live lead would never look for the real members.
-                let forsaken = self.liveness.is_forsaken();
-                let response =
-                    if forsaken { Response::Refused(Refusal::Starting) } else { leads(address) };
-                chain.appeal(now, routes, from.key);
-                response
-            }
-            Request::Split(slot) => {
-                let Some(last) = chain.step_in(slot).map(|step| step.header.hash()) else {
-                    return Some(Response::Entries(vec![]));
-                };
-                self.archive.serve(&mut chain.cx(now), id, &from.key, last, 0);
-                return None;
-            }
-            Request::Contacts(_) if !chain.section.knows(&from.key) => {
-                Response::Refused(Refusal::Stranger)
-            }
-            Request::Contacts(theirs) => {
-                let mut ours = directory::contacts_of(&chain.section, chain.navigator.book());
-                ours.retain(|contact| !theirs.contains(contact));
-                self.learn(now, theirs);
-                Response::Contacts(ours)
-            }
-            Request::Entries { last, max_bytes } => {
-                self.archive.serve(&mut chain.cx(now), id, &from.key, last, max_bytes);
-                return None;
-            }
-            Request::Read { .. } | Request::Write { .. } | Request::Custody(_) => {
-                self.custody.handle_request(&mut chain.cx(now), id, from, request);
-                return None;
-            }
-            Request::Relays(_) => Response::Relays(None),
-            Request::Consent => self.vigil.stance(&mut chain.cx(now)),
-            Request::Refound(entry) => {
-                self.take_entry(now, from.key, &entry, Vec::new());
-                Response::Noted
-            }
-            Request::Join(_) | Request::Recall | Request::Confirm { .. } => {
-                return self.serve_as_elder(now, id, from, request);
-            }
-        })
-    }
-
-    fn serve_as_elder(
-        &mut self,
-        now: Time,
-        id: RequestId,
-        from: Origin,
-        request: Request,
-    ) -> Option<Response> {
-        let cx = &mut self.chain.cx(now);
-        match (&mut self.elder, request) {
-            (None, _) => Some(Response::Refused(match self.phase {
-                Phase::Starting { .. } => Refusal::Starting,
-                _ => Refusal::NotResponsible,
-            })),
-            (Some(elder), Request::Join(join)) => {
-                let taken = elder.handle_join(cx, from, join.0, join.1);
-                Some(taken.map_or_else(Response::Refused, |()| Response::Noted))
-            }
-            (Some(elder), request) => {
-                elder.handle_request(cx, id, from.key, request);
-                None
-            }
-        }
-    }
-
-    /// Takes a one-way message.
-    pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {
-        let (mark, own) = (note.mark, self.chain.section.mark());
-        match note.notice {
-            Notice::Ahead => {}
-            Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
-            // The leaver may have the last copy of what is missing here. It will ask again.
-            Notice::Petition(Petition { wish: Wish::Leave { .. }, .. })
-                if self.archive.is_filling() => {}
-            Notice::Moved(contact) => self.learn(now, vec![contact]),
-            _ => {
-                // An elder that has decided says no more, so one that is stuck must be told.
-                if own.is_ahead_of(mark) && !matches!(note.notice, Notice::Merge) {
-                    self.chain.cx(now).notify(from, Notice::Ahead);
-                }
-                if let Some(elder) = &mut self.elder {
-                    elder.handle_note(&mut self.chain.cx(now), from, note, &mut self.liveness);
-                }
-            }
-        }
-        self.notice_mark(now, from, mark);
-        self.settle(now);
     }
 
     /// Takes the end of a call.
@@ -359,20 +211,10 @@ impl Node {
         if let Some(elder) = &mut self.elder {
             elder.handle_timeout(&mut chain.cx(now), &mut self.liveness);
         }
-        if now.reached(self.phase_timeout()) {
+        if now.reached(self.phase.poll_timeout()) {
             self.speak(now);
         }
         self.settle(now);
-    }
-
-    fn phase_timeout(&self) -> Option<Time> {
-        match &self.phase {
-            Phase::Starting { patience, .. } => *patience,
-            Phase::Joining(applicant) => Some(applicant.poll_timeout()),
-            Phase::Member(member) => member.poll_timeout(),
-            Phase::Parting(farewell) => Some(farewell.poll_timeout()),
-            Phase::Out => None,
-        }
     }
 
     /// Asks the elders for whatever the node wants of them.
@@ -449,23 +291,13 @@ impl Node {
             self.follower.poll_timeout(),
             self.vigil.poll_timeout(),
             self.elder.as_ref().and_then(|elder| elder.poll_timeout(&self.chain.section)),
-            self.phase_timeout(),
+            self.phase.poll_timeout(),
         ])
     }
 
     /// The node's place in its section.
     pub fn standing(&self) -> Standing {
-        let Chain { section, address, .. } = &self.chain;
-        match self.phase {
-            Phase::Starting { .. } => Standing::Starting,
-            _ if self.elder.is_some() => Standing::Elder,
-            Phase::Parting(_) => Standing::Elder,
-            Phase::Joining(_) => Standing::Joining,
-            Phase::Member(_) if section.is_adult(address) => Standing::Adult,
-            Phase::Member(_) => Standing::Newcomer,
-            Phase::Out if section.banned.contains(address) => Standing::Banned,
-            Phase::Out => Standing::Left,
-        }
+        self.phase.standing(&self.chain, self.elder.is_some())
     }
 
     /// The node's section; none until it has seen more than the genesis, unless it is the founder.
@@ -510,198 +342,5 @@ impl Node {
         let Chain { network, identity, navigator, .. } = &mut self.chain;
         self.directory.assert_own(network, &identity.key, navigator.book_mut());
         self.directory.publish(&mut self.chain.cx(now));
-    }
-
-    /// Takes an entry that this node's voter has decided, or that `from` has sent.
-    fn take_entry(
-        &mut self,
-        now: Time,
-        from: PublicKey,
-        entry: &Entry,
-        mut contacts: Vec<Contact>,
-    ) {
-        let (header, generation) = (entry.header(), self.chain.section.generation);
-        if header.generation <= generation {
-            self.chain.compare(entry);
-            // An elder can decide a join that it never saw, and then lacks the contact.
-            self.learn(now, contacts);
-        } else if self.chain.apply(entry).is_err() {
-            self.follower.behind(now, from);
-        } else {
-            if let Some(elder) = &self.elder {
-                let admitted = chain::admitted(&self.chain.network, entry);
-                contacts.truncate(admitted.len());
-                let own = admitted.iter().filter_map(|address| elder.applicant(address)).cloned();
-                let own: Vec<_> = own.filter(|contact| !contacts.contains(contact)).collect();
-                contacts.extend(own);
-                self.chain.announce(entry, &contacts);
-            }
-            self.follow_map(now, Some(entry), contacts);
-        }
-    }
-
-    /// Stores what the map has accepted, and moves every part on if the section has changed.
-    fn follow_map(&mut self, now: Time, entry: Option<&Entry>, contacts: Vec<Contact>) {
-        let mut records = self.chain.take_steps();
-        let before = self.chain.advance();
-        if let Some(before) = &before {
-            let head = self.chain.section.head();
-            let entry = entry.filter(|e| e.header().hash() == head);
-            let salvaged = entry.is_none().then(|| self.salvage_step(before)).flatten();
-            records.extend(self.archive.extend(&self.chain.section, entry, salvaged));
-            records.push(Record::Head(self.chain.section.clone()));
-        }
-        if !records.is_empty() {
-            self.chain.out.disk(DiskOp::Append(records));
-        }
-        let Some(before) = before else { return };
-        self.events.push_back(Event::Accepted(self.chain.section.clone()));
-        self.follower.advanced();
-        self.chain.learn(contacts);
-        self.publish_contacts(now);
-        let cx = &mut self.chain.cx(now);
-        self.routes.handle_section(cx, Some(&before));
-        self.liveness.handle_section(cx);
-        self.vigil.handle_section(cx, &before);
-        match &mut self.phase {
-            Phase::Starting { log, .. } => log.clear(),
-            _ => self.take_place(now, &before, Vec::new()),
-        }
-    }
-
-    /// The step after `before`, if a proof has brought its header and this node was voting on it.
-    /// Whoever decided it may have been the only one, and be gone, but a quorum has the draft.
-    fn salvage_step(&self, before: &Section) -> Option<Entry> {
-        let certified = self.chain.step_in(before.slot())?.clone();
-        let is_decided = |draft: &&Draft| draft.header == certified.header;
-        let draft = match &self.phase {
-            Phase::Starting { log, .. } => log.iter().filter_map(Logged::draft).find(is_decided),
-            _ => self.elder.as_ref()?.drafts().find(is_decided),
-        };
-        Some(Entry { change: draft?.change.clone(), certified })
-    }
-
-    /// Takes the place that the section gives this node. `log` has its votes in the next slot.
-    fn take_place(&mut self, now: Time, before: &Section, log: Vec<Logged>) {
-        let (is_member, is_seated) = (self.chain.is_member(), self.chain.is_seated());
-        let Chain { section, address, identity, .. } = &self.chain;
-        self.phase = match (std::mem::replace(&mut self.phase, Phase::Out), is_member) {
-            (Phase::Member(member), true) => Phase::Member(member),
-            (_, true) => Phase::Member(Member::default()),
-            (_, false) if section.banned.contains(address) => Phase::Out,
-            (Phase::Parting(farewell), false) if farewell.lingers(now) => Phase::Parting(farewell),
-            // One that was removed before it had handed its chunks over must join again for that.
-            (_, false) if self.leaving && self.custody.may_leave() => {
-                Phase::after_leaving(now, &self.chain)
-            }
-            (Phase::Joining(mut applicant), false) => {
-                applicant.handle_section(now, section.authority != before.authority);
-                Phase::Joining(applicant)
-            }
-            (_, false) => Phase::Joining(Applicant::new(now, identity.invite.clone()).into()),
-        };
-        let cx = &mut self.chain.cx(now);
-        let mut restarted = true;
-        if let Phase::Member(member) = &mut self.phase {
-            restarted = !member.saw_term_begin(cx);
-            member.handle_section(cx);
-        }
-        match (self.elder.take(), is_seated) {
-            (Some(mut elder), true) => {
-                elder.handle_section(cx, before, &mut self.liveness);
-                self.elder = Some(elder);
-            }
-            (Some(elder), false) => elder.retire(cx),
-            (None, true) => self.elder = Some(Elder::new(cx, log, restarted)),
-            (None, false) => {}
-        }
-        self.custody.handle_section(cx);
-    }
-
-    /// Lets each part see what the last event has changed in the others.
-    fn settle(&mut self, now: Time) {
-        loop {
-            self.follow_map(now, None, Vec::new());
-            if let Some((address, result)) = self.chain.navigator.poll_done() {
-                self.located(now, address, result.is_ok());
-                continue;
-            }
-            if let Some(address) = self.custody.poll_lookup() {
-                self.chain.locate(now, &self.routes, address, 0, None);
-                continue;
-            }
-            self.finish_starting(now);
-            if self.liveness.take_changed() {
-                let suspects = self.liveness.suspects().map(|(address, _)| address).collect();
-                self.custody.set_unreachable(&mut self.chain.cx(now), suspects);
-                self.elder.iter_mut().for_each(|elder| elder.handle_suspects(&self.liveness));
-            }
-            let Some(elder) = &mut self.elder else { break };
-            let (mut cx, map) = self.chain.cx_and_map(now);
-            let senses = Senses { liveness: &self.liveness, map, custody: &self.custody };
-            match elder.poll(&mut cx, &senses) {
-                Some(Need::Decided(entry)) => {
-                    self.take_entry(now, self.chain.key(), &entry, Vec::new())
-                }
-                Some(Need::Behind(from, mark)) => self.notice_mark(now, from, mark),
-                Some(Need::Locate(address, asker)) => {
-                    self.chain.locate(now, &self.routes, address, 0, asker)
-                }
-                None => break,
-            }
-        }
-        if matches!(&self.phase, Phase::Parting(f) if f.is_over(now, &self.chain.section)) {
-            self.phase = Phase::Out;
-        }
-        if let Phase::Member(member) = &mut self.phase {
-            member.set_wish(now, self.leaving, &self.custody);
-        }
-        let deaf = self.chain.section.sealed
-            || self.chain.is_superseded()
-            || self.liveness.has_woken_alone()
-            || matches!(self.phase, Phase::Parting(_));
-        if deaf && !matches!(self.phase, Phase::Starting { .. }) {
-            self.follower.poll(now);
-        } else if self.liveness.is_overdue() {
-            self.follower.poll_sparingly(now);
-        }
-        self.tell_owner();
-    }
-
-    fn located(&mut self, now: Time, address: Address, found: bool) {
-        self.follower.finish(now, address, found);
-        // A correction may bring contacts without bringing a later generation.
-        self.publish_contacts(now);
-        let (mut cx, map) = self.chain.cx_and_map(now);
-        let section = map.section(&address).filter(|_| found);
-        self.custody.handle_located(&mut cx, address, section);
-        // The absorber may know only nodes that left this side long ago, and never saw the seal.
-        let absorbs = |other: &&Section| cx.section.prefix().sibling() == Some(other.prefix());
-        if let Some(absorber) = section.filter(|other| cx.section.sealed && absorbs(other)) {
-            absorber.authority.seats.iter().for_each(|seat| cx.notify(seat.key, Notice::Merge));
-        }
-        section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
-        if let (Some(elder), Some(section)) = (&mut self.elder, section) {
-            elder.handle_located(&mut cx, address, section);
-        }
-    }
-
-    fn finish_starting(&mut self, now: Time) {
-        let Phase::Starting { log, patience } = &mut self.phase else { return };
-        if self.follower.is_caught_up(now) && (patience.is_none() || self.liveness.all_answer()) {
-            let log = std::mem::take(log);
-            self.take_place(now, &self.chain.section.clone(), log);
-        }
-    }
-
-    fn tell_owner(&mut self) {
-        let standing = self.standing();
-        if std::mem::replace(&mut self.told.0, standing) != standing {
-            self.events.push_back(Event::Standing(standing));
-        }
-        let rivals = || self.chain.navigator.map().rivals();
-        if std::mem::replace(&mut self.told.1, rivals().count()) != self.told.1 {
-            self.events.extend(rivals().cloned().map(Event::Rivals));
-        }
     }
 }

@@ -1,0 +1,114 @@
+//! What others ask of a node or tell it, and which of its parts takes each.
+
+use super::Node;
+use super::directory::contacts_of;
+use crate::history::{Petition, Wish};
+use crate::io::{Origin, RequestId};
+use crate::wire::{Call, Note, Notice, Refusal, Request, Response};
+use crate::{PublicKey, Time};
+
+impl Node {
+    /// Takes a request, which gets exactly one reply, now or later.
+    pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
+        self.notice_mark(now, from.key, call.known);
+        if let Some(response) = self.serve(now, id, from, call.request) {
+            self.chain.out.reply(id, response);
+        }
+        self.settle(now);
+    }
+
+    /// Gives the response, unless a part has taken it upon itself to reply.
+    fn serve(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        from: Origin,
+        request: Request,
+    ) -> Option<Response> {
+        let Self { chain, routes, .. } = self;
+        let leads = |to| Response::Leads(routes.leads(&chain.section, chain.navigator.book(), to));
+        Some(match request {
+            Request::Ping => Response::Pong {
+                contacts: self.directory.digest(),
+                filling: self.archive.is_filling(),
+            },
+            Request::Map { .. } if chain.section.generation == 0 && !chain.is_member() => {
+                Response::Refused(Refusal::Starting)
+            }
+            Request::Map { address, since } if chain.section.prefix().covers(&address) => {
+                Response::Map(chain.correction(since))
+            }
+            Request::Map { ref address, .. } => leads(address),
+            Request::Leads(ref address) => {
+                // Routes that took it for a live lead would never look for the real members.
+                let forsaken = self.liveness.is_forsaken();
+                let response =
+                    if forsaken { Response::Refused(Refusal::Starting) } else { leads(address) };
+                chain.appeal(now, routes, from.key);
+                response
+            }
+            Request::Split(slot) => {
+                let Some(last) = chain.step_in(slot).map(|step| step.header.hash()) else {
+                    return Some(Response::Entries(vec![]));
+                };
+                self.archive.serve(&mut chain.cx(now), id, &from.key, last, 0);
+                return None;
+            }
+            Request::Contacts(_) if !chain.section.knows(&from.key) => {
+                Response::Refused(Refusal::Stranger)
+            }
+            Request::Contacts(theirs) => {
+                let mut ours = contacts_of(&chain.section, chain.navigator.book());
+                ours.retain(|contact| !theirs.contains(contact));
+                self.learn(now, theirs);
+                Response::Contacts(ours)
+            }
+            Request::Entries { last, max_bytes } => {
+                self.archive.serve(&mut chain.cx(now), id, &from.key, last, max_bytes);
+                return None;
+            }
+            Request::Read { .. } | Request::Write { .. } | Request::Custody(_) => {
+                self.custody.handle_request(&mut chain.cx(now), id, from, request);
+                return None;
+            }
+            Request::Relays(_) => Response::Relays(None),
+            Request::Consent => self.vigil.stance(&mut chain.cx(now)),
+            Request::Refound(entry) => {
+                self.take_entry(now, from.key, &entry, Vec::new());
+                Response::Noted
+            }
+            Request::Join(_) | Request::Recall | Request::Confirm { .. } => match &mut self.elder {
+                None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
+                None => Response::Refused(Refusal::NotResponsible),
+                Some(elder) => {
+                    elder.handle_request(&mut chain.cx(now), id, from, request);
+                    return None;
+                }
+            },
+        })
+    }
+
+    /// Takes a one-way message.
+    pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {
+        let (mark, own) = (note.mark, self.chain.section.mark());
+        match note.notice {
+            Notice::Ahead => {}
+            Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
+            // The leaver may have the last copy of what is missing here. It will ask again.
+            Notice::Petition(Petition { wish: Wish::Leave { .. }, .. })
+                if self.archive.is_filling() => {}
+            Notice::Moved(contact) => self.learn(now, vec![contact]),
+            _ => {
+                // An elder that has decided says no more, so one that is stuck must be told.
+                if own.is_ahead_of(mark) && !matches!(note.notice, Notice::Merge) {
+                    self.chain.cx(now).notify(from, Notice::Ahead);
+                }
+                if let Some(elder) = &mut self.elder {
+                    elder.handle_note(&mut self.chain.cx(now), from, note, &mut self.liveness);
+                }
+            }
+        }
+        self.notice_mark(now, from, mark);
+        self.settle(now);
+    }
+}

@@ -1,0 +1,202 @@
+//! What follows from an event. One part's news is another's input, so the node passes it on
+//! until there is none. The chief news is a later section: that is stored, and every part moves on.
+
+use super::Node;
+use super::outside::Event;
+use super::phase::Phase;
+use crate::consensus::Logged;
+use crate::disk::{DiskOp, Record};
+use crate::elder::{Elder, Need, Senses};
+use crate::history::{Change, Draft, Entry, Section};
+use crate::wire::Notice;
+use crate::{Address, Contact, Network, PublicKey, Time};
+
+impl Node {
+    /// Lets each part see what the last event has changed in the others.
+    pub(super) fn settle(&mut self, now: Time) {
+        loop {
+            self.follow_map(now, None, Vec::new());
+            if let Some((address, result)) = self.chain.navigator.poll_done() {
+                self.located(now, address, result.is_ok());
+                continue;
+            }
+            if let Some(address) = self.custody.poll_lookup() {
+                self.chain.locate(now, &self.routes, address, 0, None);
+                continue;
+            }
+            self.finish_starting(now);
+            if self.liveness.take_changed() {
+                let suspects = self.liveness.suspects().map(|(address, _)| address).collect();
+                self.custody.set_unreachable(&mut self.chain.cx(now), suspects);
+                self.elder.iter_mut().for_each(|elder| elder.handle_suspects(&self.liveness));
+            }
+            let Some(elder) = &mut self.elder else { break };
+            let (mut cx, map) = self.chain.cx_and_map(now);
+            let senses = Senses { liveness: &self.liveness, map, custody: &self.custody };
+            match elder.poll(&mut cx, &senses) {
+                Some(Need::Decided(entry)) => {
+                    self.take_entry(now, self.chain.key(), &entry, Vec::new())
+                }
+                Some(Need::Behind(from, mark)) => self.notice_mark(now, from, mark),
+                Some(Need::Locate(address, asker)) => {
+                    self.chain.locate(now, &self.routes, address, 0, asker)
+                }
+                None => break,
+            }
+        }
+        if matches!(&self.phase, Phase::Parting(f) if f.is_over(now, &self.chain.section)) {
+            self.phase = Phase::Out;
+        }
+        if let Phase::Member(member) = &mut self.phase {
+            member.set_wish(now, self.leaving, &self.custody);
+        }
+        let deaf = self.chain.section.sealed
+            || self.chain.is_superseded()
+            || self.liveness.has_woken_alone()
+            || matches!(self.phase, Phase::Parting(_));
+        if deaf && !self.phase.is_starting() {
+            self.follower.poll(now);
+        } else if self.liveness.is_overdue() {
+            self.follower.poll_sparingly(now);
+        }
+        self.tell_owner();
+    }
+
+    /// Takes an entry that this node's voter has decided, or that `from` has sent.
+    pub(super) fn take_entry(
+        &mut self,
+        now: Time,
+        from: PublicKey,
+        entry: &Entry,
+        mut contacts: Vec<Contact>,
+    ) {
+        let (header, generation) = (entry.header(), self.chain.section.generation);
+        if header.generation <= generation {
+            self.chain.compare(entry);
+            // An elder can decide a join that it never saw, and then lacks the contact.
+            self.learn(now, contacts);
+        } else if self.chain.apply(entry).is_err() {
+            self.follower.behind(now, from);
+        } else {
+            if let Some(elder) = &self.elder {
+                let admitted = admitted(&self.chain.network, entry);
+                contacts.truncate(admitted.len());
+                let own = admitted.iter().filter_map(|address| elder.applicant(address)).cloned();
+                let own: Vec<_> = own.filter(|contact| !contacts.contains(contact)).collect();
+                contacts.extend(own);
+                self.chain.announce(entry, &contacts);
+            }
+            self.follow_map(now, Some(entry), contacts);
+        }
+    }
+
+    /// Stores what the map has accepted, and moves every part on if the section has changed.
+    fn follow_map(&mut self, now: Time, entry: Option<&Entry>, contacts: Vec<Contact>) {
+        let mut records = self.chain.take_steps();
+        let before = self.chain.advance();
+        if let Some(before) = &before {
+            let head = self.chain.section.head();
+            let entry = entry.filter(|e| e.header().hash() == head);
+            let salvaged = entry.is_none().then(|| self.salvage_step(before)).flatten();
+            records.extend(self.archive.extend(&self.chain.section, entry, salvaged));
+            records.push(Record::Head(self.chain.section.clone()));
+        }
+        if !records.is_empty() {
+            self.chain.out.disk(DiskOp::Append(records));
+        }
+        let Some(before) = before else { return };
+        self.events.push_back(Event::Accepted(self.chain.section.clone()));
+        self.follower.advanced();
+        self.chain.learn(contacts);
+        self.publish_contacts(now);
+        let cx = &mut self.chain.cx(now);
+        self.routes.handle_section(cx, Some(&before));
+        self.liveness.handle_section(cx);
+        self.vigil.handle_section(cx, &before);
+        match &mut self.phase {
+            Phase::Starting { log, .. } => log.clear(),
+            _ => self.take_place(now, &before, Vec::new()),
+        }
+    }
+
+    /// The step after `before`, if a proof has brought its header and this node was voting on it.
+    /// Whoever decided it may have been the only one, and be gone, but a quorum has the draft.
+    fn salvage_step(&self, before: &Section) -> Option<Entry> {
+        let certified = self.chain.step_in(before.slot())?.clone();
+        let is_decided = |draft: &&Draft| draft.header == certified.header;
+        let draft = match &self.phase {
+            Phase::Starting { log, .. } => log.iter().filter_map(Logged::draft).find(is_decided),
+            _ => self.elder.as_ref()?.drafts().find(is_decided),
+        };
+        Some(Entry { change: draft?.change.clone(), certified })
+    }
+
+    /// Takes the place that the section gives this node. `log` has its votes in the next slot.
+    fn take_place(&mut self, now: Time, before: &Section, log: Vec<Logged>) {
+        let (is_seated, may_go) =
+            (self.chain.is_seated(), self.leaving && self.custody.may_leave());
+        let phase = std::mem::replace(&mut self.phase, Phase::Out);
+        self.phase = phase.follow(now, &self.chain, before, may_go);
+        let cx = &mut self.chain.cx(now);
+        let mut restarted = true;
+        if let Phase::Member(member) = &mut self.phase {
+            restarted = !member.saw_term_begin(cx);
+            member.handle_section(cx);
+        }
+        match (self.elder.take(), is_seated) {
+            (Some(mut elder), true) => {
+                elder.handle_section(cx, before, &mut self.liveness);
+                self.elder = Some(elder);
+            }
+            (Some(elder), false) => elder.retire(cx),
+            (None, true) => self.elder = Some(Elder::new(cx, log, restarted)),
+            (None, false) => {}
+        }
+        self.custody.handle_section(cx);
+    }
+
+    fn located(&mut self, now: Time, address: Address, found: bool) {
+        self.follower.finish(now, address, found);
+        // A correction may bring contacts without bringing a later generation.
+        self.publish_contacts(now);
+        let (mut cx, map) = self.chain.cx_and_map(now);
+        let section = map.section(&address).filter(|_| found);
+        self.custody.handle_located(&mut cx, address, section);
+        // The absorber may know only nodes that left this side long ago, and never saw the seal.
+        let absorbs = |other: &&Section| cx.section.prefix().sibling() == Some(other.prefix());
+        if let Some(absorber) = section.filter(|other| cx.section.sealed && absorbs(other)) {
+            absorber.authority.seats.iter().for_each(|seat| cx.notify(seat.key, Notice::Merge));
+        }
+        section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
+        if let (Some(elder), Some(section)) = (&mut self.elder, section) {
+            elder.handle_located(&mut cx, address, section);
+        }
+    }
+
+    fn finish_starting(&mut self, now: Time) {
+        let Phase::Starting { log, patience } = &mut self.phase else { return };
+        if self.follower.is_caught_up(now) && (patience.is_none() || self.liveness.all_answer()) {
+            let log = std::mem::take(log);
+            self.take_place(now, &self.chain.section.clone(), log);
+        }
+    }
+
+    fn tell_owner(&mut self) {
+        let standing = self.standing();
+        if std::mem::replace(&mut self.told.0, standing) != standing {
+            self.events.push_back(Event::Standing(standing));
+        }
+        let rivals = || self.chain.navigator.map().rivals();
+        if std::mem::replace(&mut self.told.1, rivals().count()) != self.told.1 {
+            self.events.extend(rivals().cloned().map(Event::Rivals));
+        }
+    }
+}
+
+/// The addresses that `entry` admits.
+fn admitted(network: &Network, entry: &Entry) -> Vec<Address> {
+    match &*entry.change {
+        Change::Batch(batch) => batch.joins.iter().map(|j| j.invitation.address(network)).collect(),
+        _ => Vec::new(),
+    }
+}
