@@ -21,14 +21,12 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::budget::Budget;
-use crate::socket::Socket;
+use crate::socket::{STALL, Socket};
 
 /// A further one takes the place of one from a source that has more, or else is closed.
 const MAX_CONNECTIONS: usize = if cfg!(test) { 64 } else { 8192 };
 /// Bounds a request's head, and what a connection holds beside its leased buffers.
 const CONNECTION_BYTES: usize = 64 * 1024;
-/// How long a peer may stay idle, take over a request's head, or move no byte of a body.
-pub(crate) const STALL: Duration = Duration::from_secs(60);
 /// Time for a peer that is still sending to notice our answer.
 const LINGER: Duration = Duration::from_secs(2);
 /// Accepting fails when the process has no more files, and a connection must end first.

@@ -12,6 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -20,13 +21,12 @@ use sectionstore_protocol::{Hash, io};
 use tokio::time::timeout;
 use tracing::warn;
 
-use crate::budget::{Budget, Lease};
-use crate::deny::DenyList;
+use crate::budget::Lease;
 use crate::listing::{self, Format};
 use crate::media::{self, SNIFF_BYTES};
-use crate::metrics::Metrics;
 use crate::place::Place;
 use crate::problem::Problem;
+use crate::shared::Shared;
 use crate::shares::Shares;
 use crate::{pages, range};
 
@@ -40,48 +40,44 @@ const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
 type Pieces = BoxStream<'static, Result<Bytes, Error>>;
 
-pub(crate) struct Content {
+struct Content {
+    shared: Shared,
     reader: Reader,
-    /// The window, and the chunk that is being sent.
-    most_held_bytes: u64,
-    deny: Arc<DenyList>,
-    budget: Arc<Budget>,
     shares: Shares,
-    metrics: Arc<Metrics>,
 }
 
-pub(crate) async fn get(
+pub(crate) fn route(shared: &Shared) -> MethodRouter {
+    let reader = Reader::new(shared.cache.clone()).with_window(WINDOW_BYTES);
+    get(respond).with_state(Arc::new(Content {
+        shared: shared.clone(),
+        reader,
+        shares: Shares::default(),
+    }))
+}
+
+async fn respond(
     State(content): State<Arc<Content>>,
     Path(path): Path<String>,
     request: Parts,
 ) -> Result<Response, Problem> {
+    let Shared { budget, metrics, .. } = &content.shared;
     let from = request.extensions.get().copied().unwrap_or(io::Source::of(None));
-    let answer = content.shares.wait(from, &content.budget, content.answer(&path, &request));
+    let answer = content.shares.wait(from, budget, content.answer(&path, &request));
     let answer = timeout(HEADERS_WITHIN, answer).await.unwrap_or(Some(Err(Problem::Late)));
     let answer = answer.unwrap_or(Err(Problem::Busy));
     answer.inspect_err(|problem| {
         if problem.status().is_server_error() {
-            content.metrics.observe_read(None);
+            metrics.observe_read(None);
         }
     })
 }
 
 impl Content {
-    pub fn new(
-        source: Arc<dyn Source>,
-        deny: Arc<DenyList>,
-        budget: Arc<Budget>,
-        metrics: Arc<Metrics>,
-    ) -> Self {
-        let most_held_bytes = (WINDOW_BYTES + source.chunk_bytes()) as u64;
-        let reader = Reader::new(source).with_window(WINDOW_BYTES);
-        Self { reader, most_held_bytes, deny, budget, shares: Shares::default(), metrics }
-    }
-
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
         let (began, place) = (Instant::now(), Place::parse(whole_path)?);
-        let lease = if place.path.is_empty() { None } else { Some(self.budget.lease(0).await?) };
-        let link = self.deny.resolve(&place, &self.reader).await?;
+        let Shared { budget, deny, .. } = &self.shared;
+        let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
+        let link = deny.resolve(&place, &self.reader).await?;
         drop(lease);
         let format = matches!(link, Link::Folder(_)).then(|| Format::accepted(&request.headers));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
@@ -109,7 +105,9 @@ impl Content {
         // A HEAD fetches just enough to get the status and type that a GET would.
         let head = request.method == Method::HEAD;
         let fetched = start..if head { end.min(start.saturating_add(SNIFF_BYTES)) } else { end };
-        let lease = self.budget.lease(self.most_held_bytes.min(fetched.end - start)).await?;
+        // The window, and the chunk that is being sent.
+        let most_held_bytes = (WINDOW_BYTES + self.shared.cache.chunk_bytes()) as u64;
+        let lease = self.shared.budget.lease(most_held_bytes.min(fetched.end - start)).await?;
         let (mime, pieces) = self.open(file, path, fetched).await?;
         let pieces = self.timed(pieces, end - start, began);
 
@@ -153,7 +151,7 @@ impl Content {
         request: &Parts,
     ) -> Result<Response, Problem> {
         let format = Format::accepted(&request.headers);
-        let lease = self.budget.lease(listing::HELD_BYTES).await?;
+        let lease = self.shared.budget.lease(listing::HELD_BYTES).await?;
         let pieces = listing::render(self.reader.list(folder), format, path).await?;
         let headers = [
             (header::CONTENT_TYPE, format.mime()),
@@ -164,7 +162,7 @@ impl Content {
 
     /// Counts the wait for the last of `bytes`. Beyond the window, the reader's own link sets the pace.
     fn timed(&self, pieces: Pieces, bytes: u64, began: Instant) -> Pieces {
-        let (metrics, mut left) = (self.metrics.clone(), bytes.min(WINDOW_BYTES as u64));
+        let (metrics, mut left) = (self.shared.metrics.clone(), bytes.min(WINDOW_BYTES as u64));
         let count = move |piece: &Result<Bytes, Error>| {
             if left > 0 {
                 left = piece.as_ref().map_or(0, |bytes| left.saturating_sub(bytes.len() as u64));
@@ -177,7 +175,8 @@ impl Content {
     }
 
     fn body(&self, pieces: Pieces, lease: Lease) -> Body {
-        let (served, cut) = (self.metrics.served_bytes.clone(), self.metrics.cut_short.clone());
+        let metrics = &self.shared.metrics;
+        let (served, cut) = (metrics.served_bytes.clone(), metrics.cut_short.clone());
         let pieces = pieces.map_ok(move |bytes| {
             served.inc_by(bytes.len() as u64);
             lease.attach(bytes)
@@ -206,6 +205,6 @@ fn is_cached(headers: &HeaderMap, etag: &str) -> bool {
     tags.any(|tag| tag == "*" || tag.trim_start_matches("W/") == etag)
 }
 
-pub(crate) fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
+fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
     headers.get(name).map(|value| value.to_str().unwrap_or_default())
 }

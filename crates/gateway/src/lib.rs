@@ -23,6 +23,7 @@ mod place;
 mod problem;
 mod range;
 mod routes;
+mod shared;
 mod shares;
 mod socket;
 #[cfg(test)]
@@ -39,11 +40,8 @@ use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use crate::budget::Budget;
 pub use crate::deny::DenyList;
-use crate::metrics::Metrics;
-use crate::monitor::Monitor;
-use crate::routes::Shared;
+use crate::shared::Shared;
 use crate::upload::Uploader;
 
 /// Keeps the page current, and spares readers most corrections. At 400 sections it costs about
@@ -102,17 +100,13 @@ pub async fn serve(
         }
         None => None,
     };
-    let shared = Shared {
-        monitor: Arc::new(Monitor::new(client.clone())),
-        budget: Arc::new(Budget::new(config.buffer_mib)),
-        metrics: Arc::new(Metrics::new()),
-    };
-    let router = routes::router(Arc::new(client.clone()), uploader, &config, shared.clone());
+    let shared = Shared::new(Arc::new(client.clone()), client.clone(), &config);
+    let router = routes::router(&shared, uploader, config.collection);
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone()) => Ok(never),
-        never = config.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
+        never = shared.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
-        closed = shared.monitor.run(&shared.metrics) => closed,
+        closed = shared.monitor.run() => closed,
     }
 }
 

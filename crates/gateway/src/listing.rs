@@ -8,7 +8,6 @@ use maud::html;
 use sectionstore_client::{Entry, Error, Link};
 use serde_json::json;
 
-use crate::content::text;
 use crate::pages::{self, size};
 use crate::place::escape;
 
@@ -25,8 +24,12 @@ pub(crate) enum Format {
 
 impl Format {
     pub fn accepted(headers: &HeaderMap) -> Self {
-        let json = text(headers, header::ACCEPT).is_some_and(|a| a.contains(Self::Json.mime()));
-        if json { Self::Json } else { Self::Html }
+        let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
+        if accept.is_some_and(|accept| accept.contains(Self::Json.mime())) {
+            Self::Json
+        } else {
+            Self::Html
+        }
     }
 
     pub fn mime(self) -> &'static str {

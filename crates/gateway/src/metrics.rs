@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use prometheus_client::encoding::EncodeLabelSet;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::encoding::text::{encode, encode_registry};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use sectionstore_client::Stats;
@@ -15,6 +16,7 @@ use crate::health::{Condition, Health};
 use crate::waits::Waits;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PREFIX: &str = "sectionstore";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct Answer {
@@ -33,25 +35,15 @@ pub(crate) struct Metrics {
     pub misses: Counter,
     pub merges: Counter,
     pub cache_bytes: Gauge,
-    pub buffer_bytes: Gauge,
     pub deny_mistakes: Gauge,
     pub recent_reads: Waits,
     reads: Histogram,
-    sections: Family<[(&'static str, &'static str); 1], Gauge>,
-    members: Gauge,
-    silent: Gauge,
-    wanted: Gauge,
-    short: Gauge,
-    forks: Gauge,
-    messages: Counter,
-    corrections: Counter,
-    hedges: Counter,
     registry: Registry,
 }
 
 impl Metrics {
     pub fn new() -> Self {
-        let mut registry = Registry::with_prefix("sectionstore");
+        let mut registry = Registry::with_prefix(PREFIX);
         let r = &mut registry;
         // From 1 ms to 33 s.
         let seconds = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
@@ -75,17 +67,7 @@ impl Metrics {
             misses: add(r, "cache_misses", "Chunk reads sent to the network"),
             merges: add(r, "cache_merges", "Chunk reads that joined another reader's"),
             cache_bytes: add(r, "cache_bytes", "Bytes in the cache"),
-            buffer_bytes: add(r, "buffer_bytes", "Bytes reserved for responses under way"),
             deny_mistakes: add(r, "deny_list_mistakes", "Faults of the deny list as last read"),
-            sections: add(r, "sections", "Sections in the verified map, by their condition"),
-            members: add(r, "members", "Nodes in the verified map"),
-            silent: add(r, "silent_members", "Members that did not answer when last asked"),
-            wanted: add(r, "wanted_copies", "Copies that members say they have yet to fetch"),
-            short: add(r, "short_copies", "Those of them whose chunks have fewer than five"),
-            forks: add(r, "forks", "Pairs of certified rival entries seen: alert above zero"),
-            messages: add(r, "messages", "Requests sent to nodes"),
-            corrections: add(r, "corrections", "Proofs received from nodes"),
-            hedges: add(r, "hedges", "Late reads that were sent to another copy"),
             registry,
         }
     }
@@ -102,32 +84,43 @@ impl Metrics {
         self.recent_reads.push(wait);
     }
 
-    pub fn observe_health(&self, health: &Health) {
-        let set = |gauge: &Gauge, to: u64| gauge.set(to.try_into().unwrap_or(i64::MAX));
-        for condition in Condition::ALL {
-            let gauge = self.sections.get_or_create(&[("condition", condition.name())]);
-            set(&gauge, health.count(condition) as u64);
-        }
-        set(&self.members, health.total.members as u64);
-        set(&self.silent, health.total.silent as u64);
-        set(&self.wanted, health.total.wanted);
-        set(&self.short, health.total.short);
-        set(&self.forks, health.map.rivals().count() as u64);
-    }
-
-    pub fn observe_client(&self, stats: Stats) {
-        let raise = |counter: &Counter, to: u64| counter.inc_by(to - counter.get());
-        raise(&self.messages, stats.messages);
-        raise(&self.corrections, stats.corrections);
-        raise(&self.hedges, stats.hedges);
-    }
-
-    pub fn encode(&self) -> String {
+    /// What has been counted here, and then the figures that others keep.
+    pub fn encode(&self, health: &Health, traffic: Stats, buffer_bytes: u64) -> String {
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+        encode_registry(&mut text, &self.registry)
+            .and_then(|()| encode(&mut text, &snapshot(health, traffic, buffer_bytes)))
             .expect("writing to a string cannot fail");
         text
     }
+}
+
+fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
+    let (mut registry, total) = (Registry::with_prefix(PREFIX), health.total);
+    let sections: Family<[(&str, &str); 1], Gauge> =
+        add(&mut registry, "sections", "Sections in the verified map, by their condition");
+    for condition in Condition::ALL {
+        let count = health.count(condition) as i64;
+        sections.get_or_create(&[("condition", condition.name())]).set(count);
+    }
+    let forks = health.map.rivals().count() as u64;
+    for (name, help, value) in [
+        ("buffer_bytes", "Bytes reserved for responses under way", buffer_bytes),
+        ("members", "Nodes in the verified map", total.members as u64),
+        ("silent_members", "Members that did not answer when last asked", total.silent as u64),
+        ("wanted_copies", "Copies that members say they have yet to fetch", total.wanted),
+        ("short_copies", "Those of them whose chunks have fewer than five", total.short),
+        ("forks", "Pairs of certified rival entries seen: alert above zero", forks),
+    ] {
+        registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
+    }
+    for (name, help, value) in [
+        ("messages", "Requests sent to nodes", traffic.messages),
+        ("corrections", "Proofs received from nodes", traffic.corrections),
+        ("hedges", "Late reads that were sent to another copy", traffic.hedges),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry
 }
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {

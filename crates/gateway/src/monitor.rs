@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use sectionstore_client::audit::glance;
-use sectionstore_client::{Client, Error};
+use sectionstore_client::{Client, Error, Stats as Traffic};
 use sectionstore_protocol::custody::Stats;
 use sectionstore_protocol::history::{Generation, Section};
 use sectionstore_protocol::map::{Anchor, Map};
@@ -27,7 +27,6 @@ use tokio::time::{Instant, sleep};
 use tracing::error;
 
 use crate::health::{Answers, Condition, Health};
-use crate::metrics::Metrics;
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
@@ -68,6 +67,7 @@ pub(crate) struct Monitor {
 
 struct Known {
     health: Arc<Health>,
+    traffic: Traffic,
     answers: Answers,
     /// When each section was last counted, and at which generation.
     counted: BTreeMap<Prefix, (Instant, Generation)>,
@@ -80,6 +80,7 @@ impl Monitor {
     pub fn new(client: Client) -> Self {
         let known = Known {
             health: Arc::new(Health::new(Map::new(client.network()), HashMap::new(), 0)),
+            traffic: Traffic::default(),
             answers: HashMap::new(),
             counted: BTreeMap::new(),
             watched_until: Instant::now(),
@@ -103,16 +104,22 @@ impl Monitor {
         known.health.clone()
     }
 
+    /// What the client has sent and received, as of a second ago.
+    pub fn traffic(&self) -> Traffic {
+        self.known().traffic
+    }
+
     /// Whether someone has a page open.
     pub fn is_watched(&self) -> bool {
         Instant::now() < self.known().watched_until
     }
 
     /// Ends only when the client does.
-    pub async fn run(&self, metrics: &Metrics) -> Result<Infallible, Error> {
+    pub async fn run(&self) -> Result<Infallible, Error> {
         let drawing = async {
             loop {
-                metrics.observe_client(self.client.stats().await?);
+                let traffic = self.client.stats().await?;
+                self.known().traffic = traffic;
                 self.known().forget_if_unseen();
                 if self.known().draw_at <= Instant::now() {
                     self.draw(self.client.map().await?);

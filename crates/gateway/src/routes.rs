@@ -4,54 +4,33 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Router;
-use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use sectionstore_client::{Reader, Source};
+use axum::routing::get;
+use sectionstore_client::Link;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
-use crate::Config;
-use crate::budget::Budget;
-use crate::cache::Cache;
-use crate::content::{self, Content};
 use crate::metrics::{self, Metrics};
-use crate::monitor::Monitor;
-use crate::pages::Pages;
-use crate::problem::Problem;
-use crate::upload::Uploader;
+use crate::shared::Shared;
+use crate::upload::{self, Uploader};
+use crate::{content, pages};
 
 const NO_ROUTE: (StatusCode, &str) = (StatusCode::NOT_FOUND, "not found: records are at /a/LINK\n");
 
-/// The parts of a gateway that its routes share.
-#[derive(Clone)]
-pub(crate) struct Shared {
-    pub monitor: Arc<Monitor>,
-    pub budget: Arc<Budget>,
-    pub metrics: Arc<Metrics>,
-}
-
 pub(crate) fn router(
-    source: Arc<dyn Source>,
+    shared: &Shared,
     uploader: Option<Uploader>,
-    config: &Config,
-    Shared { monitor, budget, metrics }: Shared,
+    collection: Option<Link>,
 ) -> Router {
-    let cache = Arc::new(Cache::new(source, config.cache_mib, budget.clone(), metrics.clone()));
-    let (deny, collection) = (config.deny.clone(), config.collection.clone());
-    let content =
-        Arc::new(Content::new(cache.clone(), deny.clone(), budget.clone(), metrics.clone()));
-    let shared = Shared { monitor: monitor.clone(), budget, metrics: metrics.clone() };
-    Pages { monitor, metrics: metrics.clone(), reader: Reader::new(cache), deny, collection }
-        .router()
-        .route("/a/{*path}", get(content::get).with_state(content))
-        .route("/upload", post(upload).with_state((uploader.map(Arc::new), metrics.clone())))
-        .route("/metrics", get(report).with_state(shared))
+    pages::router(shared, collection)
+        .route("/a/{*path}", content::route(shared))
+        .route("/upload", upload::route(uploader, shared.metrics.clone()))
+        .route("/metrics", get(report).with_state(shared.clone()))
         .route("/healthz", get("ok\n"))
         .fallback(NO_ROUTE)
-        .layer(middleware::from_fn_with_state(metrics, finish))
+        .layer(middleware::from_fn_with_state(shared.metrics.clone(), finish))
         .layer(cors())
 }
 
@@ -65,18 +44,11 @@ fn cors() -> CorsLayer {
         .vary([])
 }
 
-async fn upload(
-    State((uploader, metrics)): State<(Option<Arc<Uploader>>, Arc<Metrics>)>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Response, Problem> {
-    uploader.ok_or(Problem::ReadOnly)?.post(&headers, body, &metrics).await
-}
-
-async fn report(State(Shared { monitor, budget, metrics }): State<Shared>) -> impl IntoResponse {
-    metrics.observe_health(&monitor.scrape());
-    metrics.buffer_bytes.set(budget.leased_bytes() as i64);
-    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics.encode())
+async fn report(
+    State(Shared { monitor, budget, metrics, .. }): State<Shared>,
+) -> impl IntoResponse {
+    let text = metrics.encode(&monitor.scrape(), monitor.traffic(), budget.leased_bytes());
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text)
 }
 
 /// Counts a response, and forbids browsers to take it for another type than it states.

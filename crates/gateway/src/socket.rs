@@ -17,8 +17,9 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::budget::Budget;
-use crate::connections::STALL;
 
+/// How long a peer may stay idle, take over a request's head, or move no byte of a body.
+pub(crate) const STALL: Duration = Duration::from_secs(60);
 /// No reader is cut off for a shorter stall, which outlasts a few lost packets.
 const GRACE: Duration = Duration::from_secs(2);
 

@@ -2,11 +2,13 @@
 
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, post};
 use futures_util::TryStreamExt;
 use sectionstore_client::Publisher;
 use serde_json::json;
@@ -14,10 +16,9 @@ use tokio_io_timeout::TimeoutReader;
 use tokio_util::io::StreamReader;
 
 use crate::budget::Budget;
-use crate::connections::STALL;
-use crate::content::text;
 use crate::metrics::Metrics;
 use crate::problem::Problem;
+use crate::socket::STALL;
 
 /// What one upload has unacknowledged.
 const WINDOW_BYTES: usize = 8 << 20;
@@ -32,6 +33,14 @@ pub(crate) struct Uploader {
     budget: Budget,
 }
 
+/// Without an `uploader`, it refuses everyone.
+pub(crate) fn route(uploader: Option<Uploader>, metrics: Arc<Metrics>) -> MethodRouter {
+    let uploader = uploader.map(Arc::new);
+    post(async move |headers: HeaderMap, body: Body| {
+        uploader.ok_or(Problem::ReadOnly)?.post(&headers, body, &metrics).await
+    })
+}
+
 impl Uploader {
     pub fn new(publisher: Publisher, token: &str, buffer_mib: usize) -> Self {
         Self {
@@ -41,7 +50,7 @@ impl Uploader {
         }
     }
 
-    pub async fn post(
+    async fn post(
         &self,
         headers: &HeaderMap,
         body: Body,
@@ -65,6 +74,6 @@ impl Uploader {
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = text(headers, header::AUTHORIZATION)?.split_once(' ')?;
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     Some(token.trim()).filter(|token| scheme.eq_ignore_ascii_case("bearer") && !token.is_empty())
 }

@@ -7,6 +7,7 @@ use axum::extract::{Query, State};
 use axum::response::Response;
 use futures_util::future::join_all;
 use maud::{Markup, html};
+use sectionstore_client::Reader;
 use sectionstore_client::audit::glance;
 use sectionstore_protocol::Address;
 use sectionstore_protocol::network::HOLDERS;
@@ -31,14 +32,14 @@ pub(super) async fn get(
     State(site): State<Arc<Site>>,
     Query(asked): Query<Asked>,
 ) -> Result<Response, Problem> {
-    let (place, pages) = (Place::pasted(&asked.link)?, &site.pages);
+    let (place, reader) = (Place::pasted(&asked.link)?, Reader::new(site.shared.cache.clone()));
     let _turn = site.asking.try_acquire().map_err(|_| Problem::Busy)?;
     let find = async {
-        let link = pages.deny.resolve(&place, &pages.reader).await?;
-        Ok::<_, Problem>((link.bytes(), pages.reader.some_chunks(&link, CHUNKS_SHOWN + 1).await?))
+        let link = site.shared.deny.resolve(&place, &reader).await?;
+        Ok::<_, Problem>((link.bytes(), reader.some_chunks(&link, CHUNKS_SHOWN + 1).await?))
     };
     let (bytes, chunks) = timeout(FOUND_WITHIN, find).await.map_err(|_| Problem::Late)??;
-    let health = pages.monitor.watch();
+    let health = site.shared.monitor.watch();
     let rows = join_all(chunks.iter().take(CHUNKS_SHOWN).map(|chunk| row(&site, &health, *chunk)));
     let rows = rows.await;
     let body = html! {
@@ -61,7 +62,7 @@ pub(super) async fn get(
 }
 
 async fn row(site: &Site, health: &Health, chunk: Address) -> Markup {
-    let client = &site.pages.monitor.client;
+    let client = &site.shared.monitor.client;
     let Some(section) = health.map.section(&chunk) else {
         return html! { tr { td { (short(&chunk)) } td colspan="2" { "Its section has not been reached." } } };
     };

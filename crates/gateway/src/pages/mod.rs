@@ -17,16 +17,15 @@ use axum::routing::get;
 use bytesize::ByteSize;
 use data_encoding::BASE64;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use sectionstore_client::{Link, Reader};
+use quick_cache::sync::Cache;
+use sectionstore_client::Link;
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Prefix};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 
-use crate::deny::DenyList;
 use crate::health::Condition;
-use crate::metrics::Metrics;
-use crate::monitor::Monitor;
+use crate::shared::Shared;
 
 const STYLE: &str = include_str!("style.css");
 const SCRIPT: &str = include_str!("live.js");
@@ -46,34 +45,23 @@ pub(crate) static POLICY: LazyLock<String> = LazyLock::new(|| {
 });
 
 /// What the pages draw on.
-pub(crate) struct Pages {
-    pub monitor: Arc<Monitor>,
-    pub metrics: Arc<Metrics>,
-    pub reader: Reader,
-    pub deny: Arc<DenyList>,
-    pub collection: Option<Link>,
-}
-
 struct Site {
-    pages: Pages,
+    shared: Shared,
+    collection: Option<Link>,
     asking: Semaphore,
     /// By the hash of their last entry.
-    histories: quick_cache::sync::Cache<Hash, Arc<Vec<Entry>>>,
+    histories: Cache<Hash, Arc<Vec<Entry>>>,
 }
 
-impl Pages {
-    pub fn router(self) -> Router {
-        let asking = Semaphore::new(ASKING_AT_ONCE);
-        let site =
-            Site { pages: self, asking, histories: quick_cache::sync::Cache::new(HISTORIES) };
-        Router::new()
-            .route("/", get(network::get))
-            .route("/section/", get(section::root))
-            .route("/section/{prefix}", get(section::get))
-            .route("/copies", get(copies::get))
-            .route("/robots.txt", get(ROBOTS))
-            .with_state(Arc::new(site))
-    }
+pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
+    let (asking, histories) = (Semaphore::new(ASKING_AT_ONCE), Cache::new(HISTORIES));
+    Router::new()
+        .route("/", get(network::get))
+        .route("/section/", get(section::root))
+        .route("/section/{prefix}", get(section::get))
+        .route("/copies", get(copies::get))
+        .route("/robots.txt", get(ROBOTS))
+        .with_state(Arc::new(Site { shared: shared.clone(), collection, asking, histories }))
 }
 
 /// The start of every page, up to its body.

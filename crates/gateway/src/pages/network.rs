@@ -16,17 +16,17 @@ use crate::waits::Waits;
 const ROWS: usize = 32;
 
 pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
-    let health = site.pages.monitor.watch();
+    let health = site.shared.monitor.watch();
     let body = html! {
         h1 { "Sectionstore" }
         p {
-            @if let Some(link) = &site.pages.collection {
+            @if let Some(link) = &site.collection {
                 a #collection href={ "/a/" (link) "/" } { "Open the collection" } ". "
             }
             "Every byte that this gateway sends is verified against its link."
         }
         div #alarms data-live { (alarms(&health)) }
-        dl #figures data-live { (figures(&health)) (reads(&site.pages.metrics.recent_reads)) }
+        dl #figures data-live { (figures(&health)) (reads(&site.shared.metrics.recent_reads)) }
         div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
         h2 { label for="link" { "Find a record" } }
         form action="/copies" {

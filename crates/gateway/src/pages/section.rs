@@ -26,7 +26,7 @@ pub(super) async fn get(
     Path(prefix): Path<String>,
 ) -> Result<Response, Problem> {
     let prefix: Prefix = prefix.parse().map_err(|_| Problem::Prefix)?;
-    let health = site.pages.monitor.watch();
+    let health = site.shared.monitor.watch();
     let body = match health.map.anchors().get(&prefix).map(|anchor| anchor.section()) {
         Some(Some(section)) => html! {
             (summary(&health, section))
@@ -109,7 +109,7 @@ fn members(health: &Health, section: &Section) -> Markup {
 }
 
 async fn history(site: &Site, section: &Section) -> Markup {
-    let client = &site.pages.monitor.client;
+    let client = &site.shared.monitor.client;
     let fetch = async {
         let _turn = site.asking.try_acquire().map_err(drop)?;
         let mut entries = glance::history(client, section).await.ok_or(())?;

@@ -1,6 +1,7 @@
 //! The deny list.
 
 use super::*;
+use crate::metrics::Metrics;
 
 async fn until(site: &Site, path: &str, status: u16) {
     let answered = async {

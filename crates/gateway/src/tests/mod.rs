@@ -20,6 +20,8 @@ use tokio::net::TcpStream;
 use tower::ServiceExt;
 
 use super::*;
+use crate::budget::Budget;
+use crate::monitor::Monitor;
 
 const CHUNK: usize = 64 * 1024;
 const MIB: usize = 1 << 20;
@@ -41,11 +43,9 @@ impl Site {
         let uploader = Uploader::new(memory.publisher(), "secret", config.buffer_mib);
         // It knows no node, and so reaches none.
         let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
-        let (monitor, metrics) = (Arc::new(Monitor::new(client)), Arc::new(Metrics::new()));
-        let budget = Arc::new(Budget::new(config.buffer_mib));
-        let shared = Shared { monitor: monitor.clone(), budget: budget.clone(), metrics };
-        let router = routes::router(memory.clone(), Some(uploader), &config, shared);
-        Self { memory, router, budget, monitor }
+        let shared = Shared::new(memory.clone(), client, &config);
+        let router = routes::router(&shared, Some(uploader), config.collection);
+        Self { memory, router, budget: shared.budget, monitor: shared.monitor }
     }
 
     /// Saves a file, and gives its path on the site.
@@ -303,7 +303,7 @@ async fn one_source_that_holds_every_connection_shuts_nobody_out() {
     reader.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").await.unwrap();
     let mut answer = String::new();
     let answered = reader.read_to_string(&mut answer);
-    tokio::time::timeout(connections::STALL / 2, answered).await.unwrap().unwrap();
+    tokio::time::timeout(socket::STALL / 2, answered).await.unwrap().unwrap();
     assert!(answer.ends_with("ok\n"), "{answer}");
     assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0, "the oldest has made way");
 }

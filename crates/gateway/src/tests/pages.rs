@@ -99,7 +99,7 @@ async fn members_are_asked_only_while_someone_looks() {
         site.monitor.scrape().answers.len()
     };
     let monitor = site.monitor.clone();
-    tokio::spawn(async move { monitor.run(&Metrics::new()).await });
+    tokio::spawn(async move { monitor.run().await });
     assert_eq!(asked_within(100).await, 0);
     assert_eq!(asked_within(100).await, 1, "that was a scrape");
     assert_eq!(asked_within(400).await, 0);
