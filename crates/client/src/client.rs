@@ -63,17 +63,14 @@ impl Client {
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
         let mut config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
         config.relays.extend(ticket.relays.clone());
-        let mut endpoints =
-            Endpoints::new(vec![Transport::bind(config).await.map_err(cannot_start)?]);
+        let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..Endpoints::wanted() {
-            let sibling = endpoints.all[0].sibling(entropy()?.into()).await;
-            endpoints.all.push(sibling.map_err(cannot_start)?);
+            transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
         }
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let (commands, queue) = mpsc::unbounded_channel();
-        tokio::spawn(
-            Driver::new(machine, endpoints, Proofs::new(network.clone()), map_file).run(queue),
-        );
+        let (endpoints, proofs) = (Endpoints::new(transports), Proofs::new(network.clone()));
+        tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
         Ok(Self { network, commands })
     }
 
@@ -165,22 +162,22 @@ impl Client {
 
     /// What has been verified so far. This asks nobody.
     pub async fn map(&self) -> Result<Map, Error> {
-        self.look(|machine| machine.map().clone()).await
+        self.look(|driver| driver.machine.map().clone()).await
     }
 
     /// How to reach the nodes of that map.
     pub async fn book(&self) -> Result<Book, Error> {
-        self.look(|machine| machine.book().clone()).await
+        self.look(|driver| driver.machine.book().clone()).await
     }
 
     /// The certified contradictions seen so far. Each is an alarm for the network's steward.
     pub async fn rivals(&self) -> Result<Vec<Rivals>, Error> {
-        self.look(|machine| machine.map().rivals().cloned().collect()).await
+        self.look(|driver| driver.machine.map().rivals().cloned().collect()).await
     }
 
     /// What this client has sent and received.
     pub async fn stats(&self) -> Result<Stats, Error> {
-        self.look(Machine::stats).await
+        self.look(|driver| driver.machine.stats()).await
     }
 
     /// A ticket that names adults of today, from all over the address space, and no checkpoint.
@@ -192,15 +189,8 @@ impl Client {
             .collect();
         let count = adults.len().min(TICKET_PEERS);
         let peers = (0..count).map(|i| adults[i * adults.len() / count].clone()).collect();
-        let (done, relays) = oneshot::channel();
-        self.send(|driver| answer(done, driver.endpoints.all[0].relays()))?;
-        let relays = relays.await.map_err(|_| Error::Closed)?;
-        Ok(Ticket {
-            genesis: self.network.genesis().clone(),
-            peers,
-            checkpoint: Vec::new(),
-            relays,
-        })
+        let relays = self.look(|driver| driver.endpoints.relays()).await?;
+        Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: vec![], relays })
     }
 
     /// Saves the map of today in the network, and gives a fresh ticket that starts from it.
@@ -245,10 +235,10 @@ impl Client {
 
     async fn look<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Machine) -> T + Send + 'static,
+        look: impl FnOnce(&Driver) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (done, result) = oneshot::channel();
-        self.send(|driver| answer(done, look(&driver.machine)))?;
+        self.send(|driver| answer(done, look(driver)))?;
         result.await.map_err(|_| Error::Closed)
     }
 

@@ -6,6 +6,7 @@ use futures_util::future::{join_all, select_all};
 use sectionstore_net::{Incoming, Transport};
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::relays::Relays;
 use tokio::runtime::Handle;
 
 /// Decrypting and hashing what one endpoint receives keeps about this many threads busy.
@@ -14,7 +15,7 @@ const THREADS_EACH: usize = 3;
 const MOST: usize = 4;
 
 pub(crate) struct Endpoints {
-    pub all: Vec<Transport>,
+    all: Vec<Transport>,
     /// The one that is asked first. They take turns, or a busy client would never hear the last.
     first: usize,
 }
@@ -27,6 +28,11 @@ impl Endpoints {
     /// How many this runtime has use for.
     pub fn wanted() -> usize {
         Handle::current().metrics().num_workers().div_ceil(THREADS_EACH).min(MOST)
+    }
+
+    /// The latest list that they have heard of.
+    pub fn relays(&self) -> Option<Relays> {
+        self.all[0].relays()
     }
 
     pub fn execute(&mut self, op: NetOp) {

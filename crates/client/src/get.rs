@@ -66,7 +66,8 @@ fn first_job(link: Link, target: &Path) -> Result<Job, Error> {
     fs::create_dir_all(parent).map_err(Error::at(parent))?;
     // Only the whole disk is a sure bound, as an earlier run may have filled most of it.
     let disk = if target.is_dir() { &target } else { parent };
-    let room = fs4::total_space(disk).map_err(Error::at(disk))?;
+    let space = rustix::fs::statvfs(disk).map_err(|errno| Error::at(disk)(errno.into()))?;
+    let room = space.f_blocks.saturating_mul(space.f_frsize);
     let size = link.size();
     let needed = size.entries.saturating_mul(ENTRY_BYTES).saturating_add(size.bytes);
     // Some file systems report no size at all.

@@ -82,17 +82,26 @@ impl Reader {
 
     /// The entries of `folder`, in the order of their names. Pages are fetched as they are needed.
     pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<Entry, Error>> {
+        let entries = self.pages(folder).map_ok(|(_, entries)| stream::iter(entries).map(Ok));
+        entries.try_flatten().boxed()
+    }
+
+    /// The address of each page of `folder`, in order, with its entries. An index has none.
+    pub(crate) fn pages(
+        &self,
+        folder: &FolderLink,
+    ) -> BoxStream<'static, Result<(Address, Vec<Entry>), Error>> {
         let start = (self.clone(), vec![Run::whole(*folder)]);
-        let pages = stream::try_unfold(start, |(reader, mut stack)| async move {
-            while let Some(run) = stack.pop() {
-                match reader.page(&run).await? {
-                    Page::Index(runs) => stack.extend(runs.into_iter().rev()),
-                    Page::Entries(entries) => return Ok(Some((entries, (reader, stack)))),
-                }
+        stream::try_unfold(start, |(reader, mut stack)| async move {
+            let Some(run) = stack.pop() else { return Ok(None) };
+            let mut entries = Vec::new();
+            match reader.page(&run).await? {
+                Page::Index(runs) => stack.extend(runs.into_iter().rev()),
+                Page::Entries(found) => entries = found,
             }
-            Ok(None)
-        });
-        pages.map_ok(|entries| stream::iter(entries).map(Ok)).try_flatten().boxed()
+            Ok(Some(((run.link.page, entries), (reader, stack))))
+        })
+        .boxed()
     }
 
     /// The link of `path` under `link`. Names are separated by `/`; no names give `link` itself.
@@ -123,16 +132,11 @@ impl Reader {
 
     /// The address of every chunk under `link`, manifests too. Only the manifests are fetched.
     pub async fn chunks(&self, link: &Link) -> Result<BTreeSet<Address>, Error> {
-        self.some_chunks(link, usize::MAX).await
+        self.explore(link, usize::MAX, &Err).await
     }
 
-    /// The same, but stops at `most`.
-    pub async fn some_chunks(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
-        self.explore(link, most, &Err).await
-    }
-
-    /// The same, where `failed` says whether to go on without what lies under a manifest that
-    /// cannot be read.
+    /// The same, but stops at `most`, and `failed` says whether to go on without what lies under a
+    /// manifest that cannot be read.
     pub async fn explore(
         &self,
         link: &Link,
@@ -154,24 +158,6 @@ impl Reader {
         })
         .await?;
         Ok(seen.into_iter().map(|(address, _)| address).collect())
-    }
-
-    /// The chunks of one file or of one folder's listing, and the folder's entries.
-    pub(crate) async fn outline(
-        &self,
-        link: &Link,
-    ) -> Result<(BTreeSet<Address>, Vec<Entry>), Error> {
-        let Link::Folder(folder) = link else { return Ok((self.chunks(link).await?, Vec::new())) };
-        let (mut pages, mut entries, mut runs) =
-            (BTreeSet::new(), Vec::new(), vec![Run::whole(*folder)]);
-        while let Some(run) = runs.pop() {
-            pages.insert(run.link.page);
-            match self.page(&run).await? {
-                Page::Index(below) => runs.extend(below),
-                Page::Entries(found) => entries.extend(found),
-            }
-        }
-        Ok((pages, entries))
     }
 
     fn roots(&self, link: &Link) -> Result<Vec<Node>, Error> {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
+use futures_util::TryStreamExt;
 use sectionstore_protocol::Address;
 
 use super::Copies;
 use crate::reader::walk;
-use crate::{Error, Link, Reader};
+use crate::{Entry, Error, Link, Reader};
 
 /// Every file and folder under a link, in the order of their paths.
 #[derive(Debug)]
@@ -40,7 +41,7 @@ impl Inventory {
     pub async fn take(reader: &Reader, link: &Link) -> Result<Self, Error> {
         let items = Mutex::new(Vec::new());
         let visit = async |(path, link): (String, Link)| {
-            let (chunks, entries) = match reader.outline(&link).await {
+            let (chunks, entries) = match outline(reader, &link).await {
                 Ok((chunks, entries)) => (Ok(chunks), entries),
                 Err(cause @ (Error::Closed | Error::Foreign)) => return Err(cause),
                 Err(cause) => (Err(cause), Vec::new()),
@@ -73,4 +74,11 @@ impl Inventory {
         };
         self.0.iter().map(|item| (item, judge(item))).collect()
     }
+}
+
+/// The chunks of one file or of one folder's listing, and the folder's entries.
+async fn outline(reader: &Reader, link: &Link) -> Result<(BTreeSet<Address>, Vec<Entry>), Error> {
+    let Link::Folder(folder) = link else { return Ok((reader.chunks(link).await?, Vec::new())) };
+    let (pages, entries): (_, Vec<_>) = reader.pages(folder).try_collect().await?;
+    Ok((pages, entries.concat()))
 }

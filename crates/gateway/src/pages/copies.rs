@@ -36,7 +36,7 @@ pub(super) async fn get(
     let _turn = site.asking.try_acquire().map_err(|_| Problem::Busy)?;
     let find = async {
         let link = site.shared.deny.resolve(&place, &reader).await?;
-        Ok::<_, Problem>((link.bytes(), reader.some_chunks(&link, CHUNKS_SHOWN + 1).await?))
+        Ok::<_, Problem>((link.bytes(), reader.explore(&link, CHUNKS_SHOWN + 1, &Err).await?))
     };
     let (bytes, chunks) = timeout(FOUND_WITHIN, find).await.map_err(|_| Problem::Late)??;
     let health = site.shared.monitor.watch();
