@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
-use sectionstore_net::{BindError, Incoming, Transport, listen_near};
+use sectionstore_net::{BindError, Incoming, Transport};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Standing};
-use sectionstore_protocol::{Address, Reach, Time, custody};
+use sectionstore_protocol::{Address, Time};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -16,9 +16,10 @@ use tracing::{error, info, warn};
 
 use crate::Config;
 use crate::disk::Disk;
+use crate::memory;
+use crate::sockets::{bind, reach};
 use crate::status::{self, Status};
 use crate::tap::{Honest, Tap};
-use crate::{memory, relays};
 
 /// How often the counters and the interfaces are looked at.
 const REFRESH: Duration = Duration::from_secs(2);
@@ -27,8 +28,6 @@ const REFRESH: Duration = Duration::from_secs(2);
 const TICKS_PER_SWEEP: u64 = 5;
 /// A new node that has heard nothing for this long tells its owner.
 const FIRST_ANSWER: Duration = Duration::from_secs(10);
-/// More would not fit a contact.
-const MAX_SOCKETS: usize = 6;
 
 /// Why a node cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -112,19 +111,9 @@ impl<T: Tap> Driver<T> {
             sockets: reach.sockets.clone(),
             relay: reach.relay,
             relays: transport.relays(),
-            seconds_up: 0,
             capacity: config.limits.capacity,
-            health: Default::default(),
-            leaving: false,
-            owed: None,
-            standing: Standing::Starting,
-            prefix: String::new(),
-            zone: None,
-            generation: 0,
-            refusal: None,
-            rivals: None,
-            custody: custody::Stats::default(),
             net: transport.stats(),
+            ..Status::default()
         };
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the system has entropy");
@@ -300,46 +289,4 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, StoreError> {
     spawn_blocking(work).await.expect("the store does not panic")
-}
-
-/// Binds the port that was asked for; or else the `remembered` one, or any.
-async fn bind(
-    config: &Config,
-    store: &Store,
-    remembered: Option<u16>,
-) -> Result<Transport, BindError> {
-    let listen = config.listen.unwrap_or_else(|| listen_near(&store.identity.invite.ticket.peers));
-    let known = [store.identity.invite.ticket.relays.clone(), relays::load(&config.dir)];
-    let at = |port| {
-        let mut listen = listen;
-        listen.set_port(port);
-        Transport::bind(sectionstore_net::Config {
-            relays: known.iter().flatten().cloned().collect(),
-            map_port: config.map_port,
-            upload: config.limits.upload,
-            download: config.limits.download,
-            ..sectionstore_net::Config::node(
-                store.network.clone(),
-                store.identity.key.clone(),
-                listen,
-            )
-        })
-    };
-    if let Some(port) = remembered.filter(|_| listen.port() == 0) {
-        match at(port).await {
-            Ok(transport) => return Ok(transport),
-            Err(error) => warn!("moving to a new port: {error}"),
-        }
-    }
-    at(listen.port()).await
-}
-
-/// Where others should dial the node.
-fn reach(transport: &Transport, advertise: &[SocketAddr]) -> Reach {
-    let mut sockets = if advertise.is_empty() { transport.sockets() } else { advertise.to_vec() };
-    sockets.truncate(MAX_SOCKETS);
-    for socket in sockets.iter_mut().filter(|socket| socket.port() == 0) {
-        socket.set_port(transport.port());
-    }
-    Reach { sockets, relay: transport.relay() }
 }

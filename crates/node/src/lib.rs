@@ -9,6 +9,7 @@ mod disk;
 mod driver;
 mod memory;
 mod relays;
+mod sockets;
 mod status;
 mod tap;
 

@@ -20,7 +20,7 @@ use crate::relays;
 const FILE: &str = "status.json";
 
 /// A node's state. The file stays when the node stops, so check `pid`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// The process that wrote this.
     pub pid: u32,

@@ -28,9 +28,10 @@ pub struct Boot {
 }
 
 /// A node's place in its section.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// It is catching up, and neither votes nor takes writes.
+    #[default]
     Starting,
     /// It is no member, and asks to be.
     Joining,
