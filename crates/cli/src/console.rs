@@ -45,6 +45,11 @@ impl Console {
             written => written.context("cannot write the result"),
         }
     }
+
+    /// Prints a result that is one word, which scripts find under `name`.
+    pub fn word(self, name: &str, word: impl Display) -> Result<()> {
+        self.report(&serde_json::json!({ name: word.to_string() }), word)
+    }
 }
 
 /// Prints progress or advice.
@@ -113,8 +118,8 @@ pub fn progress(template: &str) -> ProgressBar {
 }
 
 /// "1 node", "2 nodes".
-pub fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+pub fn count(number: impl Display, noun: &str) -> String {
+    format!("{number} {noun}{}", if number.to_string() == "1" { "" } else { "s" })
 }
 
 /// `path` as it must be typed in a shell.

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sectionstore_client::{Client, Link};
 use sectionstore_gateway::{Config, DenyList, Uploads};
-use serde_json::json;
 
+use crate::access::Access;
 use crate::console::{Console, note};
-use crate::words::{self, Access};
+use crate::words;
 
 pub const USUAL_PORT: u16 = 8080;
 /// Well within the minute after which a crowd of silent connections is replaced by the next.
@@ -64,7 +64,7 @@ impl Args {
                 // A foreign grant is refused before any script is told that the gateway is up.
                 client.publisher(uploads.grant.clone())?;
             }
-            console.report(&json!({ "url": url }), &url)?;
+            console.word("url", &url)?;
             note(format_args!("Serving files at {url}/a/LINK. Ctrl-C stops it."));
             if config.uploads.is_none() {
                 note("It takes no uploads. For those, give it --grant and --token.");

@@ -3,6 +3,7 @@
 //! Results go to standard output, and progress and advice to standard error. A failure exits
 //! non-zero with one line that says what happened and what to do.
 
+mod access;
 mod audit;
 mod console;
 mod dev;
@@ -12,7 +13,6 @@ mod limits;
 mod metrics;
 mod node;
 mod params;
-mod refound;
 mod relay;
 mod secret;
 mod settings;

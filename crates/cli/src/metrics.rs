@@ -48,10 +48,13 @@ impl Page {
 }
 
 impl Args {
-    /// Serves in the background what `describe` writes for each request. It may block.
-    pub async fn serve(
+    /// Serves in the background what `describe` makes of `look`, which is called for each request
+    /// and may block. The names start with `sectionstore_` and `role`.
+    pub async fn serve<T: 'static>(
         &self,
-        describe: impl Fn(&mut Page) -> io::Result<()> + Send + Sync + 'static,
+        role: &'static str,
+        look: impl Fn() -> io::Result<T> + Send + Sync + 'static,
+        describe: fn(&T, &mut Page),
     ) -> Result<()> {
         let Some(socket) = self.metrics else { return Ok(()) };
         let listener = TcpListener::bind(socket).await.with_context(|| {
@@ -59,8 +62,9 @@ impl Args {
         })?;
         info!("metrics are at http://{}/metrics", listener.local_addr()?);
         let render = Arc::new(move || {
-            let (mut page, mut text) = (Page(Registry::with_prefix("sectionstore")), String::new());
-            describe(&mut page)?;
+            let mut page = Page(Registry::with_prefix(format!("sectionstore_{role}")));
+            describe(&look()?, &mut page);
+            let mut text = String::new();
             encode(&mut text, &page.0).map_err(io::Error::other).map(|()| text)
         });
         let answer = async move || {

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use sectionstore_protocol::relays::Relay as Named;
 use sectionstore_protocol::{Network, SecretKey, Ticket, codec};
-use sectionstore_relay::{Config, Limits, Relay};
-use serde_json::json;
+use sectionstore_relay::{Config, Limits, Relay, Stats};
 
 use crate::console::{Console, note, program};
 use crate::metrics::{self, Page};
@@ -67,14 +66,9 @@ impl Args {
         let bound = Relay::bind(config).await;
         let relay = Arc::new(bound.with_context(|| format!("cannot listen on {listen}"))?);
         let counted = relay.clone();
-        self.metrics
-            .serve(move |page| {
-                describe(&counted, page);
-                Ok(())
-            })
-            .await?;
+        self.metrics.serve("relay", move || Ok(counted.stats()), describe).await?;
 
-        console.report(&json!({ "relay": named.to_string() }), named)?;
+        console.word("relay", named)?;
         note(format_args!("Relaying at {address}. Ctrl-C stops it."));
         if !ticket.relays.is_some_and(|relays| relays.list.contains(&named)) {
             note(format_args!(
@@ -93,16 +87,15 @@ fn key(dir: &Path) -> Result<SecretKey> {
     let path = dir.join(KEY_FILE);
     if !path.exists() {
         secret::create_dir(dir)?;
-        secret::create(&path, &codec::to_word(KEY_WORD, &SecretKey::from(secret::entropy()?)))?;
+        secret::create(&path, &codec::to_word(KEY_WORD, &secret::fresh_key()?))?;
     }
     secret::ensure_private(&path)?;
     let word = std::fs::read_to_string(&path);
     Ok(codec::from_word(KEY_WORD, &word.with_context(|| format!("cannot read {path:?}"))?)?)
 }
 
-fn describe(relay: &Relay, page: &mut Page) {
-    let stats = relay.stats();
-    page.gauge("relay_guests", "Nodes and clients that are connected", stats.guests);
-    page.counter("relay_refused", "Connections that were turned away", stats.refused);
-    page.counter("relay_forwarded_bytes", "Bytes passed on", stats.bytes);
+fn describe(stats: &Stats, page: &mut Page) {
+    page.gauge("guests", "Nodes and clients that are connected", stats.guests);
+    page.counter("refused", "Connections that were turned away", stats.refused);
+    page.counter("forwarded_bytes", "Bytes passed on", stats.bytes);
 }

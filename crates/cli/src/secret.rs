@@ -6,15 +6,20 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use sectionstore_protocol::SecretKey;
 use tempfile::NamedTempFile;
 
-use crate::console::quoted;
+use crate::console::{note, quoted};
 
 /// Bytes from the system's secure source.
 pub fn entropy() -> Result<[u8; 32]> {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).map_err(|error| anyhow!("the system has no entropy: {error}"))?;
     Ok(bytes)
+}
+
+pub fn fresh_key() -> Result<SecretKey> {
+    entropy().map(SecretKey::from)
 }
 
 /// Whether `dir` is missing or has nothing in it.
@@ -48,6 +53,11 @@ pub fn ensure_private(path: &Path) -> Result<()> {
     let shared = fs::metadata(path)?.permissions().mode() & 0o077 != 0;
     ensure!(!shared, "other users can open the secret in {0}: run `chmod 600 {0}`", quoted(path));
     Ok(())
+}
+
+/// The same for a file that is the user's own, and so is used anyway.
+pub fn warn_unless_private(path: &Path) {
+    ensure_private(path).unwrap_or_else(|exposed| note(format_args!("warning: {exposed}")));
 }
 
 /// Temporary files are private from the start.

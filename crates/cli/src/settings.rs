@@ -11,7 +11,6 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, Command};
 use toml::{Table, Value};
 
-use crate::console::note;
 use crate::secret;
 
 /// The commands that run for long.
@@ -51,10 +50,8 @@ fn read(path: &Path) -> Result<Table> {
         anyhow!("line {line} of {} is no TOML: {}", path.display(), error.message())
     })?;
     let mut keys = file.values().filter_map(Value::as_table).flat_map(Table::keys);
-    if keys.any(|key| SECRETS.contains(&key.as_str()))
-        && let Err(exposed) = secret::ensure_private(path)
-    {
-        note(format_args!("warning: {exposed}"));
+    if keys.any(|key| SECRETS.contains(&key.as_str())) {
+        secret::warn_unless_private(path);
     }
     Ok(file)
 }

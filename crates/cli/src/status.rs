@@ -8,8 +8,8 @@ use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
 
+use crate::access::{Access, Permission, raise_alarm};
 use crate::console::{Console, count, note};
-use crate::words::{Access, Permission};
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -38,21 +38,21 @@ struct Shown {
 
 impl Status {
     pub async fn run(self, console: Console) -> Result<()> {
-        self.access.run(async |client| self.show(client, console).await).await
+        let show = async |client: &Client| {
+            let shown = if self.fresh_ticket {
+                self.show_ticket(client, console).await
+            } else {
+                self.show_map(client, console).await
+            };
+            // A fork may also be why the map could not be fetched.
+            raise_alarm(client).await.and(shown)
+        };
+        self.access.run(show).await
     }
 
-    async fn show(&self, client: &Client, console: Console) -> Result<()> {
-        let shown = async {
-            if self.fresh_ticket {
-                let Ticket { peers, relays, .. } = client.ticket().await?;
-                let ticket = Ticket { peers, relays, ..self.access.ticket()? }.to_string();
-                return console.report(&json!({ "ticket": ticket }), &ticket);
-            }
-            self.show_map(client, console).await
-        };
-        let shown = shown.await;
-        // A fork may also be why the map could not be fetched.
-        raise_alarm(client).await.and(shown)
+    async fn show_ticket(&self, client: &Client, console: Console) -> Result<()> {
+        let Ticket { peers, relays, .. } = client.ticket().await?;
+        console.word("ticket", Ticket { peers, relays, ..self.access.ticket()? })
     }
 
     /// Prints the sections that answer, and fails if there are others.
@@ -72,7 +72,7 @@ impl Status {
     }
 
     fn table(&self, client: &Client, sections: &[Shown]) -> String {
-        let nodes = sections.iter().map(|s| s.adults.len() + s.newcomers.len()).sum();
+        let nodes: usize = sections.iter().map(|s| s.adults.len() + s.newcomers.len()).sum();
         let mut text = format!(
             "Network {:.8}: {} in {}\n\n{:<14}generation  hash      elders  adults  newcomers\n",
             client.network().id(),
@@ -118,18 +118,6 @@ impl From<&Section> for Shown {
     }
 }
 
-/// Fails if the client has ever seen two certified histories.
-pub async fn raise_alarm(client: &Client) -> Result<()> {
-    let Some(rivals) = client.rivals().await?.into_iter().next() else { return Ok(()) };
-    let prefix = rivals.prefix;
-    bail!(
-        "FORK in section /{prefix}: its elders signed both {} and {}; stop writing, and tell the \
-         steward",
-        rivals.accepted,
-        rivals.rival.header.hash()
-    )
-}
-
 #[derive(clap::Args)]
 pub struct Checkpoint {
     #[command(flatten)]
@@ -143,10 +131,9 @@ impl Checkpoint {
         let grant = self.permission.grant()?;
         let save = async |client: &Client| {
             let ticket = client.checkpoint(&grant).await?;
-            raise_alarm(client).await.map(|()| ticket.to_string())
+            raise_alarm(client).await.map(|()| ticket)
         };
-        let ticket = self.access.run(save).await?;
-        console.report(&json!({ "ticket": ticket }), &ticket)?;
+        console.word("ticket", self.access.run(save).await?)?;
         note(
             "Give readers this ticket in place of the old one. It spares them the history so far.",
         );

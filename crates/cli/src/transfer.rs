@@ -12,9 +12,9 @@ use sectionstore_client::{Client, Link, Progress, Publisher};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
+use crate::access::{Access, Permission};
 use crate::console::{self, Console, note, program};
 use crate::last_put::LastPut;
-use crate::words::{Access, Permission};
 
 const STANDARD_STREAM: &str = "-";
 /// A night's transfer writes a few thousand lines.

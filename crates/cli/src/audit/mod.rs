@@ -13,9 +13,8 @@ use sectionstore_protocol::Address;
 use serde_json::{Value, json};
 
 use self::fixity::Report;
+use crate::access::{Access, raise_alarm};
 use crate::console::{self, Console, count};
-use crate::status::raise_alarm;
-use crate::words::Access;
 
 /// Enough to see a pattern. The JSON has them all.
 const SHORTFALLS_SHOWN: usize = 10;

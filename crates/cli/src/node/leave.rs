@@ -24,7 +24,7 @@ pub async fn leave(dir: &Path) -> Result<()> {
         format!("no node runs in {}: check --dir, or start it with `{start}`", dir.display())
     })?;
     signals::send(status.pid, Signal::USR1)?;
-    note(format_args!("Leaving: the node has {}", count(status.custody.chunks as usize, "chunk")));
+    note(format_args!("Leaving: the node has {}", count(status.custody.chunks, "chunk")));
 
     let (mut shown, mut since) = (String::new(), Instant::now());
     while runs(&status) {
@@ -49,7 +49,7 @@ pub async fn leave(dir: &Path) -> Result<()> {
 pub fn step(status: &Status) -> String {
     match status.owed {
         Some(0) => "asking the neighbours what they have".into(),
-        Some(owed) => format!("handing over, {} to go", count(owed as usize, "chunk")),
+        Some(owed) => format!("handing over, {} to go", count(owed, "chunk")),
         None => "the chunks are handed over, and the elders are asked to let the node go".into(),
     }
 }

@@ -80,9 +80,7 @@ impl Args {
             refound_after: self.limits.refound_after.map(Duration::from_secs),
         };
         let dir = config.dir.clone();
-        self.metrics
-            .serve(move |page| Status::read(&dir).map(|s| metrics::describe(&s, page)))
-            .await?;
+        self.metrics.serve("node", move || Status::read(&dir), metrics::describe).await?;
         let (mut leaves, mut stops) = (signal(SignalKind::user_defined1())?, Interrupts::catch()?);
         let leave = async { leaves.recv().await.unwrap_or_default() };
         Ok(sectionstore_node::run(config, leave, stops.next()).await?)

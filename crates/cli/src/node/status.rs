@@ -138,7 +138,7 @@ fn of_disk(status: &Status, free: u64) -> Option<Problem> {
     {
         Some(problem("The node's share does not fit.", "Start it with a higher --capacity."))
     } else if status.custody.damaged > 0 {
-        let what = format!("{} went bad on disk.", count(status.custody.damaged as usize, "chunk"));
+        let what = format!("{} went bad on disk.", count(status.custody.damaged, "chunk"));
         Some(problem(what, "They are fetched again. If the number grows, replace the disk."))
     } else {
         None
@@ -158,7 +158,7 @@ impl Report {
             writeln!(text, "Role:       {}", self.role())?;
             writeln!(text, "Reachable:  {}", self.reach())?;
         }
-        let (chunks, stored) = (count(custody.chunks as usize, "chunk"), size(custody.bytes));
+        let (chunks, stored) = (count(custody.chunks, "chunk"), size(custody.bytes));
         let most = self.status.capacity.map(|most| format!(" of the {} allowed", size(most)));
         writeln!(text, "Stores:     {chunks}, {stored}{}", most.unwrap_or_default())?;
         let (served, up) = (size(net.messages_sent.reader), self.status.seconds_up);
@@ -176,10 +176,7 @@ impl Report {
             Standing::Starting => "starting, and catching up with its section".into(),
             Standing::Joining => "asking to be admitted".into(),
             Standing::Newcomer => {
-                format!(
-                    "a newcomer, with {} still to fetch",
-                    count(custody.wanted as usize, "chunk")
-                )
+                format!("a newcomer, with {} still to fetch", count(custody.wanted, "chunk"))
             }
             Standing::Adult => "an adult: it stores chunks and serves them".into(),
             Standing::Elder => "an elder: it stores chunks, serves them and votes".into(),

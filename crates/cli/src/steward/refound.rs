@@ -17,10 +17,10 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::time::sleep;
 
+use super::folder::{Folder, Steward};
+use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
 use crate::secret;
-use crate::steward::{Folder, Steward};
-use crate::words::Access;
 
 /// The kinds of word in the file, before and after it is signed.
 const GATHERED: &str = "consents";
@@ -185,7 +185,7 @@ async fn gather(client: &Client, prefix: Prefix) -> Result<Motion> {
     match waits.get(lacking) {
         Some(seconds) => bail!(
             "{tally}: they are calling the elders, so if no quorum answers, run this again in {}",
-            count(seconds.div_ceil(60) as usize, "minute")
+            count(seconds.div_ceil(60), "minute")
         ),
         None if content > 0 => {
             bail!(

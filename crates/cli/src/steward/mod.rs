@@ -1,110 +1,22 @@
 //! The steward's commands. They need no network, so the key can stay on an offline machine. Only
 //! [`refound`] has parts that do, and those need no key.
-//!
-//! The steward's folder holds its `key`, and the `ticket` that goes into new invites.
+
+mod folder;
+mod refound;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_node::Store;
-use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::relays::Relays;
-use sectionstore_protocol::{
-    Genesis, Grant, Invite, Network, Params, Peer, Reach, SecretKey, Ticket, Zone, codec,
-};
+use sectionstore_protocol::{Ticket, Zone};
 use serde_json::json;
 
+use self::folder::{Folder, KEY_FILE, TICKET_FILE};
+pub use self::folder::{Founder, Steward};
 use crate::console::{Console, note, program, quoted};
-use crate::{params, refound, secret, words};
-
-const KEY_FILE: &str = "key";
-const TICKET_FILE: &str = "ticket";
-/// The kind of word in the key file.
-const KEY_WORD: &str = "stewardkey";
-
-/// A network's steward.
-pub struct Steward {
-    pub key: SecretKey,
-    pub network: Network,
-    /// What new invites carry.
-    pub ticket: Ticket,
-}
-
-/// The first node of a new network.
-pub struct Founder<'a> {
-    pub dir: &'a Path,
-    /// Where others can dial it.
-    pub socket: SocketAddr,
-    pub zone: Option<Zone>,
-}
-
-impl Steward {
-    /// Founds a network, and gives the founder's invite too. The genesis names the founder's
-    /// node key, so the founder's folder is made here and nowhere else.
-    pub fn found(dir: &Path, params: Params, founder: Founder) -> Result<(Self, Invite)> {
-        for dir in [dir, founder.dir] {
-            let name = dir.display();
-            ensure!(secret::is_vacant(dir), "{name} exists already: name a new folder");
-        }
-        ensure!(dir != founder.dir, "the steward and the founder each need their own folder");
-        let (key, node_key, invite_key) = (fresh_key()?, fresh_key()?, fresh_key()?);
-        let genesis = Genesis {
-            steward: key.public(),
-            params,
-            founder: node_key.public(),
-            founder_invite: invite_key.public(),
-            founder_zone: founder.zone.unwrap_or(Zone::of_ip(Some(founder.socket.ip()))),
-        };
-        let reach = Arc::new(Reach { sockets: vec![founder.socket], relay: None });
-        let peers = vec![Peer { key: node_key.public(), reach }];
-        let network = Network::new(genesis.clone())?;
-        let ticket = Ticket { genesis, peers, checkpoint: Vec::new(), relays: None };
-        let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
-
-        secret::create_dir(dir)?;
-        let identity = Identity { key: node_key, invite: invite.clone() };
-        Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
-        secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
-        secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
-        Ok((Self { key, network, ticket }, invite))
-    }
-
-    /// Reads the steward's folder.
-    pub fn open(dir: &Path) -> Result<Self> {
-        let read = |file| {
-            std::fs::read_to_string(dir.join(file)).with_context(|| {
-                let dir = dir.display();
-                format!("{dir} is no steward's folder: name one with --dir, or run `steward init`")
-            })
-        };
-        let key: SecretKey = codec::from_word(KEY_WORD, &read(KEY_FILE)?)?;
-        secret::ensure_private(&dir.join(KEY_FILE))?;
-        let ticket: Ticket = read(TICKET_FILE)?.parse()?;
-        ensure!(
-            ticket.genesis.steward == key.public(),
-            "the ticket in {} is another network's: put this network's back",
-            dir.display()
-        );
-        Ok(Self { key, network: Network::new(ticket.genesis.clone())?, ticket })
-    }
-
-    /// One more seat in the network.
-    pub fn invite(&self, zone: Option<Zone>) -> Result<Invite> {
-        Ok(Invite::issue(&self.network, &self.key, self.ticket.clone(), fresh_key()?, zone))
-    }
-
-    /// One more publisher.
-    pub fn grant(&self) -> Result<Grant> {
-        Ok(Grant::issue(&self.network, &self.key, fresh_key()?))
-    }
-}
-
-fn fresh_key() -> Result<SecretKey> {
-    secret::entropy().map(SecretKey::from)
-}
+use crate::{params, words};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -118,13 +30,6 @@ pub enum Command {
     Relays(NameRelays),
     /// As a last resort, give new elders to a section whose quorum is gone for good
     Refound(refound::Args),
-}
-
-#[derive(clap::Args)]
-pub struct Folder {
-    /// The steward's folder
-    #[arg(long, default_value = "steward")]
-    pub dir: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -171,24 +76,6 @@ pub struct NameRelays {
     none: bool,
 }
 
-impl NameRelays {
-    fn run(self, console: Console) -> Result<()> {
-        let Steward { key, network, mut ticket } = Steward::open(&self.folder.dir)?;
-        let list = self.relays.iter().map(|given| words::parse("relay", given));
-        let last = ticket.relays.as_ref();
-        ticket.relays = Some(Relays::issue(&network, &key, last, list.collect::<Result<_>>()?)?);
-        let ticket = ticket.to_string();
-        secret::replace(&self.folder.dir.join(TICKET_FILE), &ticket)?;
-        console.report(&json!({ "ticket": ticket }), &ticket)?;
-        note(format_args!(
-            "New invites name these relays. Running nodes hear of them once this ticket is used:\n  \
-             {} status --ticket TICKET",
-            program()
-        ));
-        Ok(())
-    }
-}
-
 impl Command {
     pub async fn run(self, console: Console) -> Result<()> {
         match self {
@@ -197,8 +84,7 @@ impl Command {
             Self::Invite(invites) => invites.run(console),
             Self::Relays(relays) => relays.run(console),
             Self::Grant(Folder { dir }) => {
-                let grant = Steward::open(&dir)?.grant()?.to_string();
-                console.report(&json!({ "grant": grant }), &grant)?;
+                console.word("grant", Steward::open(&dir)?.grant()?)?;
                 note(format_args!(
                     "A grant is secret, and cannot be taken back. Its publisher runs:\n  \
                      {} put PATH --ticket TICKET --grant GRANT",
@@ -261,8 +147,8 @@ impl Invites {
             let own = steward.ticket.relays;
             let later = ticket.relays.filter(|r| r.replaces(own.as_ref(), &steward.network));
             ticket.relays = later.or(own);
-            secret::replace(&self.folder.dir.join(TICKET_FILE), &ticket.to_string())?;
             steward.ticket = ticket;
+            steward.save_ticket(&self.folder.dir)?;
         }
         let invites: Vec<_> = (0..self.count.get())
             .map(|_| Ok(steward.invite(self.zone)?.to_string()))
@@ -271,6 +157,23 @@ impl Invites {
         note(format_args!(
             "An invite is secret, and good for one node. Its volunteer runs:\n  \
              {} node --dir node --invite INVITE",
+            program()
+        ));
+        Ok(())
+    }
+}
+
+impl NameRelays {
+    fn run(self, console: Console) -> Result<()> {
+        let mut steward = Steward::open(&self.folder.dir)?;
+        let list = self.relays.iter().map(|given| words::parse("relay", given));
+        let (last, list) = (steward.ticket.relays.as_ref(), list.collect::<Result<_>>()?);
+        steward.ticket.relays = Some(Relays::issue(&steward.network, &steward.key, last, list)?);
+        steward.save_ticket(&self.folder.dir)?;
+        console.word("ticket", &steward.ticket)?;
+        note(format_args!(
+            "New invites name these relays. Running nodes hear of them once this ticket is used:\n  \
+             {} status --ticket TICKET",
             program()
         ));
         Ok(())

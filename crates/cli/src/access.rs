@@ -1,0 +1,88 @@
+//! What the commands that talk to a network have in common.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use sectionstore_client::{Client, Grant, Ticket};
+
+use crate::signals::Interrupts;
+use crate::{secret, words};
+
+/// How a command reaches a network.
+#[derive(clap::Args)]
+pub struct Access {
+    /// The network's ticket, or a file that holds it
+    #[arg(long, env = "SECTIONSTORE_TICKET", hide_env_values = true)]
+    ticket: String,
+    /// Where to remember the verified map [default: your cache folder]
+    #[arg(long, value_name = "DIR", env = "SECTIONSTORE_MAP_DIR", hide_env_values = true)]
+    map_dir: Option<PathBuf>,
+    #[arg(skip)]
+    forgets: bool,
+}
+
+impl Access {
+    /// Starts from the ticket alone, and saves no map.
+    pub fn forgetful(ticket: String) -> Self {
+        Self { ticket, map_dir: None, forgets: true }
+    }
+
+    pub fn ticket(&self) -> Result<Ticket> {
+        words::parse("ticket", &self.ticket)
+    }
+
+    /// Runs `work` with a client, and saves the client's map however the work ends.
+    /// Gives none if the user interrupts it.
+    pub async fn run_until_interrupted<T>(
+        &self,
+        work: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let mut interrupts = Interrupts::catch()?;
+        let map_dir = if self.forgets { None } else { self.map_dir() };
+        let client = Client::connect(&self.ticket()?, map_dir.as_deref()).await?;
+        let result = tokio::select! {
+            result = work(&client) => result.map(Some),
+            () = interrupts.next() => Ok(None),
+        };
+        client.close().await;
+        result
+    }
+
+    /// The same for work that is meant to finish.
+    pub async fn run<T>(&self, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+        let finished = self.run_until_interrupted(work).await?;
+        finished.context("interrupted: run the same command again to finish")
+    }
+
+    /// A user without a home that can be written to does without a saved map.
+    pub fn map_dir(&self) -> Option<PathBuf> {
+        let default = || dirs::cache_dir().map(|cache| cache.join("sectionstore"));
+        self.map_dir.clone().or_else(|| default().filter(|dir| secret::create_dir(dir).is_ok()))
+    }
+}
+
+/// A publisher's permission to write.
+#[derive(clap::Args)]
+pub struct Permission {
+    /// Your grant from the steward, or a file that holds it
+    #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true)]
+    grant: String,
+}
+
+impl Permission {
+    pub fn grant(&self) -> Result<Grant> {
+        words::parse("grant", &self.grant)
+    }
+}
+
+/// Fails if the client has ever seen two certified histories.
+pub async fn raise_alarm(client: &Client) -> Result<()> {
+    let Some(rivals) = client.rivals().await?.into_iter().next() else { return Ok(()) };
+    let prefix = rivals.prefix;
+    bail!(
+        "FORK in section /{prefix}: its elders signed both {} and {}; stop writing, and tell the \
+         steward",
+        rivals.accepted,
+        rivals.rival.header.hash()
+    )
+}
