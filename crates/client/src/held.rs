@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use sectionstore_protocol::history::Mark;
 use sectionstore_protocol::network::RECEIPTS;
-use sectionstore_protocol::wire::{Call, Response};
-use sectionstore_protocol::{Address, PublicKey, custody};
+use sectionstore_protocol::wire::{Call, Response, custody};
+use sectionstore_protocol::{Address, PublicKey};
 
 use crate::{Client, Error, Link};
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use sectionstore_protocol::custody::Stats;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::{Anchor, Map};
+use sectionstore_protocol::wire::custody::Stats;
 use sectionstore_protocol::{Prefix, PublicKey};
 
 /// The latest answer of each member that has been asked; None for silence.

@@ -8,10 +8,10 @@
 //! frames then go over the lane, in place of the stream.
 
 use bytes::Bytes;
+use sectionstore_protocol::codec;
 use sectionstore_protocol::wire::{
-    Call, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response,
+    Call, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response, custody,
 };
-use sectionstore_protocol::{codec, custody};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use sectionstore_protocol::Peer;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
-use sectionstore_protocol::wire::{Call, Note, Priority, Refusal, Reply, Request, Response};
-use sectionstore_protocol::{Peer, custody};
+use sectionstore_protocol::wire::{
+    Call, Note, Priority, Refusal, Reply, Request, Response, custody,
+};
 use tokio::time::timeout;
 use tracing::debug;
 

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use sectionstore_net::Stats;
-use sectionstore_protocol::custody;
 use sectionstore_protocol::node::{Health, Standing};
 use sectionstore_protocol::relays::Relays;
+use sectionstore_protocol::wire::custody;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;

@@ -26,6 +26,7 @@ pub mod map;
 pub mod network;
 pub mod node;
 pub mod relays;
+mod share;
 pub mod testing;
 pub mod wire;
 
@@ -35,3 +36,4 @@ pub use contact::{Contact, Peer, Reach};
 pub use crypto::{Hash, PublicKey, SecretKey, Signature};
 pub use io::Time;
 pub use network::{Genesis, Network, Params};
+pub use share::Share;

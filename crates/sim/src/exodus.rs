@@ -6,8 +6,8 @@
 
 use sectionstore_protocol::client::{Outcome, ReadError};
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, Request};
-use sectionstore_protocol::{Address, Prefix, custody};
+use sectionstore_protocol::wire::{Notice, Request, custody};
+use sectionstore_protocol::{Address, Prefix};
 
 use crate::{Detail, Envelope, FilterId, HostId, Kind, Setup, Tally, World, secs};
 

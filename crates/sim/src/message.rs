@@ -5,8 +5,10 @@ use std::iter::Sum;
 use std::ops::{AddAssign, Sub};
 
 use sectionstore_protocol::io::CallId;
-use sectionstore_protocol::wire::{Call, Note, Notice, Priority, Reply, Request, Response};
-use sectionstore_protocol::{PublicKey, codec, custody};
+use sectionstore_protocol::wire::{
+    Call, Note, Notice, Priority, Reply, Request, Response, custody,
+};
+use sectionstore_protocol::{PublicKey, codec};
 
 use crate::HostId;
 

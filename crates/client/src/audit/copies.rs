@@ -11,8 +11,8 @@ use std::hash::{BuildHasher, RandomState};
 use futures_util::stream::{self, StreamExt};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
-use sectionstore_protocol::wire::{Request, Response};
-use sectionstore_protocol::{Address, Params, Prefix, PublicKey, custody};
+use sectionstore_protocol::wire::{Request, Response, custody};
+use sectionstore_protocol::{Address, Params, Prefix, PublicKey};
 
 use super::{NODES_AT_ONCE, Nodes};
 

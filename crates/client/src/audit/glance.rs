@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::custody::{Request, Response, Stats};
 use sectionstore_protocol::history::{Entry, Section};
+use sectionstore_protocol::wire::custody::{Request, Response, Stats};
 use sectionstore_protocol::{Address, PublicKey, wire};
 use tokio::time::timeout;
 

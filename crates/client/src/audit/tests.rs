@@ -4,7 +4,8 @@ use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::history::{Batch, Change, Draft, Entry, Finding, Invalid};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::{Address, Params, Prefix, custody};
+use sectionstore_protocol::wire::custody;
+use sectionstore_protocol::{Address, Params, Prefix};
 
 use super::*;
 

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use sectionstore_protocol::custody::Stats;
 use sectionstore_protocol::history::{Authority, Change, Member, Section, State};
 use sectionstore_protocol::map::{Anchor, Map};
+use sectionstore_protocol::wire::custody::Stats;
 use sectionstore_protocol::{Hash, Prefix, PublicKey};
 
 use super::*;

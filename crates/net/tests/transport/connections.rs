@@ -5,8 +5,8 @@ use std::net::Ipv4Addr;
 use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::io::CallError;
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::wire::Request;
-use sectionstore_protocol::{Params, Peer, custody};
+use sectionstore_protocol::wire::{Request, custody};
+use sectionstore_protocol::{Params, Peer};
 use tokio::runtime::Runtime;
 
 use crate::party::*;

@@ -18,14 +18,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Known};
-use super::messages::{Request, Response, said};
 use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
+use super::said;
 use super::shelf::{Shelf, Work};
 use super::sweep::Sweeper;
 use super::watch::sample;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Refusal};
 use crate::{Address, Peer, Prefix, PublicKey, Time};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use super::messages::{Digest, PAGE, Response};
+use crate::wire::custody::{Digest, PAGE, Response};
 use crate::{Address, Hash, Prefix};
 
 /// Bounds what liars can make a node remember, to about 20 MB. It is 128 GiB of full chunks,

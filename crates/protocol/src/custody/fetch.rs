@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use super::Limits;
 use super::catalog::{Flags, Known};
-use super::messages::{Need, Request, Response, said};
 use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
+use super::said;
 use super::shelf::{Purpose, Shelf, Work};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Refusal};
 use crate::{Address, Params, Time};
 

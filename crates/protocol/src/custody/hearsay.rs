@@ -9,11 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::messages::Doubt;
 use super::neighbours::{DOUBT_LASTS, Neighbour, Neighbours};
-use super::share::companions;
 use crate::history::Role;
 use crate::io::Context;
+use crate::share::companions;
+use crate::wire::custody::Doubt;
 use crate::{Address, PublicKey, Time};
 
 /// Looks that have not borne their doubt out, in any such time. A chunk's other keepers fit in one.

@@ -11,11 +11,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::messages::{Need, Request, Response, said};
+use super::said;
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::history::{Member, Role};
 use crate::io::{CallId, CallResult, Context};
+use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Receipt, Refusal};
 use crate::{Address, Hash, PublicKey, Time};
 

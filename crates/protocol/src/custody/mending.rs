@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::messages::{Request, Response, said};
-use super::share::companions;
+use super::said;
 use crate::history::{Generation, State, Vacancy};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
+use crate::share::companions;
+use crate::wire::custody::{Request, Response};
 use crate::{Address, PublicKey, Time, wire};
 
 /// The wait before the first pass over those who have yet to say so. It doubles up to the second.

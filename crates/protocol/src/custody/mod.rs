@@ -68,12 +68,10 @@ mod fetch;
 mod hearsay;
 mod inquiry;
 mod mending;
-mod messages;
 mod neighbours;
 mod repair;
 mod scrub;
 mod serve;
-mod share;
 mod shelf;
 mod spread;
 mod strays;
@@ -86,18 +84,16 @@ use std::time::Duration;
 
 use inquiry::Inquiries;
 use mending::Mending;
-pub use messages::{Digest, Doubt, MAX_PROOF_BYTES, Need, PAGE, Request, Response};
 use repair::{Repair, Report};
-use serde::{Deserialize, Serialize};
 use serve::{Ask, Question, Server};
-pub use share::Share;
 use shelf::{Job, Purpose, Shelf, Work};
 use strays::Strays;
 
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
 use crate::history::{Generation, Section};
-use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
+use crate::io::{CallError, CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
+use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey, Time};
 
@@ -113,27 +109,6 @@ pub struct Limits {
     pub upload: Option<u64>,
     /// Bytes received each second.
     pub download: Option<u64>,
-}
-
-/// Counters for status pages and measurements. Totals count from the node's start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stats {
-    /// Chunks on disk.
-    pub chunks: u64,
-    /// Their bytes.
-    pub bytes: u64,
-    /// Chunks that the node wants and lacks.
-    pub wanted: u64,
-    /// Those of them that are short of five copies.
-    pub short: u64,
-    /// Chunks that repair has brought here.
-    pub fetched_chunks: u64,
-    /// Their bytes.
-    pub fetched_bytes: u64,
-    /// Copies deleted after their holders proved that they have them.
-    pub deleted: u64,
-    /// Copies found damaged or gone.
-    pub damaged: u64,
 }
 
 /// A node's chunks. Until the first [`Custody::handle_section`] it only serves their bytes.
@@ -458,4 +433,9 @@ impl Custody {
         self.heirs = self.repair.as_ref().map_or(self.heirs, |repair| repair.heirs());
         self.wake = earliest([repair, strays, mending, self.inquiries.poll_timeout()]);
     }
+}
+
+/// What the callee said, without its mark.
+fn said(result: CallResult) -> Result<wire::Response, CallError> {
+    result.map(|reply| reply.response)
 }

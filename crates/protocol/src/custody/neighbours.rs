@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Catalog, Flags, Known};
-use super::messages::Doubt;
-use super::share::{Share, companions};
 use crate::history::{Generation, Role};
 use crate::io::{CallId, Context};
 use crate::network::{HOLDERS, RECEIPTS};
+use crate::share::{Share, companions};
 use crate::wire::Request;
+use crate::wire::custody::Doubt;
 use crate::{Address, Peer, Prefix, PublicKey, Time};
 
 /// How long a spare's place is kept for an adult that has gone. Many are back within two minutes,

@@ -8,7 +8,6 @@ use super::Limits;
 use super::bequest::Bequest;
 use super::fetch::{Fetcher, Shortfall};
 use super::hearsay::Hearsay;
-use super::messages::Doubt;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
 use super::scrub::Scrubber;
 use super::shelf::Shelf;
@@ -21,6 +20,7 @@ use crate::history::Generation;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
 use crate::wire::Notice;
+use crate::wire::custody::Doubt;
 use crate::{Address, Hash, Prefix, PublicKey, Time};
 
 /// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::messages::{self, MAX_PROOF_BYTES, Need};
 use super::neighbours::Neighbours;
 use super::shelf::{Job, Purpose, Shelf, Work};
 use crate::chunk::Chunk;
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::io::{Context, Origin, RequestId};
+use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
 use crate::{Address, Hash, Time};
 
@@ -159,8 +159,8 @@ pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
     let response = match (&question.asks, result) {
         (Ask::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
         (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
-        (Ask::Proof(_), Ok(Done::Slice(slice))) => messages::Response::Proof(slice).into(),
-        (Ask::Copy(_), Ok(Done::Chunk(chunk))) => messages::Response::Chunk(chunk.into()).into(),
+        (Ask::Proof(_), Ok(Done::Slice(slice))) => custody::Response::Proof(slice).into(),
+        (Ask::Copy(_), Ok(Done::Chunk(chunk))) => custody::Response::Chunk(chunk.into()).into(),
         (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
@@ -175,7 +175,7 @@ pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
 fn absent(asks: &Ask, denies: bool) -> Response {
     match asks {
         Ask::Read(_) | Ask::Receipt { .. } => Response::Absent { denies },
-        Ask::Proof(_) | Ask::Copy(_) => messages::Response::Missing.into(),
+        Ask::Proof(_) | Ask::Copy(_) => custody::Response::Missing.into(),
     }
 }
 

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::messages::{PAGE, Request, Response, said};
 use super::neighbours::Neighbours;
+use super::said;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::HOLDERS;
 use crate::wire;
+use crate::wire::custody::{PAGE, Request, Response};
 use crate::{Address, Hash, Time};
 
 /// Gathers a burst of writes into one offer, and lets the writer reach the fifth holder first.

@@ -15,11 +15,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::messages::{PAGE, Request, Response};
 use super::survey::TIME_TO_LIST;
 use crate::history::{Generation, Member, State};
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire::custody::{PAGE, Request, Response};
 use crate::wire::{self, Refusal, Reply};
 use crate::{Address, Prefix, PublicKey, Time};
 

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Flags, Known, parts};
-use super::messages::{Digest, PAGE, Request, Response};
 use super::neighbours::Neighbours;
-use super::share::Share;
 use crate::crypto::Nonces;
 use crate::history::Generation;
 use crate::io::{CallId, CallResult, Context};
+use crate::share::Share;
+use crate::wire::custody::{Digest, PAGE, Request, Response};
 use crate::wire::{self, Refusal, Reply};
 use crate::{Address, Hash, Prefix, Time};
 

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::catalog::Known;
-use super::messages::{Request, Response};
 use super::neighbours::{Neighbour, Neighbours};
 use super::shelf::{Purpose, Shelf, Work};
 use super::watch::sample;
@@ -19,6 +18,7 @@ use crate::crypto::Nonces;
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
+use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Reply};
 use crate::{Address, Hash, Peer, Prefix, PublicKey};
 

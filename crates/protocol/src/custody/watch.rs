@@ -15,12 +15,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Flags};
-use super::messages::{Request, Response, said};
 use super::neighbours::{Neighbour, Neighbours};
-use super::share::Share;
+use super::said;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::RECEIPTS;
+use crate::share::Share;
+use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Refusal};
 use crate::{Address, Prefix, Time};
 

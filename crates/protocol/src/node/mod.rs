@@ -45,14 +45,14 @@ pub use vigil::REFOUND_AFTER;
 use vigil::Vigil;
 
 use crate::crypto::Nonces;
-use crate::custody::{self, Custody};
+use crate::custody::Custody;
 use crate::disk::{DiskOp, DiskResult};
 use crate::elder::Elder;
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
 use crate::lookup::Routes;
-use crate::wire::{Note, Reply, Response};
+use crate::wire::{Note, Reply, Response, custody};
 use crate::{Contact, PublicKey, Reach, Time};
 
 /// A node. After any `handle_*`, drain every `poll_*`.

@@ -6,6 +6,7 @@
 //! Every message says which generation its sender knows, and **whoever is behind pulls**, with
 //! [`Request::Map`]. So a correction never echoes a payload and never causes another one.
 
+pub mod custody;
 mod verified;
 
 use std::ops::Range;
@@ -23,7 +24,7 @@ use crate::history::{
 };
 use crate::map::Correction;
 use crate::relays::Relays;
-use crate::{Address, Contact, Hash, Params, Signature, Zone, consensus, custody};
+use crate::{Address, Contact, Hash, Params, Signature, Zone, consensus};
 
 /// Parties with different versions refuse each other.
 pub const VERSION: u32 = 3;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use sectionstore_protocol::wire::{Receipt, Refusal, Reply, Request, Response};
-use sectionstore_protocol::{PublicKey, custody};
+use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::wire::{Receipt, Refusal, Reply, Request, Response, custody};
 
 use super::{Liar, Lies};
 use crate::Message;

@@ -1,11 +1,11 @@
 //! Showing the checkers what happens.
 
+use sectionstore_protocol::Address;
 use sectionstore_protocol::consensus::{self, Logged};
 use sectionstore_protocol::disk::Record;
 use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::node::{Event, Standing};
-use sectionstore_protocol::wire::{Confirmation, Note, Notice, Request, Response};
-use sectionstore_protocol::{Address, custody};
+use sectionstore_protocol::wire::{Confirmation, Note, Notice, Request, Response, custody};
 
 use super::{World, require};
 use crate::check::{Witnesses, ensure};

@@ -2,8 +2,8 @@
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
-use sectionstore_protocol::wire::{Call, Notice, Request};
-use sectionstore_protocol::{Address, Prefix, custody};
+use sectionstore_protocol::wire::{Call, Notice, Request, custody};
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{FilterId, HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;

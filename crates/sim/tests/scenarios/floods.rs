@@ -1,6 +1,7 @@
 //! Strangers whose cheap requests could use up what others need.
 
-use sectionstore_protocol::custody::{self, Limits, Need};
+use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::wire::custody::{self, Need};
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{HostId, Message, Setup, World, millis, secs};

@@ -1,8 +1,7 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
-use sectionstore_protocol::custody;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Call, Notice, Request};
+use sectionstore_protocol::wire::{Call, Notice, Request, custody};
 use sectionstore_sim::liar::Refuser;
 use sectionstore_sim::{Direction, Fate, Kind, Message, Setup, World, secs};
 

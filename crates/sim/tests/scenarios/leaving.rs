@@ -2,8 +2,8 @@
 
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, Request};
-use sectionstore_protocol::{Address, Prefix, custody};
+use sectionstore_protocol::wire::{Notice, Request, custody};
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::Pretender;
 use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
 

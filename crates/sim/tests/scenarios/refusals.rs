@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use sectionstore_protocol::client::WriteError;
-use sectionstore_protocol::custody::{self, Limits};
+use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, Finding};
-use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, PublicKey, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
 use sectionstore_sim::{HostId, Kind, Message, Setup, World, millis, secs};

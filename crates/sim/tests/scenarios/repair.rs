@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use sectionstore_protocol::custody::{self, Limits};
-use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::wire::{Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, secs};
 

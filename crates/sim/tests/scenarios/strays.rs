@@ -2,8 +2,8 @@
 
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Change, Invalid, Ready, Seat};
-use sectionstore_protocol::wire::{Notice, Reply, Request, Response};
-use sectionstore_protocol::{Address, Prefix, custody};
+use sectionstore_protocol::wire::{Notice, Reply, Request, Response, custody};
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{FilterId, HostId, Kind, Setup, World, secs};
 

@@ -4,12 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Share, Stats};
+use super::Priority;
 use crate::chunk::{Chunk, Slice};
 use crate::history::Generation;
-use crate::io::{CallError, CallResult};
-use crate::wire::{self, Priority, Reply};
-use crate::{Address, Hash, Prefix};
+use crate::{Address, Hash, Prefix, Share};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
@@ -78,7 +76,7 @@ impl Request {
     }
 }
 
-impl From<Request> for wire::Request {
+impl From<Request> for super::Request {
     fn from(request: Request) -> Self {
         Self::Custody(request)
     }
@@ -116,7 +114,7 @@ pub enum Response {
     Complete(Generation),
 }
 
-impl From<Response> for wire::Response {
+impl From<Response> for super::Response {
     fn from(response: Response) -> Self {
         Self::Custody(response)
     }
@@ -131,7 +129,7 @@ pub struct Digest {
 
 impl Digest {
     /// The asker draws the salt, so nobody can prepare chunks whose digests collide.
-    pub(super) fn of(salt: &Hash, sorted: impl Iterator<Item = Address>) -> Option<Self> {
+    pub(crate) fn of(salt: &Hash, sorted: impl Iterator<Item = Address>) -> Option<Self> {
         let addresses: Vec<_> = sorted.map(|address| address.0).collect();
         (!addresses.is_empty()).then(|| Self {
             count: addresses.len() as u32,
@@ -139,7 +137,7 @@ impl Digest {
         })
     }
 
-    pub(super) fn count(digest: Option<Self>) -> u32 {
+    pub(crate) fn count(digest: Option<Self>) -> u32 {
         digest.map_or(0, |digest| digest.count)
     }
 }
@@ -153,7 +151,23 @@ pub struct Doubt {
     pub chunk: Option<Address>,
 }
 
-/// What the callee said, without its mark.
-pub fn said(result: CallResult) -> Result<wire::Response, CallError> {
-    result.map(|Reply { response, .. }| response)
+/// Counters for status pages and measurements. Totals count from the node's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Chunks on disk.
+    pub chunks: u64,
+    /// Their bytes.
+    pub bytes: u64,
+    /// Chunks that the node wants and lacks.
+    pub wanted: u64,
+    /// Those of them that are short of five copies.
+    pub short: u64,
+    /// Chunks that repair has brought here.
+    pub fetched_chunks: u64,
+    /// Their bytes.
+    pub fetched_bytes: u64,
+    /// Copies deleted after their holders proved that they have them.
+    pub deleted: u64,
+    /// Copies found damaged or gone.
+    pub damaged: u64,
 }

@@ -25,7 +25,7 @@ pub struct Share {
 
 impl Share {
     /// The share of `owner` among `others`, in the section `prefix`.
-    pub(super) fn new<'a>(
+    pub(crate) fn new<'a>(
         owner: Address,
         mut prefix: Prefix,
         others: impl IntoIterator<Item = &'a Address>,
@@ -49,12 +49,12 @@ impl Share {
     }
 
     /// A prefix that contains the share.
-    pub(super) fn prefix(&self) -> Prefix {
+    pub(crate) fn prefix(&self) -> Prefix {
         self.prefix
     }
 
     /// How many rivals are closer to `chunk`, if it is in the share.
-    pub(super) fn rank(&self, chunk: &Address) -> Option<usize> {
+    pub(crate) fn rank(&self, chunk: &Address) -> Option<usize> {
         if !self.prefix.covers(chunk) {
             return None;
         }
@@ -63,12 +63,12 @@ impl Share {
         (rank < self.copies.into()).then_some(rank)
     }
 
-    pub(super) fn covers(&self, chunk: &Address) -> bool {
+    pub(crate) fn covers(&self, chunk: &Address) -> bool {
         self.rank(chunk).is_some()
     }
 
     /// False only if `before`, of the same owner, covers all that this share does.
-    pub(super) fn may_exceed(&self, before: &Self) -> bool {
+    pub(crate) fn may_exceed(&self, before: &Self) -> bool {
         let thinned = |&(bit, count): &(u8, u8)| {
             bit >= self.prefix.depth() && !self.rivals.iter().any(|r| r.0 == bit && r.1 >= count)
         };
@@ -76,13 +76,13 @@ impl Share {
     }
 
     /// Whether a peer's share is cheap to evaluate. An honest one has about five bits of rivals.
-    pub(super) fn is_modest(&self) -> bool {
+    pub(crate) fn is_modest(&self) -> bool {
         self.rivals.len() <= Prefix::MAX_DEPTH.into()
     }
 }
 
 /// The first bit at which two addresses differ.
-pub fn parting(a: &Address, b: &Address) -> Option<u8> {
+fn parting(a: &Address, b: &Address) -> Option<u8> {
     let byte = (0..32).find(|at| a.0[*at] != b.0[*at])?;
     Some(byte as u8 * 8 + (a.0[byte] ^ b.0[byte]).leading_zeros() as u8)
 }
