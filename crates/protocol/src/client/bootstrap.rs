@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::op::Shared;
+use super::cx::Shared;
 use crate::history::Mark;
 use crate::io::{CallId, CallResult};
 use crate::lookup::LookupError;

@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::outcome::OpId;
+use super::proof::Confirmed;
 use super::round::{Line, Round};
-use super::{Confirmed, OpId};
 use crate::io::{CallId, CallResult};
 use crate::{Address, Hash, PublicKey, Time};
 

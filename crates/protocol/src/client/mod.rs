@@ -7,6 +7,7 @@
 
 mod bootstrap;
 mod confirm;
+mod cx;
 mod op;
 mod outcome;
 mod paces;
@@ -24,8 +25,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use bootstrap::Bootstrap;
-use op::{Input, Kind, Op, Shared};
-pub use outcome::{OpId, Outcome, ReadError, WriteError};
+use cx::{Input, Shared};
+use op::{Kind, Op};
+pub use outcome::{OpId, Outcome, ReadError, Stats, WriteError};
 pub use proof::{BadProof, Confirmed, Proof};
 use read::Read;
 use write::Write;
@@ -46,21 +48,6 @@ pub struct Saved {
     checkpoint: Vec<Address>,
     map: Map,
     book: Book,
-}
-
-/// What a client has done so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Stats {
-    /// Requests sent, of every kind.
-    pub messages: u64,
-    /// Replies that carried a proof.
-    pub corrections: u64,
-    /// Reads and stripes that were sent to another copy because the first was late.
-    pub hedges: u64,
-    /// Bytes of corrections, leads and checkpoints received.
-    pub proof_bytes: u64,
-    /// Bytes of chunks sent to holders.
-    pub written_bytes: u64,
 }
 
 /// A client. After any other call, drain every `poll_*`.

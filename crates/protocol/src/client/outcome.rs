@@ -1,8 +1,9 @@
-//! How a client's operations end.
+//! How a client's operations end, and what they have cost.
 
 use bytes::Bytes;
+use serde::Serialize;
 
-use super::Proof;
+use super::proof::Proof;
 use crate::chunk::BadChunk;
 use crate::history::Section;
 use crate::lookup::LookupError;
@@ -56,4 +57,19 @@ pub enum WriteError {
     Fork,
     #[error(transparent)]
     Lookup(LookupError),
+}
+
+/// What a client has done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Stats {
+    /// Requests sent, of every kind.
+    pub messages: u64,
+    /// Replies that carried a proof.
+    pub corrections: u64,
+    /// Reads and stripes that were sent to another copy because the first was late.
+    pub hedges: u64,
+    /// Bytes of corrections, leads and checkpoints received.
+    pub proof_bytes: u64,
+    /// Bytes of chunks sent to holders.
+    pub written_bytes: u64,
 }

@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::ReadError;
-use super::op::{Cx, Input};
+use super::cx::{Cx, Input};
+use super::outcome::ReadError;
 use super::speeds::UNPAID_DELAY;
 use super::stripes::Stripes;
 use crate::PublicKey;
@@ -30,8 +30,6 @@ use crate::wire::{Refusal, Reply, Response};
 
 /// About as long as an HTTP client waits.
 const MAX_TIME: Duration = Duration::from_secs(30);
-/// Lets a whole chunk through at 0.4 Mbit/s. Nobody waits for it, thanks to the hedge.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// With their pauses these take five seconds, which outlasts a handover or a node's restart. A read
 /// goes on beyond them only while some node has yet to answer.
 const PASSES: u32 = 8;
@@ -221,7 +219,7 @@ impl Read {
     fn is_denied(&self, cx: &Cx) -> bool {
         let proves = |section: &Section| {
             let denies = |key| self.denials.contains(&(key, section.generation));
-            section.prefix().covers(&cx.op.address) && copies(cx, section).into_iter().all(denies)
+            section.prefix().covers(&cx.op.address) && cx.copies(section).into_iter().all(denies)
         };
         self.confirmed.iter().any(proves) && !cx.map().is_forked(&cx.op.address)
     }
@@ -236,7 +234,7 @@ impl Read {
         } else if !current {
             cx.nudge();
         }
-        let copies = copies(cx, &section);
+        let copies = cx.copies(&section);
         let deniers = copies.iter().filter(|key| self.has_denied(key)).count();
         if current
             && deniers == copies.len()
@@ -256,7 +254,7 @@ impl Read {
         }
         for key in &next {
             self.pass.asked.insert(*key);
-            cx.read(*key, self.range.clone(), self.len, CALL_TIMEOUT);
+            cx.read(*key, self.range.clone(), self.len);
             self.waiting = Waiting::Answer;
             cx.wake_after(cx.shared.speeds.hedge_after());
         }
@@ -321,10 +319,4 @@ impl Read {
         }
         over
     }
-}
-
-/// The holders and then the spares.
-pub(super) fn copies(cx: &Cx, section: &Section) -> Vec<PublicKey> {
-    let copies = section.closest(&cx.op.address, cx.shared.network.params().copies());
-    copies.into_iter().map(|(_, key)| key).collect()
 }

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Confirmed;
+use super::proof::Confirmed;
 use crate::history::{Generation, Mark, SeatIndex, Section};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::lookup::Navigator;

@@ -20,9 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::op::{Cx, Input};
+use super::cx::{Cx, Input};
 use super::paces::Deliveries;
-use super::read::{CALL_TIMEOUT, copies};
 use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
@@ -83,7 +82,7 @@ impl Stripes {
         });
         let anchor = cx.map().anchor(&cx.op.address).1;
         let current = anchor.section().is_some();
-        let mut copies = copies(cx, anchor.last_seen.as_ref()?);
+        let mut copies = cx.copies(anchor.last_seen.as_ref()?);
         if !current {
             cx.nudge();
         }
@@ -158,7 +157,7 @@ impl Stripes {
         let mut mute = self.copies.clone();
         mute.retain(|key| cx.shared.paces.is_mute(key) && owed(cx, key) == 0);
         for (stripe, key) in self.stripes.iter_mut().rev().zip(mute) {
-            let id = cx.read(key, Some(stripe.range.clone()), stripe.expected_bytes, CALL_TIMEOUT);
+            let id = cx.read(key, Some(stripe.range.clone()), stripe.expected_bytes);
             stripe.calls.insert(0, (id, Duration::ZERO));
         }
     }
@@ -196,7 +195,7 @@ impl Stripe {
     }
 
     fn ask(&mut self, cx: &mut Cx, (key, expected): (PublicKey, Duration)) {
-        let id = cx.read(key, Some(self.range.clone()), self.expected_bytes, CALL_TIMEOUT);
+        let id = cx.read(key, Some(self.range.clone()), self.expected_bytes);
         self.calls.push((id, expected));
     }
 

@@ -13,8 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::op::{Cx, Input};
-use super::{Confirmed, Proof, WriteError};
+use super::cx::{Cx, Input};
+use super::outcome::WriteError;
+use super::proof::{Confirmed, Proof};
 use crate::chunk::Chunk;
 use crate::history::Section;
 use crate::io::{CallId, CallResult};

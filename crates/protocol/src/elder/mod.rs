@@ -2,11 +2,13 @@
 //!
 //! - `agenda` holds the requests and evidence, and makes changes of them.
 //! - `envoy` deals with the other side of a merge.
-//! - `leavers` knows how many adults stay.
+//! - `laggards` knows who holds the section up, and `leavers` how many adults stay.
+//! - `throttle` makes those who come and go wait.
 //! - `voter` decides one entry after another, and confirms generations.
 
 mod agenda;
 mod envoy;
+mod laggards;
 mod leavers;
 mod throttle;
 mod voter;
@@ -16,15 +18,15 @@ use std::time::Duration;
 
 use agenda::Agenda;
 use envoy::Envoy;
+use laggards::Laggards;
 use leavers::Leavers;
-use throttle::Throttle;
+use throttle::Throttles;
 use voter::{Voter, VoterEvent};
 
 use crate::consensus::Logged;
+use crate::custody::Custody;
 use crate::disk::DiskResult;
-use crate::history::{
-    Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Role, Section, Wish,
-};
+use crate::history::{Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Section, Wish};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Map;
@@ -33,19 +35,12 @@ use crate::{Address, Contact, PublicKey, Time, Zone};
 
 /// How often an elder reviews what it finds, and says it again.
 const TICK: Duration = Duration::from_secs(1);
-/// Ticks for which an adult may answer probes and still hold the section up, by not getting ready
-/// or not voting, before it is found unfit.
-const UNFIT_AFTER: u32 = 4;
-/// Admissions of one address that come without a wait, and the first wait after them.
-const ADMISSIONS: (u32, Duration) = (2, Duration::from_secs(5));
-/// The same for promotions after a demotion.
-const PROMOTIONS: (u32, Duration) = (0, Duration::from_secs(60));
 
 /// What the node's other parts have observed.
 pub struct Senses<'a> {
     pub liveness: &'a Liveness,
     pub map: &'a Map,
-    pub custody: &'a crate::custody::Custody,
+    pub custody: &'a Custody,
 }
 
 /// What an elder needs its node to do.
@@ -65,10 +60,8 @@ pub struct Elder {
     agenda: Agenda,
     envoy: Envoy,
     leavers: Leavers,
-    admissions: Throttle,
-    promotions: Throttle,
-    /// Ticks for which each adult has held the section up, in this term.
-    delays: BTreeMap<Address, u32>,
+    throttles: Throttles,
+    laggards: Laggards,
     /// Statements for the next slot from members that got there first: one of each kind.
     early: BTreeMap<(PublicKey, bool), Note>,
     /// What this elder has reported in this slot.
@@ -83,20 +76,13 @@ pub struct Elder {
 
 impl Elder {
     pub fn new(cx: &mut Context, log: Vec<Logged>, restarted: bool) -> Self {
-        // One elder's word admits or promotes, so a new one must know who has to wait.
-        let mut admissions = Throttle::new(ADMISSIONS.0, ADMISSIONS.1);
-        cx.section.departures.iter().for_each(|gone| admissions.record(cx.now, gone.address));
-        // A demotion often frees a seat, and whoever takes it must not undo the demotion at once.
-        let mut promotions = Throttle::new(PROMOTIONS.0, PROMOTIONS.1);
-        cx.section.demoted().for_each(|address| promotions.record(cx.now, *address));
         Self {
             voter: Voter::new(cx, log, restarted),
             agenda: Agenda::new(cx.network, cx.section),
             envoy: Envoy::default(),
             leavers: Leavers::default(),
-            admissions,
-            promotions,
-            delays: BTreeMap::new(),
+            throttles: Throttles::new(cx.now, cx.section),
+            laggards: Laggards::default(),
             early: BTreeMap::new(),
             findings: BTreeSet::new(),
             fresh: true,
@@ -120,15 +106,8 @@ impl Elder {
 
     pub fn handle_section(&mut self, cx: &mut Context, before: &Section, liveness: &mut Liveness) {
         let section = cx.section;
-        for (address, _) in section.members.iter().filter(|(_, m)| m.role == Role::Newcomer) {
-            match before.members.get(address) {
-                None => self.admissions.record(cx.now, *address),
-                Some(was) if was.role == Role::Adult => self.promotions.record(cx.now, *address),
-                Some(_) => {}
-            }
-        }
-        let same_term = section.authority == before.authority;
-        self.delays.retain(|a, _| same_term && section.unfit.get(a) == before.unfit.get(a));
+        self.throttles.handle_section(cx.now, section, before);
+        self.laggards.handle_section(section, before);
         if (section.prefix(), section.pledge) != (before.prefix(), before.pledge) {
             self.envoy.hurry();
         }
@@ -194,7 +173,7 @@ impl Elder {
             return Err(Refusal::Invalid(Invalid::Forged));
         } else if join.invitation.zone.is_none() && join.zone != observed {
             return Err(Refusal::Zone(observed));
-        } else if !self.admissions.allows(cx.now, &address) {
+        } else if !self.throttles.admissions.allows(cx.now, &address) {
             return Err(Refusal::TooSoon);
         }
         self.stirred = true;
@@ -252,7 +231,7 @@ impl Elder {
             Notice::Ready(signature) => self.agenda.add_ready(network, &from, signature),
             Notice::Petition(petition)
                 if petition.wish != Wish::Promote
-                    || self.promotions.allows(cx.now, &petition.address) =>
+                    || self.throttles.promotions.allows(cx.now, &petition.address) =>
             {
                 self.agenda.add_petition(network, section, petition)?;
                 if petition.wish == Wish::Vouch && !section.authority.has(&from) {
@@ -317,25 +296,9 @@ impl Elder {
         }
         if self.next_tick <= cx.now {
             (self.fresh, self.next_tick, self.stirred) = (false, cx.now.next_round(TICK), true);
-            self.count_delays(cx, liveness);
+            self.laggards.count(cx, &self.agenda, self.voter.silent(), liveness);
             if !self.findings.is_empty() {
                 self.report(cx);
-            }
-        }
-    }
-
-    /// Only an adult that answers is charged. One that is dead is removed instead, and keeps its
-    /// rank: if every crash cost rank, seats would drift to whoever stays online, liars included.
-    fn count_delays(&mut self, cx: &Context, liveness: &mut Liveness) {
-        let late: BTreeSet<_> = self.agenda.unready().chain(self.voter.silent()).collect();
-        for address in late {
-            liveness.check(cx, address);
-            if self.agenda.split_awaits(&address) {
-                liveness.hasten(cx, address);
-            }
-            if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
-                let delays = self.delays.entry(address).or_default();
-                *delays = delays.saturating_add(1);
             }
         }
     }
@@ -386,13 +349,8 @@ impl Elder {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
-        // Nothing changes for the one who has been ranked last in this term already.
-        let marked = section.unfit.iter().filter(|(address, _)| section.is_ranked_last(address));
-        let last = marked.max_by_key(|(address, at)| (*at, *address)).map(|(address, _)| address);
-        let unfit =
-            self.delays.iter().filter(|(a, delays)| **delays >= UNFIT_AFTER && Some(*a) != last);
         let failures: Vec<_> = (unreachable.map(|(address, _)| Finding::Unreachable(address)))
-            .chain(unfit.map(|(address, _)| Finding::Unfit(*address)))
+            .chain(self.laggards.findings(section))
             .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
             .collect();
         // Said only when it matters, as an elder repeats its findings and should be quiet.

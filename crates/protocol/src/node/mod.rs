@@ -312,9 +312,7 @@ impl Node {
 
     /// Whether it hears from those that it needs.
     pub fn health(&self) -> Health {
-        let authority = &self.chain.section.authority;
-        let silent = self.liveness.suspects().filter(|(_, key)| authority.has(key));
-        let lacks_quorum = silent.count() > authority.tolerated();
+        let lacks_quorum = self.liveness.lacks_quorum(&self.chain.section.authority);
         Health { is_stranded: self.liveness.is_stranded(), lacks_quorum }
     }
 

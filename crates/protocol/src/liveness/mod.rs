@@ -11,9 +11,14 @@
 //! time. A deaf adult tells no elder. Nor does an elder count while it cannot reach a quorum:
 //! then the fault is as likely its own, and when a partition heals its verdicts would be wrong.
 
+mod strain;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use strain::Strain;
+
+use crate::history::Authority;
 use crate::io::{CallId, Context};
 use crate::wire::{Notice, Request};
 use crate::{Address, PublicKey, Time};
@@ -28,8 +33,6 @@ const MEMBER_PERIOD: Duration = Duration::from_secs(4);
 /// The same for elders: the risk to the quorum grows steeply with the time that a dead one sits.
 /// It divides the other period, so that an elder wakes once for both.
 const ELDER_PERIOD: Duration = Duration::from_secs(2);
-/// Between probes of a member that is silent.
-const RETRY: Duration = Duration::from_secs(1);
 /// A probe stays open this long, so that a slow answer still counts.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -49,17 +52,6 @@ const GATHER_FOR: u32 = 4;
 const ELDER_GATHER_FOR: u32 = 2;
 /// Beyond this many the member is probably gone for long, and is probed at the idle rate.
 const GIVE_UP_HURRY_AFTER: u32 = 15;
-
-/// A node is deaf if no probe that it has sent in this time has been answered.
-const DEAF_AFTER: Duration = Duration::from_millis(5500);
-/// After so long without any answer, the others are more likely gone than slow.
-const LAG_LASTS: Duration = Duration::from_secs(120);
-/// A timer that is this late shows that the node itself is short of time.
-const LATE: Duration = Duration::from_millis(400);
-/// Retries are at most this many times further apart.
-const MAX_STRAIN: u32 = 4;
-/// Strain eases by one for each such stretch without a late timer.
-const STRAIN_EASES: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 struct Watch {
@@ -82,14 +74,13 @@ struct Watch {
 
 impl Watch {
     fn new(address: Address, now: Time) -> Self {
-        let (missed, counted) = (0, 0);
         Self {
             address,
             period: None,
             next_probe: now,
             waiting: false,
-            missed,
-            counted,
+            missed: 0,
+            counted: 0,
             awaited: false,
             is_news: false,
             unreachable: false,
@@ -106,17 +97,10 @@ impl Watch {
 pub struct Liveness {
     watches: BTreeMap<PublicKey, Watch>,
     probes: BTreeMap<CallId, (PublicKey, Time)>,
-    /// When the latest probe that has been answered was sent.
-    heard: Option<Time>,
     /// Those that answered within [`Self::RECENT`], and perhaps some earlier ones.
     answered: BTreeMap<PublicKey, Time>,
-    /// Who answered last, and how long that took.
-    last: Option<(PublicKey, Duration)>,
-    /// The quicker of the last two members' answers, so that no one member can raise it.
-    lag: Duration,
     elders_told: usize,
-    strain: u32,
-    strained_at: Time,
+    strain: Strain,
     due: Option<Time>,
     changed: bool,
 }
@@ -128,7 +112,7 @@ impl Liveness {
     /// The node has started as a member, and perhaps its whole section has. Then the first answers
     /// wait for many handshakes, and suspecting anyone would add more. So it begins as if strained.
     pub fn handle_restart(&mut self, now: Time) {
-        (self.strain, self.strained_at) = (MAX_STRAIN, now);
+        self.strain.raise_fully(now);
     }
 
     /// Chooses whom to watch in the new section.
@@ -194,16 +178,12 @@ impl Liveness {
 
     /// How long probes have lately taken. That tells slow from dead, as silence cannot.
     pub fn lag(&self, now: Time) -> Duration {
-        if self.heard.is_some_and(|sent| now - sent < LAG_LASTS) {
-            self.lag
-        } else {
-            Duration::ZERO
-        }
+        self.strain.lag(now)
     }
 
     /// Whether it is stranded, and nobody has answered since it started.
     pub fn has_woken_alone(&self) -> bool {
-        self.heard.is_none() && self.is_stranded()
+        !self.strain.has_heard() && self.is_stranded()
     }
 
     /// Whether a member has been silent for so long that it should have been removed.
@@ -215,6 +195,11 @@ impl Liveness {
     pub fn is_forsaken(&self) -> bool {
         let gone = self.watches.values().filter(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
         2 * gone.count() >= self.watches.len().max(1)
+    }
+
+    /// Whether so many elders are suspected that the rest are no quorum.
+    pub fn lacks_quorum(&self, authority: &Authority) -> bool {
+        self.suspects().filter(|(_, key)| authority.has(key)).count() > authority.tolerated()
     }
 
     /// The members that have missed a few probes.
@@ -245,10 +230,7 @@ impl Liveness {
         replied: bool,
     ) -> Option<PublicKey> {
         let (key, sent) = self.probes.remove(&id).filter(|_| replied)?;
-        self.heard = self.heard.max(Some(sent));
-        let took = (cx.now - sent).min(PROBE_TIMEOUT);
-        let other = self.last.replace((key, took)).filter(|(other, _)| *other != key);
-        self.lag = took.min(other.map_or(self.lag, |(_, took)| took));
+        self.strain.hear(key, sent, (cx.now - sent).min(PROBE_TIMEOUT));
         let watch = self.watches.get_mut(&key)?;
         self.answered.insert(key, cx.now);
         let was_suspect = watch.is_suspect();
@@ -274,11 +256,9 @@ impl Liveness {
 
     /// Counts silence and sends the probes that are due.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
-        let is_deaf = self.heard.is_some_and(|sent| cx.now - sent > DEAF_AFTER);
-        self.feel_strain(cx.now, is_deaf && self.suspects().count() > WATCHED);
-        let slowest = RETRY * (1 + MAX_STRAIN);
-        let (now, retry) =
-            (cx.now, (2 * self.lag(cx.now)).clamp(RETRY * (1 + self.strain), slowest));
+        let (now, is_deaf) = (cx.now, self.strain.is_deaf(cx.now));
+        self.strain.feel(now, self.due, is_deaf && self.suspects().count() > WATCHED);
+        let retry = self.strain.retry(now);
         let is_elder = cx.section.authority.has(&cx.key.public());
         let (mut missed_any, mut to_report) = (false, Vec::new());
         for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
@@ -320,28 +300,19 @@ impl Liveness {
         }
     }
 
-    fn feel_strain(&mut self, now: Time, hears_nobody: bool) {
-        if hears_nobody || self.due.is_some_and(|due| now - due > LATE) {
-            (self.strain, self.strained_at) = ((self.strain + 1).min(MAX_STRAIN), now);
-        } else if now - self.strained_at > STRAIN_EASES {
-            (self.strain, self.strained_at) = (self.strain.saturating_sub(1), now);
-        }
-    }
-
     fn judge(&mut self, cx: &Context) {
         let authority = &cx.section.authority;
-        let seated = |key: &PublicKey| authority.has(key);
-        let cut_off =
-            self.suspects().filter(|(_, key)| seated(key)).count() > authority.tolerated();
+        let cut_off = self.lacks_quorum(authority);
         let awaited = self.watches.iter().filter(|(_, w)| w.awaited).map(|(key, _)| *key);
         let awaited = BTreeSet::from_iter(awaited);
-        let pressing = |key: &PublicKey| seated(key) || awaited.contains(key);
+        let pressing = |key: &PublicKey| authority.has(key) || awaited.contains(key);
         let patience = |key: &PublicKey| {
             if pressing(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER }
         };
         let undecided =
             self.watches.iter().filter(|(k, w)| w.is_suspect() && w.counted < patience(k));
-        let is_next = |key, w: &Watch| seated(key) && w.counted + ELDER_GATHER_FOR >= patience(key);
+        let is_next =
+            |key, w: &Watch| authority.has(key) && w.counted + ELDER_GATHER_FOR >= patience(key);
         let undecided: Vec<_> = undecided.map(|(key, watch)| is_next(key, watch)).collect();
         let overdue = (self.watches.iter())
             .any(|(key, watch)| !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR);

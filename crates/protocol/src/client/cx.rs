@@ -1,0 +1,280 @@
+//! What an operation works with: its own calls and timer, and all that operations share.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::confirm::Rounds;
+use super::outcome::{OpId, Stats};
+use super::paces::{Load, Paces};
+use super::proof::Confirmed;
+use super::round::Line;
+use super::speeds::Speeds;
+use super::stragglers::Stragglers;
+use crate::crypto::Nonces;
+use crate::history::{Mark, Section};
+use crate::io::{CallId, CallResult, Outbox};
+use crate::lookup::{LookupError, Navigator};
+use crate::map::Map;
+use crate::wire::Request;
+use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
+
+/// The usual least time between two refreshes of one section that no operation waits for. It
+/// bounds what a busy section, or a node that lies about its generation, can cost.
+const QUIET: Duration = Duration::from_secs(2);
+/// Lets a whole chunk through at 0.4 Mbit/s. Nobody waits for it, thanks to the hedge.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What moves an operation on.
+#[derive(Debug)]
+pub(super) enum Input {
+    Start,
+    /// Its timer is due.
+    Wake,
+    Reply(CallId, CallResult),
+    /// After [`Cx::refresh`].
+    Refreshed(Result<(), LookupError>),
+    /// After [`Cx::confirm`]. The section may have moved on, or split away from the address.
+    Confirmed(Option<Arc<Confirmed>>),
+}
+
+/// The parts of a client that serve all operations.
+#[derive(Debug)]
+pub(super) struct Shared {
+    pub now: Time,
+    pub network: Network,
+    pub out: Outbox,
+    pub navigator: Navigator,
+    pub rounds: Rounds,
+    pub speeds: Speeds,
+    pub paces: Paces,
+    pub stragglers: Stragglers,
+    pub nonces: Nonces,
+    pub rng: fastrand::Rng,
+    pub stats: Stats,
+    /// The operation that made each call.
+    pub callers: BTreeMap<CallId, OpId>,
+    /// Who waits for a lookup.
+    waiting: BTreeSet<(Address, OpId)>,
+    inputs: VecDeque<(OpId, Input)>,
+    nudged: BTreeMap<Prefix, Time>,
+}
+
+impl Shared {
+    pub fn new(now: Time, network: Network, navigator: Navigator, mut nonces: Nonces) -> Self {
+        Self {
+            now,
+            network,
+            out: Outbox::default(),
+            navigator,
+            rounds: Rounds::default(),
+            speeds: Speeds::default(),
+            paces: Paces::default(),
+            stragglers: Stragglers::default(),
+            rng: nonces.rng(),
+            nonces,
+            stats: Stats::default(),
+            callers: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            inputs: VecDeque::new(),
+            nudged: BTreeMap::new(),
+        }
+    }
+
+    /// Takes the result of a call that is no operation's own.
+    pub fn handle_reply(&mut self, id: CallId, result: CallResult) {
+        if self.navigator.awaits(id) {
+            self.navigator.handle_reply(self.now, &mut self.out, id, result);
+        } else if !self.stragglers.finish(id) {
+            let (rounds, mut line) = self.rounds();
+            rounds.handle_reply(&mut line, id, result);
+        }
+    }
+
+    pub fn handle_timeout(&mut self) {
+        self.navigator.handle_timeout(self.now, &mut self.out, Duration::ZERO);
+        let (rounds, mut line) = self.rounds();
+        rounds.handle_timeout(&mut line);
+    }
+
+    /// The next result of a lookup or a round that an operation waits for.
+    pub fn poll_input(&mut self) -> Option<(OpId, Input)> {
+        while let Some((address, result)) = self.navigator.poll_done() {
+            let all = (address, OpId(0))..=(address, OpId(u64::MAX));
+            let waiting = self.waiting.extract_if(all, |_| true);
+            self.inputs.extend(waiting.map(|(_, op)| (op, Input::Refreshed(result))));
+            let (rounds, mut line) = self.rounds();
+            rounds.handle_section(&mut line, &address);
+        }
+        let confirmed = || self.rounds.poll_done().map(|(op, done)| (op, Input::Confirmed(done)));
+        self.inputs.pop_front().or_else(confirmed)
+    }
+
+    /// Forgets an operation, and cancels the calls that it has left.
+    pub fn abandon(&mut self, id: OpId, op: Common) {
+        self.waiting.remove(&(op.address, id));
+        for (call, sent) in op.calls {
+            self.end_call(call, sent);
+            self.out.cancel(call);
+        }
+    }
+
+    /// An operation no longer waits for this call.
+    fn end_call(&mut self, id: CallId, sent: Sent) {
+        self.callers.remove(&id);
+        self.speeds.end(self.now, sent.to);
+        self.paces.end(&sent.to, sent.load);
+    }
+
+    fn rounds(&mut self) -> (&mut Rounds, Line<'_>) {
+        let Self { now, network, out, navigator, rounds, .. } = self;
+        (rounds, Line { now: *now, network, out, navigator })
+    }
+}
+
+/// A call that has no result yet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sent {
+    pub to: PublicKey,
+    pub at: Time,
+    pub load: Load,
+}
+
+/// What every kind of operation keeps.
+#[derive(Debug)]
+pub(super) struct Common {
+    pub address: Address,
+    pub began: Time,
+    pub calls: BTreeMap<CallId, Sent>,
+    /// When it next wants [`Input::Wake`].
+    pub due: Option<Time>,
+    /// A node that has claimed to know a later generation than the map.
+    pub ahead: Option<(PublicKey, Mark)>,
+}
+
+/// What an operation is lent for the length of one input.
+pub(super) struct Cx<'a> {
+    pub id: OpId,
+    pub op: &'a mut Common,
+    pub shared: &'a mut Shared,
+}
+
+impl Cx<'_> {
+    pub fn map(&self) -> &Map {
+        self.shared.navigator.map()
+    }
+
+    /// The holders of the operation's chunk, and then the spares.
+    pub fn copies(&self, section: &Section) -> Vec<PublicKey> {
+        let copies = section.closest(&self.op.address, self.shared.network.params().copies());
+        copies.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// The time since the operation was asked for.
+    pub fn age(&self) -> Duration {
+        self.shared.now - self.op.began
+    }
+
+    pub fn wake_after(&mut self, pause: Duration) {
+        self.op.due = Some(self.shared.now + pause);
+    }
+
+    /// The pause before retry number `tries`. It is spread, so that clients do not retry in step.
+    pub fn backoff(&mut self, tries: u32) -> Duration {
+        const FIRST: Duration = Duration::from_millis(50);
+        // About as often as a section can be expected to change for the better.
+        const LONGEST: Duration = Duration::from_secs(2);
+        let pause = FIRST.saturating_mul(2u32.saturating_pow(tries)).min(LONGEST);
+        pause.mul_f32(0.75 + self.shared.rng.f32() / 2.0)
+    }
+
+    /// Calls a member of the operation's section.
+    pub fn call(&mut self, to: PublicKey, request: Request, timeout: Duration) {
+        self.send(to, request, 0, timeout);
+    }
+
+    /// Asks one for the operation's chunk or a range of it, of about `len` bytes.
+    pub fn read(&mut self, from: PublicKey, range: Option<Range<u32>>, len: u32) -> CallId {
+        self.send(from, Request::Read { address: self.op.address, range }, len, READ_TIMEOUT)
+    }
+
+    fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
+        let known = self.map().mark(&self.op.address);
+        let peer = self.shared.navigator.book().peer(to);
+        let id = self.shared.out.call(peer, known, request, timeout);
+        let load = self.shared.paces.begin(self.shared.now, to, len);
+        self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
+        self.shared.callers.insert(id, self.id);
+        self.shared.speeds.begin(self.shared.now, to);
+        id
+    }
+
+    /// Ends a call whose result is no longer wanted.
+    pub fn cancel(&mut self, id: CallId) -> Sent {
+        self.shared.out.cancel(id);
+        self.end_call(id)
+    }
+
+    fn end_call(&mut self, id: CallId) -> Sent {
+        let sent = self.op.calls.remove(&id).expect("a call belongs to its operation");
+        self.shared.end_call(id, sent);
+        sent
+    }
+
+    /// Ends a call. If the reply shows that the map is behind, the map is refreshed in the background.
+    pub fn receive(&mut self, id: CallId, result: &CallResult) -> Sent {
+        let sent = self.end_call(id);
+        let known = self.map().mark(&self.op.address);
+        if let Some(reply) = result.as_ref().ok().filter(|reply| reply.mark.is_ahead_of(known)) {
+            self.op.ahead = Some((sent.to, reply.mark));
+            self.nudge();
+        }
+        sent
+    }
+
+    /// Lets the calls that are left run on after the operation has ended.
+    pub fn release_calls(&mut self, bytes_each: usize) {
+        let shared = &mut *self.shared;
+        for (id, sent) in std::mem::take(&mut self.op.calls) {
+            shared.end_call(id, sent);
+            shared.stragglers.adopt(&mut shared.out, id, bytes_each);
+        }
+    }
+
+    /// Looks the section up, and then gives [`Input::Refreshed`].
+    pub fn refresh(&mut self) {
+        self.shared.waiting.insert((self.op.address, self.id));
+        self.look_up();
+    }
+
+    /// Looks the section up in the background, unless that has just been done.
+    pub fn nudge(&mut self) {
+        self.nudge_every(QUIET);
+    }
+
+    /// The same, unless it has been done within `quiet`.
+    pub fn nudge_every(&mut self, quiet: Duration) {
+        let (now, prefix) = (self.shared.now, self.map().anchor(&self.op.address).0);
+        if self.shared.nudged.get(&prefix).is_none_or(|last| *last + quiet <= now) {
+            self.shared.nudged.insert(prefix, now);
+            self.look_up();
+        }
+    }
+
+    /// Has the section confirmed in a round that covers `digest`, and then gives [`Input::Confirmed`].
+    pub fn confirm(&mut self, digest: Hash) {
+        let (rounds, mut line) = self.shared.rounds();
+        rounds.request(&mut line, self.id, self.op.address, digest);
+    }
+
+    /// Believes no mark beyond "later than the map", so an inflated one costs a few questions.
+    fn look_up(&mut self) {
+        let Shared { now, out, navigator, .. } = &mut *self.shared;
+        let (address, known) = (self.op.address, navigator.map().mark(&self.op.address));
+        let ahead = self.op.ahead.filter(|(_, mark)| mark.is_ahead_of(known));
+        let at_least = known.generation.saturating_add(ahead.is_some().into());
+        let first = ahead.map(|(key, _)| navigator.book().peer(key));
+        navigator.refresh(*now, out, address, at_least, first.into_iter().collect());
+    }
+}

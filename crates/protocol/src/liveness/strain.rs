@@ -1,0 +1,71 @@
+//! How slow the node and its network are just now, and so how far apart it probes the silent.
+
+use std::time::Duration;
+
+use crate::{PublicKey, Time};
+
+/// Between probes of a member that is silent.
+const RETRY: Duration = Duration::from_secs(1);
+/// A node is deaf if no probe that it has sent in this time has been answered.
+const DEAF_AFTER: Duration = Duration::from_millis(5500);
+/// After so long without any answer, the others are more likely gone than slow.
+const LAG_LASTS: Duration = Duration::from_secs(120);
+/// A timer that is this late shows that the node itself is short of time.
+const LATE: Duration = Duration::from_millis(400);
+/// Retries are at most this many times further apart.
+const MAX_STRAIN: u32 = 4;
+/// Strain eases by one for each such stretch without a late timer.
+const STRAIN_EASES: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub struct Strain {
+    /// When the latest probe that has been answered was sent.
+    heard: Option<Time>,
+    /// Who answered last, and how long that took.
+    last: Option<(PublicKey, Duration)>,
+    /// The quicker of the last two members' answers, so that no one member can raise it.
+    lag: Duration,
+    level: u32,
+    changed_at: Time,
+}
+
+impl Strain {
+    pub fn raise_fully(&mut self, now: Time) {
+        (self.level, self.changed_at) = (MAX_STRAIN, now);
+    }
+
+    /// Takes the wake-up that was `due`.
+    pub fn feel(&mut self, now: Time, due: Option<Time>, hears_nobody: bool) {
+        if hears_nobody || due.is_some_and(|due| now - due > LATE) {
+            (self.level, self.changed_at) = ((self.level + 1).min(MAX_STRAIN), now);
+        } else if now - self.changed_at > STRAIN_EASES {
+            (self.level, self.changed_at) = (self.level.saturating_sub(1), now);
+        }
+    }
+
+    /// `member` has answered the probe that was `sent`.
+    pub fn hear(&mut self, member: PublicKey, sent: Time, took: Duration) {
+        self.heard = self.heard.max(Some(sent));
+        let other = self.last.replace((member, took)).filter(|(other, _)| *other != member);
+        self.lag = took.min(other.map_or(self.lag, |(_, took)| took));
+    }
+
+    pub fn has_heard(&self) -> bool {
+        self.heard.is_some()
+    }
+
+    pub fn is_deaf(&self, now: Time) -> bool {
+        self.heard.is_some_and(|sent| now - sent > DEAF_AFTER)
+    }
+
+    /// How long probes have lately taken.
+    pub fn lag(&self, now: Time) -> Duration {
+        let is_recent = self.heard.is_some_and(|sent| now - sent < LAG_LASTS);
+        if is_recent { self.lag } else { Duration::ZERO }
+    }
+
+    /// The pause before a silent member is probed again.
+    pub fn retry(&self, now: Time) -> Duration {
+        (2 * self.lag(now)).clamp(RETRY * (1 + self.level), RETRY * (1 + MAX_STRAIN))
+    }
+}
