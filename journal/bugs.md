@@ -413,6 +413,12 @@ admission. Test: `a_member_that_repeats_its_join_is_not_told_that_its_invite_is_
 **In a test:** scenario 26 found only 29 nodes that could die within the promises, before any fault. Picking them in the
 order of their addresses falls short in about one network in thirty. It now falls back on a scattered choice.
 
+**In a test:** scenario 26 on 80 nodes compared the mean wait of all chunks left with two copies and all left with four. It failed in 2
+runs of 19, and passed in 6 of 8 with a random order planted. Those chunks mostly wait for different links. In the run that showed it,
+136 chunks had their last copies on the same two nodes, which is 17 s of their uplinks, while 62 of the 88 with four copies came
+from nodes that had nothing rarer to send. The order now has a test in which all share the same links:
+`s26_chunks_with_two_copies_go_before_those_with_four`. See [repair.md](repair.md#testing-the-order).
+
 **A busy client never heard its last endpoint.** Of several that had something, it always took the first. Writes went on
 with the other holders and elders, and the unread replies piled up: `put` of 100,000 files grew to 1.1 GB. We first blamed the
 allocator, and then QUIC's wakers; with one endpoint it was gone. They now take turns, and 30,000 files take 27 MiB instead

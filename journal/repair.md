@@ -72,6 +72,24 @@ have. So a node that starts with chunks also waits for the section's recent depa
 - **Polite leaves lost a chunk** (seed 119): all its keepers were let go in one entry. That is within promise 1, and still
   absurd. See [leaving.md](leaving.md).
 
+## Testing the order
+
+On real processes, the order is hard to see in a storm: the layout decides who has last copies and who is idle. We planted a random
+and a reversed order in the pullers, and tried three checks.
+
+| check | as built | random order | reversed |
+|---|---|---|---|
+| 30 of 80 die: two copies wait less than four, on average | failed 2 of 19 | failed 2 of 8 | failed 5 of 5 |
+| The same runs: fifth copies made while all four sources had a chunk with two | 1 to 33 | 15 to 157 | 83 to 262 |
+| **Five nodes lose copies evenly: fifth copies made before the last third one**, of 200; 50 may be | 0 (40 runs, 10 of them on two cores) | 175 to 192 (5 runs) | 200 (5 runs) |
+
+The second overlaps: a puller that learns of a death, or of a chunk, seconds after another leaves its sources idle meanwhile.
+Two plants get through the third, and through the simulator's test. If pullers ignore the count, they sort by the set of sources, in
+which a subset comes first: nearly the same order. And if a source ignores the need, the pullers' order is enough in these two
+layouts. So the source's rule has a unit test of its own.
+
+By our reading, a puller whose *downlink* is the bottleneck shares it among all its sources, whatever they send. That was not measured.
+
 ## Holders that will not store
 
 Other holders check one written chunk every 6 s at most, and complain to the elders if a holder twice gives no receipt.

@@ -1,6 +1,7 @@
 //! Scenarios of writes and repair, on real processes, with copies counted from the files on disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::fs;
 
 use sectionstore_lab::map::{HOLDERS, SURVIVABLE};
 use sectionstore_lab::{
@@ -42,29 +43,17 @@ fn thirty_victims(map: &Map, chunks: &BTreeSet<Address>) -> BTreeSet<Address> {
 }
 
 #[test]
-fn s26_thirty_loaded_nodes_drop_and_the_last_copies_go_first() {
+fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
     let network = start("--nodes 80 --split-at 80 --spares 0 --upload-limit 65536");
     let (saved, chunks) = network.fill(1000, 16 * 1024, HOLDERS).unwrap();
     let map = network.settle().unwrap();
     let victims = nodes(&network, &thirty_victims(&map, &chunks));
-    let before = network.census().unwrap();
     victims.iter().for_each(|victim| network.kill(victim).unwrap());
-    let running = network.addresses().unwrap();
-
-    // For each chunk, the number of censuses that found it with no new copy.
-    let left = |chunk| before.copies(chunk).intersection(&running).count();
-    let mut waits = BTreeMap::from_iter(chunks.iter().map(|chunk| (chunk, 0u32)));
     wait_until("every chunk to have five copies", || {
-        let (_, census) = (network.map()?, network.census()?);
-        waits.iter_mut().for_each(|(c, n)| *n += u32::from(census.copies(c).len() == left(c)));
+        let census = network.census()?;
         Ok(chunks.iter().all(|chunk| census.copies(chunk).len() >= HOLDERS))
     })
     .unwrap();
-    let mean_wait = |copies| {
-        let waits = Vec::from_iter(chunks.iter().filter(|c| left(c) == copies).map(|c| waits[c]));
-        f64::from(waits.iter().sum::<u32>()) / waits.len() as f64
-    };
-    assert!(mean_wait(2) < mean_wait(4), "{} and {}", mean_wait(2), mean_wait(4));
 
     network.settle().unwrap();
     network.await_copies(&chunks, HOLDERS).unwrap();
@@ -74,6 +63,40 @@ fn s26_thirty_loaded_nodes_drop_and_the_last_copies_go_first() {
         assert!(node.peak_rss_mib().unwrap() < 64.0, "{node:?}");
     }
     network.audit(&[]).unwrap();
+}
+
+/// Only chunks that wait for the same links have an order. Deaths leave some neighbourhoods with
+/// all the last copies and others idle, so here copies are taken evenly from five nodes' disks.
+#[test]
+fn s26_chunks_with_two_copies_go_before_those_with_four() {
+    let network = start("--nodes 5 --elders 4 --merge-at 5 --spares 0 --upload-limit 65536");
+    let (_, chunks) = network.fill(400, 16 * 1024, HOLDERS).unwrap();
+    let [rare, common] = [0, 1].map(|first| chunks.iter().skip(first).step_by(2));
+    let nodes = network.nodes().unwrap();
+    nodes.iter().for_each(|node| network.kill(node).unwrap());
+    for (chunks, left) in [(rare.clone(), 2), (common.clone(), 4)] {
+        for (turn, chunk) in chunks.enumerate() {
+            for node in nodes.iter().cycle().skip(turn).take(HOLDERS - left) {
+                fs::remove_file(node.dir.join("chunks").join(chunk.to_string())).unwrap();
+            }
+        }
+    }
+    network.restart(&nodes).unwrap();
+
+    // Fifth copies that were made while some chunk still had only two.
+    let mut early = 0;
+    wait_until("every chunk to have three copies", || {
+        let census = Census::take(&nodes)?;
+        let waiting = rare.clone().any(|chunk| census.copies(chunk).len() == 2);
+        if waiting {
+            early = common.clone().filter(|chunk| census.copies(chunk).len() == HOLDERS).count();
+        }
+        Ok(!waiting)
+    })
+    .unwrap();
+    // A node that has not yet heard all the others cannot count copies, so some may be early.
+    println!("{early} of {} were early", common.len());
+    assert!(early * 4 <= common.len());
 }
 
 #[test]

@@ -201,3 +201,22 @@ fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> b
 fn ensure(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(otherwise) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn while_last_copies_are_asked_for_others_are_sent_only_over_an_idle_link() {
+        // Each chunk takes half a second.
+        let mut promises = Server::new(Some(2000)).members;
+        let mut ask = |millis, copies| {
+            let now = Time::default() + Duration::from_millis(millis);
+            promises.promise(now, 1000, Need::Urgent { copies })
+        };
+        assert!(ask(0, 4) && ask(0, 4) && ask(0, 1));
+        assert!(!ask(0, 4) && !ask(1400, 2) && ask(1400, 1));
+        assert!(ask(2000, 4) && !ask(2000, 4));
+        assert!(ask(6000, 4) && ask(6000, 4), "the last copies have long gone");
+    }
+}
