@@ -33,8 +33,8 @@ const STRIPES: u32 = 32;
 /// A stripe is a multiple of this: 13 ms of a home link.
 const UNIT_BYTES: u32 = 2 * LEAF_BYTES;
 /// Beyond an even share, a copy that may lack the chunk is asked only if the others would take this
-/// many times as long. They are then still busy when its refusals come back.
-const UNPROVED: u32 = 2;
+/// much longer: over two round trips, so they are still busy when its refusals come back.
+const MISS: Duration = Duration::from_millis(150);
 /// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
 const GIVE_UP: Duration = Duration::from_secs(4);
 
@@ -144,7 +144,7 @@ impl Stripes {
         for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
             let rank = |(key, expected): &(PublicKey, Duration)| {
                 let has_enough = self.unproved.contains(key) && owed(cx, key) >= self.share;
-                (cx.shared.paces.is_mute(key), *expected * if has_enough { UNPROVED } else { 1 })
+                (cx.shared.paces.is_mute(key), *expected + MISS * u32::from(has_enough))
             };
             if let Some(best) = stripe.offers(cx, &self.copies).min_by_key(rank) {
                 stripe.ask(cx, best);
