@@ -50,6 +50,8 @@ struct Stripe {
 #[derive(Debug)]
 pub(super) struct Stripes {
     stripes: Vec<Stripe>,
+    /// All copies, the closest first.
+    ranked: Vec<PublicKey>,
     /// The copies that have not let this read down.
     copies: Vec<PublicKey>,
     /// Those that have lately lacked a chunk, and have yet to show that they have this one.
@@ -82,13 +84,14 @@ impl Stripes {
         });
         let anchor = cx.map().anchor(&cx.op.address).1;
         let current = anchor.section().is_some();
-        let mut copies = cx.copies(anchor.last_seen.as_ref()?);
+        let ranked = cx.copies(anchor.last_seen.as_ref()?);
         if !current {
             cx.nudge();
         }
         let shared = &mut *cx.shared;
-        let mut unproved = copies.clone();
-        unproved.retain(|key| shared.paces.is_lacking(shared.now, key));
+        let may_lack = |(rank, key): &(_, &_)| shared.paces.is_lacking(shared.now, key, *rank);
+        let unproved = ranked.iter().enumerate().filter(may_lack).map(|(_, key)| *key).collect();
+        let mut copies = ranked.clone();
         copies.retain(|key| {
             !shared.speeds.has_failed(shared.now, key) && shared.navigator.book().get(key).is_some()
         });
@@ -98,6 +101,7 @@ impl Stripes {
         Some(Self {
             share: stripes.len() / copies.len().max(1),
             stripes,
+            ranked,
             copies,
             unproved,
             delivered: Deliveries::default(),
@@ -171,7 +175,10 @@ impl Stripes {
         match result.map(|reply| reply.response) {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
             Ok(Response::Refused(_)) => {}
-            Ok(Response::Absent { .. }) => cx.shared.paces.lacked(now, sent.to),
+            Ok(Response::Absent { .. }) => {
+                let rank = self.ranked.iter().take_while(|key| **key != sent.to).count();
+                cx.shared.paces.lacked(now, sent.to, rank);
+            }
             Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {
