@@ -79,8 +79,6 @@ struct Node {
     samples: u32,
     /// Until when it is remembered to have lacked a chunk.
     lacking: Time,
-    /// How many copies were closer to that chunk.
-    lacking_rank: usize,
     /// Whether it has been overtaken while it sent nothing, and has not answered since.
     is_mute: bool,
 }
@@ -157,17 +155,15 @@ impl Paces {
         self.mean = (self.mean * (SAMPLES - 1) + pace.min(4 * self.mean.max(FAST))) / SAMPLES;
     }
 
-    /// `key` has no copy of a chunk that it should have, and to which `rank` others are closer.
-    pub fn lacked(&mut self, now: Time, key: PublicKey, rank: usize) {
+    /// `key` has no copy of a chunk that it should have.
+    pub fn lacked(&mut self, now: Time, key: PublicKey) {
         let node = self.nodes.entry(key).or_default();
-        node.lacking_rank = if now < node.lacking { rank.min(node.lacking_rank) } else { rank };
         (node.lacking, node.is_mute) = (now + FADE, false);
     }
 
-    /// Whether that has lately been so at this `rank` or a closer one. What a node has yet to
-    /// fetch lies at the far end of its share.
-    pub fn is_lacking(&self, now: Time, key: &PublicKey, rank: usize) -> bool {
-        self.nodes.get(key).is_some_and(|node| now < node.lacking && rank >= node.lacking_rank)
+    /// Whether that has lately been so.
+    pub fn is_lacking(&self, now: Time, key: &PublicKey) -> bool {
+        self.nodes.get(key).is_some_and(|node| now < node.lacking)
     }
 
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.

@@ -2,8 +2,8 @@
 //!
 //! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
 //! each from the copy that is expected to deliver it first, behind what that copy owes this read
-//! and all others. So a fast copy gets many stripes, and a slow one few or none. A node
-//! that is waiting for its copies looks idle, so it seldom gets more than an even share until it delivers. One
+//! and all others. So a fast copy gets many stripes, and a slow one few or none. A spare
+//! that is waiting for its copies looks idle, so it gets only an even share until it delivers. A copy
 //! that may be dead is asked only for a stripe that another is asked for too.
 //!
 //! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
@@ -25,6 +25,7 @@ use super::paces::Deliveries;
 use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
+use crate::network::HOLDERS;
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
@@ -32,9 +33,6 @@ use crate::{PublicKey, Time};
 const STRIPES: u32 = 32;
 /// A stripe is a multiple of this: 13 ms of a home link.
 const UNIT_BYTES: u32 = 2 * LEAF_BYTES;
-/// Beyond an even share, a copy that may lack the chunk is asked only if the others would take this
-/// much longer: over two round trips, so they are still busy when its refusals come back.
-const MISS: Duration = Duration::from_millis(150);
 /// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
 const GIVE_UP: Duration = Duration::from_secs(4);
 
@@ -50,14 +48,10 @@ struct Stripe {
 #[derive(Debug)]
 pub(super) struct Stripes {
     stripes: Vec<Stripe>,
-    /// All copies, the closest first.
-    ranked: Vec<PublicKey>,
     /// The copies that have not let this read down.
     copies: Vec<PublicKey>,
-    /// Those that have lately lacked a chunk, and have yet to show that they have this one.
+    /// The spares that have lately lacked a chunk, and have yet to show that they have this one.
     unproved: Vec<PublicKey>,
-    /// An even share of the stripes.
-    share: usize,
     delivered: Deliveries,
 }
 
@@ -84,24 +78,20 @@ impl Stripes {
         });
         let anchor = cx.map().anchor(&cx.op.address).1;
         let current = anchor.section().is_some();
-        let ranked = cx.copies(anchor.last_seen.as_ref()?);
+        let mut copies = cx.copies(anchor.last_seen.as_ref()?);
         if !current {
             cx.nudge();
         }
         let shared = &mut *cx.shared;
-        let may_lack = |(rank, key): &(_, &_)| shared.paces.is_lacking(shared.now, key, *rank);
-        let unproved = ranked.iter().enumerate().filter(may_lack).map(|(_, key)| *key).collect();
-        let mut copies = ranked.clone();
+        let spares = copies.iter().skip(HOLDERS).copied();
+        let unproved = spares.filter(|key| shared.paces.is_lacking(shared.now, key)).collect();
         copies.retain(|key| {
             !shared.speeds.has_failed(shared.now, key) && shared.navigator.book().get(key).is_some()
         });
         // Or all new clients would give the same copies the most.
         shared.rng.shuffle(&mut copies);
-        let stripes: Vec<_> = stripes.collect();
         Some(Self {
-            share: stripes.len() / copies.len().max(1),
-            stripes,
-            ranked,
+            stripes: stripes.collect(),
             copies,
             unproved,
             delivered: Deliveries::default(),
@@ -129,12 +119,8 @@ impl Stripes {
         if silence.is_some_and(|silence| silence >= GIVE_UP) {
             return ControlFlow::Break(None);
         }
-        let free: Vec<_> = self
-            .copies
-            .iter()
-            .copied()
-            .filter(|key| !busy.contains(key) && !cx.shared.paces.is_mute(key))
-            .collect();
+        let mut free = self.copies.clone();
+        free.retain(|key| !busy.contains(key) && !cx.shared.paces.is_mute(key));
         cx.op.due = self
             .stripes
             .iter_mut()
@@ -145,12 +131,12 @@ impl Stripes {
 
     /// Asks for the stripes that nobody owes.
     fn hand_out(&mut self, cx: &mut Cx) {
+        let share = self.stripes.len() / self.copies.len();
         for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
-            let rank = |(key, expected): &(PublicKey, Duration)| {
-                let has_enough = self.unproved.contains(key) && owed(cx, key) >= self.share;
-                (cx.shared.paces.is_mute(key), *expected + MISS * u32::from(has_enough))
-            };
-            if let Some(best) = stripe.offers(cx, &self.copies).min_by_key(rank) {
+            let mut open = self.copies.clone();
+            open.retain(|key| !cx.shared.paces.is_mute(key));
+            open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < share);
+            if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
                 stripe.ask(cx, best);
             }
         }
@@ -175,10 +161,7 @@ impl Stripes {
         match result.map(|reply| reply.response) {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
             Ok(Response::Refused(_)) => {}
-            Ok(Response::Absent { .. }) => {
-                let rank = self.ranked.iter().take_while(|key| **key != sent.to).count();
-                cx.shared.paces.lacked(now, sent.to, rank);
-            }
+            Ok(Response::Absent { .. }) => cx.shared.paces.lacked(now, sent.to),
             Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {
@@ -195,10 +178,10 @@ impl Stripes {
 }
 
 impl Stripe {
-    /// How soon each of `copies` would deliver it.
-    fn offers(&self, cx: &Cx, copies: &[PublicKey]) -> impl Iterator<Item = (PublicKey, Duration)> {
-        let (now, paces) = (cx.shared.now, &cx.shared.paces);
-        copies.iter().map(move |key| (*key, paces.expect(now, key, self.expected_bytes)))
+    /// Which of `copies` would deliver it first, and how soon.
+    fn best(&self, cx: &Cx, copies: &[PublicKey]) -> Option<(PublicKey, Duration)> {
+        let expect = |key| cx.shared.paces.expect(cx.shared.now, key, self.expected_bytes);
+        copies.iter().map(|key| (*key, expect(key))).min_by_key(|(_, time)| *time)
     }
 
     fn ask(&mut self, cx: &mut Cx, (key, expected): (PublicKey, Duration)) {
@@ -219,8 +202,7 @@ impl Stripe {
         if waited < patience {
             return Some(sent.at + patience.min(waited + GIVE_UP));
         }
-        let best = self.offers(cx, free).min_by_key(|(_, expected)| *expected);
-        if let Some(best) = best.filter(|(_, expected)| *expected <= waited)
+        if let Some(best) = self.best(cx, free).filter(|(_, expected)| *expected <= waited)
             && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
         {
             cx.shared.stats.hedges += 1;
