@@ -22,6 +22,8 @@ const FAST: Duration = Duration::from_micros(80);
 const SAMPLES: u32 = 8;
 /// Longer than a section takes to remove a dead member.
 const FADE: Duration = Duration::from_secs(60);
+/// By then a dead member is usually removed. One that is only far away goes by its pace again.
+const MUTE: Duration = Duration::from_secs(15);
 /// The table is swept when it has grown to twice its size after the last sweep, plus this.
 const SLACK: usize = 256;
 
@@ -79,8 +81,8 @@ struct Node {
     samples: u32,
     /// Until when it is remembered to have lacked a chunk.
     lacking: Time,
-    /// Whether it has been overtaken while it sent nothing, and has not answered since.
-    is_mute: bool,
+    /// Until when it is taken to be dead, unless it answers.
+    mute: Time,
 }
 
 impl Node {
@@ -150,7 +152,7 @@ impl Paces {
     pub fn delivered(&mut self, now: Time, key: PublicKey, load: Load, took: Duration) {
         let pace = took / load.total_kib;
         let node = self.learn(now, key, pace);
-        (node.moved, node.is_mute) = (now, false);
+        (node.moved, node.mute) = (now, now);
         // One node that has been frozen for seconds says little about the rest.
         self.mean = (self.mean * (SAMPLES - 1) + pace.min(4 * self.mean.max(FAST))) / SAMPLES;
     }
@@ -158,7 +160,7 @@ impl Paces {
     /// `key` has no copy of a chunk that it should have.
     pub fn lacked(&mut self, now: Time, key: PublicKey) {
         let node = self.nodes.entry(key).or_default();
-        (node.lacking, node.is_mute) = (now + FADE, false);
+        (node.lacking, node.mute) = (now + FADE, now);
     }
 
     /// Whether that has lately been so.
@@ -169,12 +171,14 @@ impl Paces {
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
     pub fn overtaken(&mut self, now: Time, key: PublicKey, load: Load, waited: Duration) {
         let node = self.learn(now, key, 2 * waited / load.total_kib);
-        node.is_mute = now - node.moved >= waited;
+        if now - node.moved >= waited {
+            node.mute = now + MUTE;
+        }
     }
 
-    /// Whether `key` sent nothing at all before it was last overtaken, nor since. It may be dead.
-    pub fn is_mute(&self, key: &PublicKey) -> bool {
-        self.nodes.get(key).is_some_and(|node| node.is_mute)
+    /// Whether `key` has lately been overtaken while it sent nothing at all, and has not answered since.
+    pub fn is_mute(&self, now: Time, key: &PublicKey) -> bool {
+        self.nodes.get(key).is_some_and(|node| now < node.mute)
     }
 
     fn learn(&mut self, now: Time, key: PublicKey, sample: Duration) -> &mut Node {

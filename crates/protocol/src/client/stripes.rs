@@ -120,7 +120,7 @@ impl Stripes {
             return ControlFlow::Break(None);
         }
         let mut free = self.copies.clone();
-        free.retain(|key| !busy.contains(key) && !cx.shared.paces.is_mute(key));
+        free.retain(|key| !busy.contains(key) && !cx.shared.paces.is_mute(cx.shared.now, key));
         cx.op.due = self
             .stripes
             .iter_mut()
@@ -134,7 +134,7 @@ impl Stripes {
         let share = self.stripes.len() / self.copies.len();
         for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
             let mut open = self.copies.clone();
-            open.retain(|key| !cx.shared.paces.is_mute(key));
+            open.retain(|key| !cx.shared.paces.is_mute(cx.shared.now, key));
             open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < share);
             if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
                 stripe.ask(cx, best);
@@ -142,11 +142,12 @@ impl Stripes {
         }
     }
 
-    /// Asks each mute copy for one of the last stripes too. Nothing waits for that call.
+    /// Asks each mute copy for one of the last stripes too. Nothing waits for that call. A short
+    /// read asks none, as the bytes would be a large part of it.
     fn try_mute(&mut self, cx: &mut Cx) {
         let mut mute = self.copies.clone();
-        mute.retain(|key| cx.shared.paces.is_mute(key) && owed(cx, key) == 0);
-        for (stripe, key) in self.stripes.iter_mut().rev().zip(mute) {
+        mute.retain(|key| cx.shared.paces.is_mute(cx.shared.now, key) && owed(cx, key) == 0);
+        for (stripe, key) in self.stripes.iter_mut().skip(self.copies.len()).rev().zip(mute) {
             let id = cx.read(key, Some(stripe.range.clone()), stripe.expected_bytes);
             stripe.calls.insert(0, (id, Duration::ZERO));
         }
