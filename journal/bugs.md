@@ -143,7 +143,7 @@ detector and its lookups then still reach two thirds of the section. See [starve
 
 **Reads under faults miss their aim** of 1.25 times calm: by a little with steady faults, and at 1.5 to 1.6 in a storm. The latest changes
 to repair's pace showed no gain on real machines, where five holders took 101 s after a storm, and 44 before. That is one run each, on
-a disturbed machine. See [performance.md](../docs/performance.md).
+a disturbed machine. See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the cause: too few copies.
 
 **An uplink under 4 Mbit/s gives readers no priority** unless its node has a limit. See [uplinks.md](uplinks.md).
 
@@ -373,6 +373,10 @@ These were found with `lab`, on a 32-core machine that other work kept busy.
 
 **Reads failed in a long repair storm** (680 of 3,030, with upload limits). BBR3's estimate of a holder's link sank to a quarter of
 it. See [uplinks.md](uplinks.md). No test holds this one but `crates/lab/home-links.sh storm`.
+
+**One hiccup let repair crowd readers out for good.** The gauge took a bunch of acknowledgments for a faster link, and never went below
+half of that again. Reads took up to 20 s, and some failed. See [storms.md](storms.md). Test:
+`acknowledgments_that_come_all_at_once_are_not_taken_for_a_faster_link`.
 
 **A starved network talked itself to a standstill** (`lab storm`, while 1,000 nodes were joining). Two networks stopped at
 about 530 and 690 adults, and one that then got some 8 cores did not recover in the minute that we watched. Every adult

@@ -74,7 +74,7 @@ With 60 nodes on 27 machines, faults raise p99 by 1.26 times, where `v0.1.0`'s r
 
 So the gauge costs repair: a quarter less got through than with no brake at all. We have not found why a limit does so much
 better. It also paces readers, and has the source refuse less pressing fetches at once; the gauge does neither. Each run has its own
-layout of nodes, which matters much here.
+layout of nodes, which matters much here. [storms.md](storms.md) has what we found later.
 
 A new gateway for each read seemed the honest way to measure cold connections (p99 656 ms), but a gateway dials every member of a small
 network as it starts. Those figures were dropped. Since a21da10 it no longer does, and `home-fleet.sh cold` measures that way.
