@@ -428,6 +428,9 @@ with the other holders and elders, and the unread replies piled up: `put` of 100
 allocator, and then QUIC's wakers; with one endpoint it was gone. They now take turns, and 30,000 files take 27 MiB instead
 of 413. Test: `a_busy_endpoint_does_not_keep_another_from_being_heard`.
 
+**A section's page lost its history when the section split** (`a_new_user_kills_a_node_and_watches_the_network_heal_and_split`, once in
+four runs). It then showed only links to its heirs, to someone who had just been reading it. Now it goes on with an heir's history.
+
 **An overloaded gateway served a third of what it could**, and **a short range could hold a whole evicted chunk**: see
 [overload.md](overload.md). For two early bugs of lanes, see [lanes.md](lanes.md#what-went-wrong).
 

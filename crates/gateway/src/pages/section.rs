@@ -34,17 +34,22 @@ pub(super) async fn get(
             h2 { "Members" } (members(&health, section))
         },
         Some(None) => html! { p { "This section has not been reached yet." } },
-        None => html! {
-            p { "It has split or merged. Its addresses now belong to:" }
-            p .copies {
-                @for heir in health.sections.keys().filter(|heir| heir.overlaps(prefix)) {
-                    (section_link(*heir))
-                }
-            }
-        },
+        None => bygone(&site, &health, prefix).await,
     };
     let title = format!("Section /{prefix}");
     Ok(page(&title, html! { (home()) h1 { (title) } div #section data-live { (body) } }))
+}
+
+/// Someone who has the page open when its section ends keeps the history that they were reading.
+async fn bygone(site: &Site, health: &Health, prefix: Prefix) -> Markup {
+    let heirs = health.map.anchors().iter().filter(|(heir, _)| heir.overlaps(prefix));
+    html! {
+        p { "It has split or merged. Its addresses now belong to:" }
+        p .copies { @for (heir, _) in heirs.clone() { (section_link(*heir)) } }
+        @if let Some(heir) = heirs.clone().find_map(|(_, anchor)| anchor.section()) {
+            h2 { "History, as it goes on in /" (heir.prefix()) } (history(site, heir).await)
+        }
+    }
 }
 
 fn summary(health: &Health, section: &Section) -> Markup {

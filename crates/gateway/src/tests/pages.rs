@@ -19,7 +19,8 @@ async fn the_page_shows_sections_and_a_fork() {
     let page = text(site.get("/", &[]).await).await;
     assert!(page.matches("<circle").count() == 3 && !page.contains("Fork alarm"), "{page}");
     assert_eq!(site.get("/section/01x", &[]).await.status(), 400);
-    assert!(text(site.get("/section/01", &[]).await).await.contains("split or merged"));
+    let bygone = text(site.get("/section/01", &[]).await).await;
+    assert!(bygone.contains("split or merged") && bygone.contains("History"), "{bygone}");
 
     let (_, rival) = cast.decide(&cast.decide(&genesis, Change::empty()).1[0], Change::empty());
     assert!(map.adopt(&rival[0]).is_err());
