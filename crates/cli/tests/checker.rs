@@ -15,7 +15,7 @@ use sectionstore_checker::record::{
     self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
 };
 use sectionstore_checker::run::{Options, run};
-use sectionstore_protocol::history::{Authority, Certified, Change, Entry};
+use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Header};
 use sectionstore_protocol::{Address, Hash, Signature};
 
 type Doctor = fn(&mut Vec<Event>);
@@ -92,12 +92,14 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         }
     }),
     (Check::Authority, "no good evidence for the readiness", |events| {
-        let ready = ready(events);
-        let another = *ready.values().next_back().unwrap();
-        *ready.values_mut().next().unwrap() = another;
+        let (ready, successor) = readiness(events);
+        let own = ready[&successor];
+        let another = ready.values().find(|signature| signature.is_some() && **signature != own);
+        ready.insert(successor, *another.unwrap());
     }),
     (Check::Authority, "no good evidence for the readiness", |events| {
-        *ready(events).values_mut().next().unwrap() = None;
+        let (ready, successor) = readiness(events);
+        ready.insert(successor, None);
     }),
     (Check::Placement, "copies, none on", |events| {
         let disks = census(events).disks.values_mut();
@@ -274,12 +276,21 @@ fn entry(events: &mut [Event]) -> &mut Entry {
     entries.min_by_key(|entry| entry.header().generation).unwrap()
 }
 
-/// The statements in the first handover.
-fn ready(events: &mut [Event]) -> &mut BTreeMap<Address, Option<Signature>> {
-    let handovers = entries(events).filter(|e| matches!(*e.change, Change::Handover { .. }));
-    let first = handovers.min_by_key(|entry| entry.header().generation).unwrap();
-    let Change::Handover { ready } = Arc::make_mut(&mut first.change) else { unreachable!() };
-    ready
+/// The statements in the first handover to four elders, or in the first split if the run had none,
+/// and an elder-to-be who had no seat before. Those who have one may be silent.
+fn readiness(events: &mut [Event]) -> (&mut BTreeMap<Address, Option<Signature>>, Address) {
+    let changes = entries(events).filter_map(|Entry { certified, change, .. }| {
+        let (is_split, ready) = match Arc::make_mut(change) {
+            Change::Handover { ready } => (false, ready),
+            Change::Split { ready, .. } => (true, ready),
+            _ => return None,
+        };
+        let Header { authority, generation, .. } = &certified.header;
+        let sits = |address| authority.seats.iter().any(|seat| seat.address == address);
+        let successor = ready.keys().copied().find(|address| !sits(*address))?;
+        (ready.len() >= 4).then_some(((is_split, *generation), (ready, successor)))
+    });
+    changes.min_by_key(|(order, _)| *order).unwrap().1
 }
 
 fn certified(entry: &mut Entry) -> &mut Certified {
