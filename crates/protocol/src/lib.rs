@@ -29,11 +29,13 @@ pub mod relays;
 mod share;
 pub mod testing;
 pub mod wire;
+pub mod zone;
 
 pub use address::{Address, Prefix};
-pub use admission::{Grant, Invite, Stamp, Ticket, Zone};
+pub use admission::{Grant, Invite, Stamp, Ticket};
 pub use contact::{Contact, Peer, Reach};
 pub use crypto::{Hash, PublicKey, SecretKey, Signature};
 pub use io::Time;
 pub use network::{Genesis, Network, Params};
 pub use share::Share;
+pub use zone::Zone;

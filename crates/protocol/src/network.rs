@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Invitation;
 use crate::crypto::{Ed25519, Scheme, Statement};
 use crate::{Address, Hash, PublicKey, SecretKey, Signature, Zone};
 
@@ -144,7 +143,12 @@ impl Network {
 
     /// The address of the first elder.
     pub fn founder(&self) -> Address {
-        Invitation::address_of(self, &self.genesis().founder_invite)
+        self.address_of(&self.genesis().founder_invite)
+    }
+
+    /// The address that goes with the key of an `invite`.
+    pub(crate) fn address_of(&self, invite: &PublicKey) -> Address {
+        Address(Hash::of("node address", &(self.id(), invite)).0)
     }
 
     /// Signs `statement` together with the network's id and the statement's purpose.

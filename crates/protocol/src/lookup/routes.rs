@@ -59,7 +59,7 @@ struct Route {
     /// A node that is said to be closer to the aim, and is asked next.
     closer: Option<Lead>,
     /// Another node of the bucket from the lead's last answer, asked first if the lead falls silent.
-    heir: Option<Lead>,
+    standby: Option<Lead>,
     /// More nodes of the bucket, the latest heard of first. Silence drops none: it may be a partition.
     reserve: Vec<Lead>,
     /// Checks since the route last had a live lead.
@@ -141,18 +141,17 @@ impl Routes {
                 None => 2 * RETRY_AFTER * (index % ROUTES_PER_BIT) as u32,
             };
             let (aim, live, due) = (self.address_in(bucket), lead.is_some(), cx.now + pause);
-            let (closer, heir, reserve, call) = (None, None, Vec::new(), None);
             self.routes.push(Route {
                 bucket,
                 aim,
                 lead,
                 live,
-                closer,
-                heir,
-                reserve,
+                closer: None,
+                standby: None,
+                reserve: Vec::new(),
                 tries: 0,
                 due,
-                call,
+                call: None,
             });
         }
         for route in &mut self.routes[first_new..] {
@@ -263,8 +262,8 @@ impl Routes {
         if route.closer.is_some() || route.live {
             return route.closer.take().or_else(|| route.lead.clone());
         }
-        if route.heir.is_some() {
-            return route.heir.take();
+        if route.standby.is_some() {
+            return route.standby.take();
         }
         let known: Vec<_> = route.lead.iter().chain(&route.reserve).collect();
         let known = self.rng.choice(known).cloned();
@@ -299,7 +298,7 @@ impl Routes {
         leads.sort_by_key(|lead| !bucket.covers(&lead.address));
         let closer = |lead: &mut Lead| lead.address.distance(&aim) < asked.address.distance(&aim);
         route.closer = leads.extract_if(.., closer).next();
-        route.heir = leads.first().filter(|lead| bucket.covers(&lead.address)).cloned();
+        route.standby = leads.first().filter(|lead| bucket.covers(&lead.address)).cloned();
         changed |= route.remember(&leads);
 
         // A node that has just joined takes a member's leads on trust, and checks them in turn.
