@@ -28,7 +28,7 @@ mod private {
     pub mod manifest;
     #[path = "gateway/src/place.rs"]
     pub mod place;
-    #[path = "gateway/src/range.rs"]
+    #[path = "gateway/src/content/range.rs"]
     pub mod range;
 }
 extern crate self as sectionstore_client;

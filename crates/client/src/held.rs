@@ -25,7 +25,7 @@ impl Client {
         let chunks = self.reader().chunks(link).await?;
         let mut shares = BTreeMap::<PublicKey, (Mark, Vec<Address>)>::new();
         for section in self.survey().await?.sections {
-            for chunk in chunks.range(section.prefix().first()..=section.prefix().last()) {
+            for chunk in chunks.range(section.prefix().range()) {
                 for (_, holder) in section.holders(chunk) {
                     shares.entry(holder).or_insert((section.mark(), Vec::new())).1.push(*chunk);
                 }

@@ -145,12 +145,12 @@ impl Reader {
     ) -> Result<BTreeSet<Address>, Error> {
         // A file's bytes may equal a manifest, so having seen one says nothing of the other.
         let mut seen = BTreeSet::new();
-        walk(self.roots(link)?, |node| {
-            let visit = (seen.len() < most && seen.insert(node.identity())).then_some(node);
+        walk(self.roots(link)?, |branch| {
+            let visit = (seen.len() < most && seen.insert(branch.identity())).then_some(branch);
             async move {
                 match visit {
-                    Some(node) => {
-                        self.below(node).await.or_else(|e| failed(e).map(|()| Vec::new()))
+                    Some(branch) => {
+                        self.below(branch).await.or_else(|e| failed(e).map(|()| Vec::new()))
                     }
                     None => Ok(Vec::new()),
                 }
@@ -160,19 +160,21 @@ impl Reader {
         Ok(seen.into_iter().map(|(address, _)| address).collect())
     }
 
-    fn roots(&self, link: &Link) -> Result<Vec<Node>, Error> {
+    fn roots(&self, link: &Link) -> Result<Vec<Branch>, Error> {
         Ok(match link {
-            Link::File(file) => self.shape().top(file)?.into_iter().map(Node::Span).collect(),
-            Link::Folder(folder) => vec![Node::Run(Run::whole(*folder))],
+            Link::File(file) => self.shape().top(file)?.into_iter().map(Branch::Span).collect(),
+            Link::Folder(folder) => vec![Branch::Run(Run::whole(*folder))],
         })
     }
 
-    async fn below(&self, node: Node) -> Result<Vec<Node>, Error> {
-        Ok(match node {
-            Node::Span(span) if span.is_data() => Vec::new(),
-            Node::Span(span) => self.children(&span).await?.into_iter().map(Node::Span).collect(),
-            Node::Run(run) => match self.page(&run).await? {
-                Page::Index(runs) => runs.into_iter().map(Node::Run).collect(),
+    async fn below(&self, branch: Branch) -> Result<Vec<Branch>, Error> {
+        Ok(match branch {
+            Branch::Span(span) if span.is_data() => Vec::new(),
+            Branch::Span(span) => {
+                self.children(&span).await?.into_iter().map(Branch::Span).collect()
+            }
+            Branch::Run(run) => match self.page(&run).await? {
+                Page::Index(runs) => runs.into_iter().map(Branch::Run).collect(),
                 Page::Entries(entries) => {
                     let roots = entries.iter().map(|entry| self.roots(&entry.link));
                     roots.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect()
@@ -243,12 +245,12 @@ impl Reader {
 }
 
 /// A chunk in the tree of a file or of a folder.
-enum Node {
+enum Branch {
     Span(Span),
     Run(Run),
 }
 
-impl Node {
+impl Branch {
     /// The chunk, and how many bytes it stands for if it is part of a file.
     fn identity(&self) -> (Address, Option<(u64, bool)>) {
         match self {

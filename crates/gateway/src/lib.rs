@@ -10,21 +10,19 @@
 
 mod budget;
 mod cache;
+mod config;
 mod connections;
 mod content;
 mod deny;
 mod health;
-mod listing;
-mod media;
+mod html;
 mod metrics;
 mod monitor;
 mod pages;
 mod place;
 mod problem;
-mod range;
 mod routes;
 mod shared;
-mod shares;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -35,11 +33,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sectionstore_client::{Client, Error, Grant, Link};
+use sectionstore_client::{Client, Error};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+pub use crate::config::{Config, Uploads};
 pub use crate::deny::DenyList;
 use crate::shared::Shared;
 use crate::upload::Uploader;
@@ -51,42 +50,6 @@ const REFRESH_EVERY: Duration = Duration::from_secs(15);
 const EACH_SECTION_TAKES: Duration = Duration::from_millis(40);
 /// An open page asks for itself this often.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
-
-/// How a gateway runs.
-#[derive(Clone)]
-pub struct Config {
-    /// The size of the chunk cache. With 0, no chunk is kept once it has been sent.
-    pub cache_mib: usize,
-    /// The most that responses under way may hold. Uploads may hold a quarter as much again.
-    pub buffer_mib: usize,
-    /// Without this, the gateway only reads.
-    pub uploads: Option<Uploads>,
-    /// What it must not serve.
-    pub deny: Arc<DenyList>,
-    /// The folder that its page invites readers to open.
-    pub collection: Option<Link>,
-}
-
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            cache_mib: 512,
-            buffer_mib: 1024,
-            uploads: None,
-            deny: Arc::default(),
-            collection: None,
-        }
-    }
-}
-
-/// What a gateway needs to take uploads.
-#[derive(Clone)]
-pub struct Uploads {
-    /// The secret that uploaders must show.
-    pub token: String,
-    /// What the gateway stamps their chunks with.
-    pub grant: Grant,
-}
 
 /// Serves HTTP on `listener` until this future is dropped, which ends every connection.
 pub async fn serve(

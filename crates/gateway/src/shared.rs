@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use sectionstore_client::{Client, Source};
 
-use crate::Config;
 use crate::budget::Budget;
 use crate::cache::Cache;
+use crate::config::Config;
 use crate::deny::DenyList;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;

@@ -120,7 +120,7 @@ async fn list(
 ) -> Option<BTreeMap<Address, u32>> {
     let mut prefixes = vec![Prefix::ROOT];
     if let Some(chunks) = &scope.chunks {
-        let own = chunks.range(section.prefix().first()..=section.prefix().last());
+        let own = chunks.range(section.prefix().range());
         if own.clone().nth(FEW).is_none() {
             prefixes = own.map(|chunk| Prefix::of(chunk, Prefix::MAX_DEPTH)).collect();
         }

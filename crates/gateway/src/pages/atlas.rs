@@ -89,7 +89,7 @@ fn dots(health: &Health, section: &Section, area: Area) -> Markup {
             @let [x, y] = area.narrow(address, depth..depth.saturating_add(DOT_BITS)).middle();
             @let (class, radius) = match member.role {
                 _ if health.is_silent(&member.key) => ("silent", 5.5),
-                _ if section.authority.index_of(&member.key).is_some() => ("elder", 4.5),
+                _ if section.authority.has(&member.key) => ("elder", 4.5),
                 Role::Adult => ("adult", 2.8),
                 Role::Newcomer => ("newcomer", 2.8),
             };

@@ -14,8 +14,9 @@ use sectionstore_protocol::network::HOLDERS;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::{Site, home, page, section_link, short, sign, size};
+use super::{Site, home, section_link, short, sign};
 use crate::health::{Condition, Health};
+use crate::html::{page, size};
 use crate::place::Place;
 use crate::problem::Problem;
 

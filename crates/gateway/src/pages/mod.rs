@@ -1,48 +1,29 @@
 //! The gateway's own pages: the network, one section, and where a link's copies are.
-//!
-//! They are plain HTML, and need nothing from elsewhere. The one script asks for the page again
-//! every two seconds, and the browser is told to run no other.
 
 mod atlas;
 mod copies;
 mod network;
 mod section;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use axum::Router;
-use axum::http::header;
-use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
-use bytesize::ByteSize;
-use data_encoding::BASE64;
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{Markup, html};
 use quick_cache::sync::Cache;
 use sectionstore_client::Link;
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Prefix};
-use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 
 use crate::health::Condition;
 use crate::shared::Shared;
 
-const STYLE: &str = include_str!("style.css");
-const SCRIPT: &str = include_str!("live.js");
 /// Anyone may open the pages that ask nodes, so only this many do that at once.
 const ASKING_AT_ONCE: usize = 8;
 /// Histories that are kept, each up to a node's page of entries.
 const HISTORIES: usize = 16;
 const ROBOTS: &str = "User-agent: *\nDisallow: /section/\nDisallow: /copies\n";
-
-/// Stored files come from the same origin, so `'self'` would let them in as scripts.
-pub(crate) static POLICY: LazyLock<String> = LazyLock::new(|| {
-    format!(
-        "default-src 'none'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'; \
-         form-action 'self'; base-uri 'none'; frame-ancestors 'none'; script-src 'sha256-{}'",
-        BASE64.encode(&Sha256::digest(SCRIPT))
-    )
-});
 
 /// What the pages draw on.
 struct Site {
@@ -62,32 +43,6 @@ pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
         .route("/copies", get(copies::get))
         .route("/robots.txt", get(ROBOTS))
         .with_state(Arc::new(Site { shared: shared.clone(), collection, asking, histories }))
-}
-
-/// The start of every page, up to its body.
-pub(crate) fn top(title: &str) -> Markup {
-    html! {
-        (DOCTYPE)
-        (PreEscaped("<html lang=\"en\">"))
-        meta charset="utf-8";
-        meta name="viewport" content="width=device-width, initial-scale=1";
-        link rel="icon" href="data:,";
-        title { (title) }
-        style { (PreEscaped(STYLE)) }
-    }
-}
-
-/// A page whose elements with an id and `data-live` keep themselves current.
-fn page(title: &str, body: Markup) -> Response {
-    let page = html! {
-        (top(title))
-        p #stale role="alert" hidden { "The gateway does not answer, so this page is out of date." }
-        (body)
-        script { (PreEscaped(SCRIPT)) }
-    };
-    let headers =
-        [(header::CACHE_CONTROL, "no-store"), (header::CONTENT_SECURITY_POLICY, POLICY.as_str())];
-    (headers, Html(page.into_string())).into_response()
 }
 
 fn home() -> Markup {
@@ -133,10 +88,6 @@ fn words(condition: Condition) -> &'static str {
 /// One figure of a row of them.
 fn figure(name: &str, value: impl maud::Render, remark: impl maud::Render) -> Markup {
     html! { div { dt { (name) } dd { strong { (value) } small { (remark) } } } }
-}
-
-pub(crate) fn size(bytes: u64) -> String {
-    ByteSize(bytes).display().si().to_string()
 }
 
 /// With commas between the thousands.

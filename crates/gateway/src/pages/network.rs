@@ -8,8 +8,9 @@ use axum::response::Response;
 use maud::{Markup, html};
 use sectionstore_protocol::Prefix;
 
-use super::{Site, atlas, badge, figure, number, page, section_link, size};
+use super::{Site, atlas, badge, figure, number, section_link};
 use crate::health::{Condition, Health, Verdict};
+use crate::html::{page, size};
 use crate::waits::Waits;
 
 /// The sections that are listed: the worst, and so all in a small network. The picture has the rest.

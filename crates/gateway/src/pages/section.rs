@@ -9,8 +9,9 @@ use sectionstore_client::audit::glance;
 use sectionstore_protocol::history::{Batch, Change, Entry, Finding, Role, Section, Wish};
 use sectionstore_protocol::{Address, Network, Prefix};
 
-use super::{Site, badge, figure, home, number, page, section_link, short, size};
+use super::{Site, badge, figure, home, number, section_link, short};
 use crate::health::Health;
+use crate::html::{page, size};
 use crate::problem::Problem;
 
 const ENTRIES_SHOWN: usize = 30;
@@ -79,7 +80,7 @@ fn summary(health: &Health, section: &Section) -> Markup {
 
 fn members(health: &Health, section: &Section) -> Markup {
     let seats = &section.authority.seats;
-    let is_elder = |key| section.authority.index_of(key).is_some();
+    let is_elder = |key| section.authority.has(key);
     let mut members = Vec::from_iter(&section.members);
     members.sort_by_key(|(_, member)| (!is_elder(&member.key), member.role != Role::Adult));
     html! {

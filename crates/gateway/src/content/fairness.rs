@@ -24,7 +24,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The requests that have no headers yet.
 #[derive(Default)]
-pub(crate) struct Shares(Mutex<Sources>);
+pub(crate) struct Fairness(Mutex<Sources>);
 
 #[derive(Default)]
 struct Sources {
@@ -35,9 +35,9 @@ struct Sources {
 }
 
 /// One request's place in the count.
-struct Counted<'a>(&'a Shares, Source);
+struct Counted<'a>(&'a Fairness, Source);
 
-impl Shares {
+impl Fairness {
     /// Waits for `answer`, unless `source` is to go without.
     pub async fn wait<T>(
         &self,

@@ -3,6 +3,11 @@
 //! The first bytes are fetched before the headers go, so that most failures get a proper status.
 //! A later failure ends the body with an error, and that cuts the connection short.
 
+mod fairness;
+mod listing;
+mod media;
+mod range;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,14 +26,14 @@ use sectionstore_protocol::{Hash, io};
 use tokio::time::timeout;
 use tracing::warn;
 
+use self::fairness::Fairness;
+use self::listing::Format;
+use self::media::SNIFF_BYTES;
 use crate::budget::Lease;
-use crate::listing::{self, Format};
-use crate::media::{self, SNIFF_BYTES};
+use crate::html;
 use crate::place::Place;
 use crate::problem::Problem;
 use crate::shared::Shared;
-use crate::shares::Shares;
-use crate::{pages, range};
 
 /// What one response fetches ahead: all of a typical record, and what a slow reader can tie up.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -43,7 +48,7 @@ type Pieces = BoxStream<'static, Result<Bytes, Error>>;
 struct Content {
     shared: Shared,
     reader: Reader,
-    shares: Shares,
+    fairness: Fairness,
 }
 
 pub(crate) fn route(shared: &Shared) -> MethodRouter {
@@ -51,7 +56,7 @@ pub(crate) fn route(shared: &Shared) -> MethodRouter {
     get(respond).with_state(Arc::new(Content {
         shared: shared.clone(),
         reader,
-        shares: Shares::default(),
+        fairness: Fairness::default(),
     }))
 }
 
@@ -62,7 +67,7 @@ async fn respond(
 ) -> Result<Response, Problem> {
     let Shared { budget, metrics, .. } = &content.shared;
     let from = request.extensions.get().copied().unwrap_or(io::Source::of(None));
-    let answer = content.shares.wait(from, budget, content.answer(&path, &request));
+    let answer = content.fairness.wait(from, budget, content.answer(&path, &request));
     let answer = timeout(HEADERS_WITHIN, answer).await.unwrap_or(Some(Err(Problem::Late)));
     let answer = answer.unwrap_or(Err(Problem::Busy));
     answer.inspect_err(|problem| {
@@ -79,12 +84,13 @@ impl Content {
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
         let link = deny.resolve(&place, &self.reader).await?;
         drop(lease);
-        let format = matches!(link, Link::Folder(_)).then(|| Format::accepted(&request.headers));
+        let accepted = Format::accepted(&request.headers);
+        let format = matches!(link, Link::Folder(_)).then_some(accepted);
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
         let response = match &link {
             _ if is_cached(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) => self.file(file, &place.path, &etag, request, began).await?,
-            Link::Folder(folder) => self.folder(folder, whole_path, request).await?,
+            Link::Folder(folder) => self.folder(folder, whole_path, accepted).await?,
         };
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, IMMUTABLE)];
         Ok((caching, format.map(|_| [(header::VARY, "Accept")]), response).into_response())
@@ -148,14 +154,13 @@ impl Content {
         &self,
         folder: &FolderLink,
         path: &str,
-        request: &Parts,
+        format: Format,
     ) -> Result<Response, Problem> {
-        let format = Format::accepted(&request.headers);
         let lease = self.shared.budget.lease(listing::HELD_BYTES).await?;
         let pieces = listing::render(self.reader.list(folder), format, path).await?;
         let headers = [
             (header::CONTENT_TYPE, format.mime()),
-            (header::CONTENT_SECURITY_POLICY, &pages::POLICY),
+            (header::CONTENT_SECURITY_POLICY, &html::POLICY),
         ];
         Ok((headers, self.body(pieces, lease)).into_response())
     }

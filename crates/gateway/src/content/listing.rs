@@ -8,7 +8,7 @@ use maud::html;
 use sectionstore_client::{Entry, Error, Link};
 use serde_json::json;
 
-use crate::pages::{self, size};
+use crate::html::{size, top};
 use crate::place::escape;
 
 /// What a listing holds at once: a page of entries, the index above it and some rendered rows.
@@ -69,12 +69,12 @@ pub(crate) async fn render(
 
 fn html_top(path: &str, base: &str) -> String {
     let inner = path.split_once('/').map_or("", |(_, inner)| inner);
-    let top = html! {
-        (pages::top(&format!("/{inner}")))
+    let start = html! {
+        (top(&format!("/{inner}")))
         @if !inner.is_empty() { nav { a href={ (base) "../" } { "← Up one folder" } } }
         h1 { "/" (inner) }
     };
-    top.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
+    start.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }
 
 fn html_row(Entry { name, link }: &Entry, base: &str) -> String {

@@ -1,0 +1,43 @@
+//! What a gateway's operator decides.
+
+use std::sync::Arc;
+
+use sectionstore_client::{Grant, Link};
+
+use crate::deny::DenyList;
+
+/// How a gateway runs.
+#[derive(Clone)]
+pub struct Config {
+    /// The size of the chunk cache. With 0, no chunk is kept once it has been sent.
+    pub cache_mib: usize,
+    /// The most that responses under way may hold. Uploads may hold a quarter as much again.
+    pub buffer_mib: usize,
+    /// Without this, the gateway only reads.
+    pub uploads: Option<Uploads>,
+    /// What it must not serve.
+    pub deny: Arc<DenyList>,
+    /// The folder that its page invites readers to open.
+    pub collection: Option<Link>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            cache_mib: 512,
+            buffer_mib: 1024,
+            uploads: None,
+            deny: Arc::default(),
+            collection: None,
+        }
+    }
+}
+
+/// What a gateway needs to take uploads.
+#[derive(Clone)]
+pub struct Uploads {
+    /// The secret that uploaders must show.
+    pub token: String,
+    /// What the gateway stamps their chunks with.
+    pub grant: Grant,
+}
