@@ -12,7 +12,7 @@ Only the last of these was built. The rest is reasoning.
 |---|---|
 | Give the membership up at once, and hand over afterwards. | It needs no news of who stays, and covers removed leavers. But readers cannot find the chunks meanwhile, and the new holders could deny them. |
 | Record in the state who is leaving. | Merges and splits would be pure functions of it. It costs an entry for each leave, and another when a restart makes the node stay. |
-| **Stay a member until four who stay have proved each chunk, and tell the elders meanwhile.** | Chosen: `custody/bequest.rs` and `elder/leavers.rs`. They pledge to merge when too few stay, with evidence that merges had already. |
+| **Stay a member until four who stay have proved each chunk, and tell the elders meanwhile.** | Chosen: `custody/repair/leave.rs` and `elder/leavers.rs`. They pledge to merge when too few stay, with evidence that merges had already. |
 
 Three things followed from it.
 

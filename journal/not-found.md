@@ -4,7 +4,7 @@
 a confirmed generation denies the chunk. But a newcomer fetches its share *before* it is promoted, and a write can be
 saved on the old holders in between. If seven newcomers are promoted at once, all the keepers lack a saved chunk. So a
 node must ask around after it gains a range, and the question is whom. The argument for the rule that we chose is in the
-doc comment of `protocol/src/custody/mod.rs`.
+doc comment of `protocol/src/custody/denial.rs`.
 
 ## Whom to ask
 
@@ -61,7 +61,7 @@ Only the last of these was built. The rest is reasoning.
 | Elders-to-be withhold "ready". | One statement serves handovers too, and whoever withholds it for four seconds is found unfit. |
 | The state remembers that a half was thin. | Not needed. Only an adult that is older than the half's fifth oldest can have been a holder there. |
 | Wait until the old holders have deleted their strays. | They sweep every 20 s, and rightly keep a copy while they stand in for someone. |
-| **A split needs a quorum's finding that each stray is with four holders.** | Chosen: `custody/strays.rs`. It is evidence like any other, so a lying proposer cannot skip it, and handovers go on. |
+| **A split needs a quorum's finding that each stray is with four holders.** | Chosen: `custody/findings/strays.rs`. It is evidence like any other, so a lying proposer cannot skip it, and handovers go on. |
 
 We wanted no clock in it, and did not manage. An old holder that says nothing may be a liar or the last honest copy, so either
 one liar stops the split for good, or the wait ends. It ends after eight minutes, and the holder counts as failed, as it does
@@ -93,7 +93,7 @@ four in a year, so it has to be told. Only the last of these was built.
 | Elders keep an index of every saved address. | The cleanest answer, as a quorum confirms each write. But it puts a sync on the elders in every write, and megabytes in every handover. |
 | Nodes vouch for ranges, and inherit that from each other. | It needs a mark on disk and every departure since. A range that everyone has lost by accident has no way back. |
 | A repair window of three minutes. | It reads a clock, and on home links it is untrue. |
-| **A failed adult's place stays open until a quorum finds it mended.** | Chosen: `history/losses.rs` and `custody/mending.rs`. Where four holders are open at once, the state records a blind spot until they return. |
+| **A failed adult's place stays open until a quorum finds it mended.** | Chosen: `history/losses.rs` and `custody/findings/vacancies.rs`. Where four holders are open at once, the state records a blind spot until they return. |
 
 The finding matters only when the next adult fails, so it travels in that removal, and costs no entry. Each elder asks about a dozen
 adults after each failure. Blind spots are kept apart from the vacancies that made them, or each later death nearby would be a
@@ -141,7 +141,7 @@ Only the last of these was built.
 | option | |
 |---|---|
 | Such a leaver opens a vacancy. | Four of them make a blind spot that waits for nodes that never come back. It also needs a new kind of petition. |
-| **The proofs must come from four of the five next holders.** | Chosen: `custody/bequest.rs`. It changes no message and no state. |
+| **The proofs must come from four of the five next holders.** | Chosen: `custody/repair/leave.rs`. It changes no message and no state. |
 
 By itself that lets two full holders, or two liars, keep a leaver for good. So it complains of a full holder, as a holder does after a
 write, and passes over those that were caught lying. Without either, `two_holders_that_are_full_or_lie` fails.

@@ -16,7 +16,7 @@ arguments. Each cell has the seconds until calm and the peers of a node, for two
 | 0.8% | 64, 71 s; 61, 68 | 60, 63 s; 59, 63 | 58, 24 s; 59, 34 |
 | 0.5% | 187, 200 s; 76, 82 | 123, 139 s; 59, 67 | 114, 127 s; 59, 66 |
 
-**Bounded doubts** (`custody/hearsay.rs`). A node used to look at every adult that anyone doubted, 16 in 20 s, and passed each on.
+**Bounded doubts** (`custody/repair/doubts.rs`). A node used to look at every adult that anyone doubted, 16 in 20 s, and passed each on.
 Now it keeps doubts for free, and looks only at those whom it would stand in for. Six looks in 20 s may be in vain. Each time that
 a neighbour who was given up on answers after all, the node gets more patient, looks at fewer and reviews less often. At 0.5% a
 node talked about chunks with 65 others before, and with 18 now.

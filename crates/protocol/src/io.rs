@@ -52,6 +52,11 @@ pub fn earliest(deadlines: impl IntoIterator<Item = Option<Time>>) -> Option<Tim
     deadlines.into_iter().flatten().min()
 }
 
+/// A wait that has doubled so many `times`, from the `least` up to the `most`.
+pub(crate) fn back_off((least, most): (Duration, Duration), times: u32) -> Duration {
+    least.saturating_mul(2u32.saturating_pow(times)).min(most)
+}
+
 /// Names a call that the machine made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
@@ -109,6 +114,11 @@ pub enum CallError {
 
 /// How a call ended.
 pub type CallResult = Result<Reply, CallError>;
+
+/// What the callee said, without its mark.
+pub(crate) fn said(result: CallResult) -> Result<Response, CallError> {
+    result.map(|reply| reply.response)
+}
 
 /// Work for the transport.
 #[derive(Clone, Debug)]
@@ -214,6 +224,11 @@ impl Context<'_> {
         for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
             self.notify(seat.key, notice.clone());
         }
+    }
+
+    /// Whether the node is an elder.
+    pub fn is_seated(&self) -> bool {
+        self.section.authority.has(&self.key.public())
     }
 
     /// The node's own record in the section, if it is a member.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::network::HOLDERS;
 use crate::{Address, Prefix};
 
 /// The addresses to which fewer than `copies` rivals are closer than the owner. It is a few dozen
@@ -65,6 +66,11 @@ impl Share {
 
     pub(crate) fn covers(&self, chunk: &Address) -> bool {
         self.rank(chunk).is_some()
+    }
+
+    /// Whether the owner is a holder of `chunk`, and no mere spare.
+    pub(crate) fn holds(&self, chunk: &Address) -> bool {
+        self.rank(chunk).is_some_and(|rank| rank < HOLDERS)
     }
 
     /// False only if `before`, of the same owner, covers all that this share does.

@@ -44,8 +44,13 @@ impl Catalog {
         self.chunks.get(address)
     }
 
+    /// What is known of a chunk, if it is held.
+    pub fn copy(&self, address: &Address) -> Option<&Known> {
+        self.get(address).filter(|known| known.held)
+    }
+
     pub fn holds(&self, address: &Address) -> bool {
-        self.get(address).is_some_and(|known| known.held)
+        self.copy(address).is_some()
     }
 
     /// The number of chunks held, and their bytes.
@@ -119,9 +124,14 @@ impl Catalog {
         self.chunks.entry(*address).and_modify(|known| known.claims &= !by);
     }
 
+    /// The neighbours `by` claim nothing under `prefix`.
+    pub fn disclaim_all(&mut self, by: Flags, prefix: Prefix) {
+        self.reclaim(by, prefix, |_, _| false);
+    }
+
     /// Sets anew which chunks under `prefix` the neighbours `by` claim.
     pub fn reclaim(&mut self, by: Flags, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
-        for (address, known) in self.chunks.range_mut(prefix.first()..=prefix.last()) {
+        for (address, known) in self.chunks.range_mut(prefix.range()) {
             known.claims = if has(address, known) { known.claims | by } else { known.claims & !by };
         }
     }

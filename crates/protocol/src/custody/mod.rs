@@ -12,87 +12,39 @@
 //! - **Repair is level-triggered.** A node compares what it wants with what its neighbours have,
 //!   and pulls the difference. Events only make it look sooner.
 //!
-//! | part | owns |
+//! Three parts act, and share three that know:
+//!
+//! | part | |
 //! |---|---|
-//! | `catalog`, `shelf` | what the node has and has heard of; work on the disk, and room on it |
-//! | `serve` | reads, writes, proofs and fetches that others ask for |
-//! | `share`, `neighbours` | the rule for keeping, and who is usable |
-//! | `survey`, `watch`, `scrub` | what neighbours have; whether that is true; whether it is here |
-//! | `hearsay` | which of others' doubts are looked into |
-//! | `fetch`, `spread`, `sweep` | pulling; offering; the rule for deleting |
-//! | `bequest` | the rule for leaving |
-//! | `repair` | when each of those runs |
-//! | `inquiry` | an elder's test of an adult that is said not to store |
-//! | `strays` | an elder's test that a split leaves no chunk on the wrong side |
-//! | `mending` | an elder's test that a failed adult's chunks have five holders again |
+//! | `serve` | answers reads, writes, proofs and fetches. `denial` argues when it may say "not found". |
+//! | `repair` | does all that a member does unasked: it surveys, fetches, deletes and leaves. |
+//! | `findings` | does what only an elder does: it tests what it is to report. |
+//! | `catalog` | knows which chunks the node has or has heard of, and who claims them. |
+//! | `shelf` | owns the catalog, the work on the disk, and the room on it. |
+//! | `neighbours` | knows the node's [`Share`](crate::Share), who is usable, and the rule for keeping. |
 //!
-//! # A saved chunk is never "not found"
-//!
-//! A reader believes that only if every keeper of a confirmed generation *denies* the chunk. A
-//! keeper denies a chunk only if it has never heard of it, and has *reconciled* since it last
-//! started, was promoted, saw its share grow or lost track of a chunk: every *witness* has told it
-//! all that it has in the share, at a generation no earlier than that event. The witnesses are all
-//! adults that can ever have been keepers there. An adult can have been one unless enough adults
-//! are closer that have been adults at least as long, and the state says since when each is.
-//!
-//! Call a chunk *anchored* at X in generation g if X is a holder of g, and had the chunk before it
-//! knew of any later generation. A holder is so by membership alone: whom a node finds usable may
-//! decide what it copies, but never what it is sure of. **The invariant: a saved chunk has four
-//! anchors, and each of them still has its copy or is an open vacancy.**
-//!
-//! 1. Saving anchors a chunk at four holders, since their receipts come before the confirmation.
-//! 2. A node deletes its copy only on proofs that all five holders gave in one generation, and
-//!    a vacancy closes only when four holders have the chunk. Both anchor it anew.
-//! 3. Let X be an anchor that is left. If it is a keeper when the reader asks, it does not deny.
-//!    If not, closer adults have pushed it out, and one of them, A, was promoted after g. Before A
-//!    denies, it has heard X at a generation after g. By then X had the chunk, so A has heard of it.
-//! 4. If none is left, the state [knows](crate::history::Losses) that this may be so. If one of them
-//!    left by its own wish and an heir of its must remain, every adult is a witness, and again
-//!    after each such leave. Otherwise the range is a blind spot, and nobody denies a chunk there.
-//!
-//! None of this reads a clock or asks that A has fetched anything, and it holds however often the
-//! holders change. A copy that is found damaged stays known until a restart. A merge only adds adults.
-//!
-//! A split takes witnesses away, so no chunk may depend on an anchor or heir in the other half:
-//!
-//! 5. A split needs a quorum's word, and so an honest elder's, that each chunk on a possible anchor
-//!    or heir in the other half has been anchored anew at four holders in its own.
-//! 6. One that keeps the split waiting too long is demoted, and so is a vacancy.
-//!
-//! An anchor or heir that lies, or loses its copy and stays a member, has failed unseen. So a wrong
-//! denial takes four failures within one repair window, at least one of them unseen.
+//! This file hands each event to its part. The messages are in [`wire::custody`].
 
-mod bequest;
 mod catalog;
-mod fetch;
-mod hearsay;
-mod inquiry;
-mod mending;
+mod denial;
+mod findings;
 mod neighbours;
 mod repair;
-mod scrub;
 mod serve;
 mod shelf;
-mod spread;
-mod strays;
-mod survey;
-mod sweep;
-mod watch;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use inquiry::Inquiries;
-use mending::Mending;
+use findings::{Refusers, Strays, Vacancies};
 use repair::{Repair, Report};
-use serve::{Ask, Question, Server};
-use shelf::{Job, Purpose, Shelf, Work};
-use strays::Strays;
+use serve::Server;
+use shelf::{Ask, Purpose, Question, Shelf, Work};
 
 use crate::crypto::Nonces;
-use crate::disk::{DiskResult, Done};
+use crate::disk::DiskResult;
 use crate::history::{Generation, Section};
-use crate::io::{CallError, CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
+use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey, Time};
@@ -119,9 +71,9 @@ pub struct Custody {
     server: Server,
     /// While the node is a member.
     repair: Option<Box<Repair>>,
-    inquiries: Inquiries,
+    refusers: Refusers,
     strays: Strays,
-    mending: Mending,
+    vacancies: Vacancies,
     leaving: bool,
     /// With how many of those who stay its chunks are safe. This outlasts its membership.
     heirs: Option<u8>,
@@ -138,9 +90,9 @@ impl Custody {
             shelf: Shelf::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
             repair: None,
-            inquiries: Inquiries::default(),
+            refusers: Refusers::default(),
             strays: Strays::default(),
-            mending: Mending::default(),
+            vacancies: Vacancies::default(),
             leaving: false,
             heirs: None,
             totals: Stats::default(),
@@ -155,16 +107,17 @@ impl Custody {
         } else {
             let Self { shelf, limits, nonces, .. } = self;
             let repair = self.repair.get_or_insert_with(|| {
-                Repair::new(cx, shelf, *limits, Nonces::new(nonces.draw().0)).into()
+                let rate = limits.upload.into_iter().chain(limits.download).min();
+                Repair::new(cx, shelf, rate, Nonces::new(nonces.draw().0)).into()
             });
             repair.handle_section(cx, shelf);
             if self.leaving {
                 repair.leave(cx.now, shelf);
             }
         }
-        self.inquiries.handle_section(cx);
-        self.mending.handle_section(cx);
-        self.strays.handle_section(cx, self.mending.last_open_bequest(cx.section));
+        self.refusers.handle_section(cx);
+        self.vacancies.handle_section(cx);
+        self.strays.handle_section(cx, self.vacancies.last_open_bequest(cx.section));
         self.drive(cx);
     }
 
@@ -236,7 +189,8 @@ impl Custody {
                 repair.handle_offer(cx.now, &mut self.shelf, &from, chunks, fresh);
             }
             Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
-            Request::Complain { holder, chunk } => self.hear(cx, from, holder, chunk)?,
+            Request::Complain { .. } if !cx.is_seated() => return Err(Refusal::NotResponsible),
+            Request::Complain { holder, chunk } => self.refusers.complaint(cx, from, holder, chunk),
             Request::Stock => return Ok(Response::Stock(self.stats())),
             Request::Complete => return Ok(Response::Complete(self.complete())),
             Request::Room => {}
@@ -245,34 +199,22 @@ impl Custody {
         Ok(Response::Noted { full })
     }
 
-    fn hear(
-        &mut self,
-        cx: &Context,
-        from: PublicKey,
-        holder: Address,
-        chunk: Address,
-    ) -> Result<(), Refusal> {
-        cx.section.authority.index_of(&cx.key.public()).ok_or(Refusal::NotResponsible)?;
-        self.inquiries.complaint(cx, from, holder, chunk);
-        Ok(())
-    }
-
     /// Whether this call is custody's.
     pub fn awaits(&self, id: CallId) -> bool {
-        self.inquiries.awaits(id)
+        self.refusers.awaits(id)
             || self.strays.awaits(id)
-            || self.mending.awaits(id)
+            || self.vacancies.awaits(id)
             || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
 
     /// A call has ended.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
-        if self.inquiries.awaits(id) {
-            self.inquiries.handle_reply(cx, id, result);
+        if self.refusers.awaits(id) {
+            self.refusers.handle_reply(cx, id, result);
         } else if self.strays.awaits(id) {
             self.strays.handle_reply(cx, &self.shelf.catalog, id, result);
-        } else if self.mending.awaits(id) {
-            self.mending.handle_reply(result);
+        } else if self.vacancies.awaits(id) {
+            self.vacancies.handle_reply(result);
         } else if let Some(repair) = &mut self.repair {
             match repair.handle_reply(cx, &mut self.shelf, id, result) {
                 Some(Report::Refuses { holder, chunk }) => self.complain(cx, holder, chunk),
@@ -287,7 +229,7 @@ impl Custody {
         let (own, section) = (cx.key.public(), cx.section);
         for seat in &section.authority.seats {
             if seat.key == own {
-                self.inquiries.complaint(cx, own, holder, chunk);
+                self.refusers.complaint(cx, own, holder, chunk);
             } else {
                 cx.call(seat.key, Request::Complain { holder, chunk }.into(), COMPLAINT_TIMEOUT);
             }
@@ -308,18 +250,7 @@ impl Custody {
             self.totals.fetched_bytes += chunk.bytes.len() as u64;
         }
         if let Some(repair) = &mut self.repair {
-            let Job { address, work, purpose } = &job;
-            match (purpose, work, &result) {
-                (Purpose::Answer(_), Work::Store(_), Ok(_)) => repair.written(cx.now, *address),
-                (Purpose::Fetch, ..) => repair.fetched(cx.now, *address, result.is_ok()),
-                (Purpose::Scrub, ..) => repair.scrubber.finished(),
-                (Purpose::HandOver, _, Ok(Done::Chunk(chunk))) => {
-                    repair.sweeper.hand_over(cx, *address, Some(chunk.clone()));
-                }
-                (Purpose::HandOver, ..) => repair.sweeper.hand_over(cx, *address, None),
-                (_, Work::Delete(_), _) => repair.stir(cx.now),
-                _ => {}
-            }
+            repair.handle_disk(cx, &job, &result);
             if self.shelf.damaged > damaged {
                 repair.found_damage(cx.now, &self.shelf);
             }
@@ -351,14 +282,14 @@ impl Custody {
     /// An address outside the node's section whose section custody needs: it has chunks that
     /// belong there. Answer with [`Self::handle_located`].
     pub fn poll_lookup(&mut self) -> Option<Address> {
-        self.repair.as_mut()?.sweeper.poll_lookup()
+        self.repair.as_mut()?.deleter.poll_lookup()
     }
 
     /// A lookup has ended, with the verified section of `address` if it succeeded. `cx.book`
     /// must know that section's members.
     pub fn handle_located(&mut self, cx: &mut Context, address: Address, found: Option<&Section>) {
         if let Some(repair) = &mut self.repair {
-            repair.sweeper.handle_located(cx.section.prefix(), cx.book, address, found);
+            repair.deleter.handle_located(cx.section.prefix(), cx.book, address, found);
         }
         self.drive(cx);
     }
@@ -372,7 +303,7 @@ impl Custody {
 
     /// Whether the node is a novice, and may vouch for its place.
     pub fn may_vouch(&self) -> bool {
-        self.repair.as_ref().is_some_and(|repair| repair.vouches_since.is_some())
+        self.repair.as_ref().is_some_and(|repair| repair.completeness.vouches_since.is_some())
     }
 
     /// The node's owner wants it to leave.
@@ -400,7 +331,7 @@ impl Custody {
 
     /// The adults that this elder has itself found to answer but not store, or not hand over.
     pub fn refusers(&self) -> Vec<Address> {
-        self.inquiries.refusers().chain(self.strays.overdue()).collect()
+        self.refusers.convicted().chain(self.strays.overdue()).collect()
     }
 
     /// Whether a split is due, and this elder has itself found each half to have its chunks.
@@ -410,11 +341,11 @@ impl Custody {
 
     /// The vacancies that this elder has itself found to be mended.
     pub fn mended(&self) -> impl Iterator<Item = Address> {
-        self.mending.mended()
+        self.vacancies.mended()
     }
 
     fn complete(&self) -> Generation {
-        self.repair.as_ref().map_or(0, |repair| repair.complete)
+        self.repair.as_ref().map_or(0, |repair| repair.completeness.latest)
     }
 
     /// The counters.
@@ -426,16 +357,11 @@ impl Custody {
     }
 
     fn drive(&mut self, cx: &mut Context) {
-        self.inquiries.send_due(cx, &mut self.nonces);
+        self.refusers.send_due(cx, &mut self.nonces);
         let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
         let strays = self.strays.drive(cx, &self.shelf.catalog);
-        let mending = self.mending.drive(cx, self.complete());
+        let vacancies = self.vacancies.drive(cx, self.complete());
         self.heirs = self.repair.as_ref().map_or(self.heirs, |repair| repair.heirs());
-        self.wake = earliest([repair, strays, mending, self.inquiries.poll_timeout()]);
+        self.wake = earliest([repair, strays, vacancies, self.refusers.poll_timeout()]);
     }
-}
-
-/// What the callee said, without its mark.
-fn said(result: CallResult) -> Result<wire::Response, CallError> {
-    result.map(|reply| reply.response)
 }

@@ -1,14 +1,12 @@
 //! A member's place among the adults: its share, whom it shares it with, and which of them
 //! are usable.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Catalog, Flags, Known};
 use crate::history::{Generation, Role};
 use crate::io::{CallId, Context};
-use crate::network::{HOLDERS, RECEIPTS};
 use crate::share::{Share, companions};
 use crate::wire::Request;
 use crate::wire::custody::Doubt;
@@ -130,8 +128,23 @@ impl Neighbours {
         self.table.iter()
     }
 
+    /// The close neighbours that answer.
+    pub fn within_reach(&self) -> impl Iterator<Item = (&Address, &Neighbour)> {
+        self.iter().filter(|(_, neighbour)| neighbour.close && neighbour.answers())
+    }
+
+    /// An adult that is not in view is taken to be usable.
+    pub fn is_usable(&self, adult: &Address) -> bool {
+        self.get(adult).is_none_or(Neighbour::takes_copies)
+    }
+
     pub fn with_key(&self, key: &PublicKey) -> Option<(&Address, &Neighbour)> {
         self.iter().find(|(_, neighbour)| neighbour.peer.key == *key)
+    }
+
+    /// No flag for one that is not in view.
+    pub fn flag(&self, address: &Address) -> Flags {
+        self.get(address).map_or(0, |neighbour| neighbour.flag)
     }
 
     pub fn flags(&self, chosen: impl Fn(&Neighbour) -> bool) -> Flags {
@@ -174,8 +187,8 @@ impl Neighbours {
         self.duty.covers(chunk)
     }
 
-    pub fn may_deny(&self, chunk: &Address) -> bool {
-        self.reconciled && self.is_keeper(chunk)
+    pub fn is_reconciled(&self) -> bool {
+        self.reconciled
     }
 
     /// Whether it knows of every chunk in its share, and none of their sources has fallen silent.
@@ -183,34 +196,14 @@ impl Neighbours {
         self.reconciled && self.table.values().all(|n| n.answers() || !n.close)
     }
 
-    /// Whether four of its holders have each chunk that is here, by their own word.
-    pub fn have_all(&self, cx: &Context, catalog: &Catalog) -> bool {
-        let anchored = self.anchored(cx);
-        catalog.under(cx.section.prefix(), None).all(|(a, known)| !known.held || anchored(a, known))
-    }
-
-    /// The same for each chunk that this node lacks as a holder, and that anyone claims. One that
-    /// leaves, is slow or has failed a challenge may still have the last copy.
-    pub fn make_up_for_it(&self, cx: &Context, catalog: &Catalog) -> bool {
-        let anchored = LazyCell::new(|| self.anchored(cx));
-        let holds = |chunk| self.duty.rank(chunk).is_some_and(acts_as_holder);
-        catalog.missing().all(|(a, known)| known.claims == 0 || !holds(a) || anchored(a, known))
-    }
-
-    /// Gives a function that says whether four of a chunk's holders have it.
-    fn anchored(&self, cx: &Context) -> impl Fn(&Address, &Known) -> bool {
-        let others = self.iter().filter(|(address, _)| cx.section.prefix().covers(address));
-        let duties: Vec<_> = others.map(|(a, n)| (n.flag, self.duty_of(cx, *a))).collect();
-        move |chunk, known| {
-            let claimants = duties.iter().filter(|(flag, _)| known.claims & flag != 0);
-            let duties = claimants.map(|(_, duty)| duty).chain(known.held.then_some(&self.duty));
-            duties.filter(|duty| duty.rank(chunk).is_some_and(acts_as_holder)).count() >= RECEIPTS
-        }
-    }
-
     /// All that the node may want.
     pub fn share(&self) -> &Share {
         &self.share
+    }
+
+    /// The node's share by membership alone.
+    pub fn duty(&self) -> &Share {
+        &self.duty
     }
 
     /// The share of another adult, by membership alone.
@@ -306,7 +299,7 @@ impl Neighbours {
     /// Decides who is kept in view.
     fn choose(&mut self, cx: &Context, catalog: &mut Catalog) {
         let by_age: Vec<_> = cx.section.adults().map(|(a, member)| (*a, member.since)).collect();
-        let usable = |address: &_| self.table.get(address).is_none_or(Neighbour::takes_copies);
+        let usable = |address: &_| self.is_usable(address);
         let (takers, idle): (Vec<_>, Vec<_>) = by_age.iter().map(|(a, _)| *a).partition(usable);
         let stays = |address: &Address| *address != self.own || !self.leaving;
         let takers: Vec<_> = takers.into_iter().filter(stays).map(|address| (address, 0)).collect();
@@ -368,7 +361,7 @@ impl Neighbours {
         let gone = self.table.extract_if(.., |address, neighbour| goes(address, neighbour));
         let flags = gone.fold(0, |flags, (_, neighbour)| flags | neighbour.flag);
         if flags != 0 {
-            catalog.reclaim(flags, Prefix::ROOT, |_, _| false);
+            catalog.disclaim_all(flags, Prefix::ROOT);
         }
     }
 
@@ -378,9 +371,4 @@ impl Neighbours {
             && self.table.len() < Flags::BITS as usize
             && self.table.values().all(|neighbour| neighbour.heard || !neighbour.witness);
     }
-}
-
-/// Whether a node with this many usable adults closer to a chunk acts as its holder.
-pub fn acts_as_holder(rank: usize) -> bool {
-    rank < HOLDERS
 }

@@ -1,16 +1,16 @@
 //! Answers the requests that need the disk: reads, writes, proofs and fetches.
 
-use std::ops::Range;
 use std::time::Duration;
 
+use super::denial::denies;
 use super::neighbours::Neighbours;
-use super::shelf::{Job, Purpose, Shelf, Work};
+use super::shelf::{Ask, Job, Purpose, Question, Shelf, Work};
+use crate::Time;
 use crate::chunk::Chunk;
 use crate::disk::{DiskError, DiskResult, Done};
-use crate::io::{Context, Origin, RequestId};
+use crate::io::{Context, Origin};
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
-use crate::{Address, Hash, Time};
 
 /// Requests that wait for the disk. More would only wait longer, and the asker has other copies.
 const MAX_JOBS: usize = 128;
@@ -24,23 +24,6 @@ const JOBS_FOR_A_SOURCE: usize = 4;
 /// How much of its upload limit a node promises to repair in advance, unless one chunk is more.
 /// Each promised chunk waits in memory, and the puller may have an idler source.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
-
-/// A request that waits for the disk.
-#[derive(Debug)]
-pub struct Question {
-    pub id: RequestId,
-    pub from: Origin,
-    pub address: Address,
-    pub asks: Ask,
-}
-
-#[derive(Debug)]
-pub enum Ask {
-    Read(Option<Range<u32>>),
-    Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
-    Proof(Range<u32>),
-    Copy(Need),
-}
 
 #[derive(Debug)]
 pub struct Server {
@@ -76,10 +59,8 @@ impl Server {
         match self.work_for(cx, shelf, place, &question) {
             Ok(Some(work)) => shelf.submit(cx, question.address, work, Purpose::Answer(question)),
             Ok(None) => {
-                let known = shelf.catalog.get(&question.address).is_some();
-                let denies = !known
-                    && place.is_some_and(|p| p.may_deny(&question.address))
-                    && !cx.section.losses.may_hide(&question.address);
+                let denies =
+                    place.is_some_and(|p| denies(cx, &shelf.catalog, p, &question.address));
                 cx.out.reply(question.id, absent(&question.asks, denies));
             }
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::catalog::Catalog;
-use super::serve::Question;
-use crate::Address;
 use crate::chunk::Chunk;
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
-use crate::io::{Context, DiskId};
+use crate::io::{Context, DiskId, Origin, RequestId};
+use crate::wire::custody::Need;
+use crate::{Address, Hash};
 
 /// The last tenth of a node's capacity is for the chunks of which it is a holder. Spare copies
 /// would otherwise take up every byte that is freed, and writes would never come back.
@@ -46,6 +46,23 @@ pub enum Purpose {
     Scrub,
     HandOver,
     Nobody,
+}
+
+/// A request that waits for the disk.
+#[derive(Debug)]
+pub struct Question {
+    pub id: RequestId,
+    pub from: Origin,
+    pub address: Address,
+    pub asks: Ask,
+}
+
+#[derive(Debug)]
+pub enum Ask {
+    Read(Option<Range<u32>>),
+    Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
+    Proof(Range<u32>),
+    Copy(Need),
 }
 
 /// Work that has not ended.

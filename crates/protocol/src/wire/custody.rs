@@ -1,6 +1,7 @@
 //! What nodes ask each other about their chunks.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,9 @@ use crate::{Address, Hash, Prefix, Share};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
+/// The time to allow for each address in a list, which may get a kilobyte a second of a slow
+/// and busy link.
+pub(crate) const TIME_TO_LIST: Duration = Duration::from_millis(40);
 /// The longest range that a node proves.
 pub const MAX_PROOF_BYTES: u32 = 16 * 1024;
 

@@ -9,8 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::neighbours::{DOUBT_LASTS, Neighbour, Neighbours};
-use crate::history::Role;
+use crate::custody::neighbours::{DOUBT_LASTS, Neighbour, Neighbours};
 use crate::io::Context;
 use crate::share::companions;
 use crate::wire::custody::Doubt;
@@ -27,7 +26,7 @@ struct Rumour {
 }
 
 #[derive(Debug, Default)]
-pub struct Hearsay {
+pub struct Doubts {
     /// At most one about each adult from each member.
     rumours: BTreeMap<(Address, PublicKey), Rumour>,
     /// The looks that each teller has had, for as long as more of its doubts wait.
@@ -38,10 +37,9 @@ pub struct Hearsay {
     stirred: bool,
 }
 
-impl Hearsay {
+impl Doubts {
     pub fn hear(&mut self, cx: &Context, teller: PublicKey, Doubt { member, chunk }: Doubt) {
-        let is_adult = cx.section.members.get(&member).is_some_and(|m| m.role == Role::Adult);
-        if is_adult && member != cx.address {
+        if cx.section.is_adult(&member) && member != cx.address {
             let (first, last) = (cx.now, cx.now);
             let rumour =
                 self.rumours.entry((member, teller)).or_insert(Rumour { chunk, first, last });
@@ -65,12 +63,11 @@ impl Hearsay {
         if !std::mem::take(&mut self.stirred) && !cx.now.reached(self.poll_timeout()) {
             return Vec::new();
         }
-        let is_usable = |adult: &_| all.get(adult).is_none_or(Neighbour::takes_copies);
-        self.looks.retain(|member, at| cx.now - *at < LOOKS.1 && is_usable(member));
+        self.looks.retain(|member, at| cx.now - *at < LOOKS.1 && all.is_usable(member));
         // Of one that is known to be full, only a failed challenge is news.
         let is_sound = |adult: &_| all.get(adult).is_some_and(Neighbour::is_sound);
         let is_news =
-            |adult: &_, r: &Rumour| is_usable(adult) || is_sound(adult) && r.chunk.is_some();
+            |adult: &_, r: &Rumour| all.is_usable(adult) || is_sound(adult) && r.chunk.is_some();
         self.rumours.retain(|(member, _), r| cx.now - r.last < DOUBT_LASTS && is_news(member, r));
         let tellers: BTreeSet<_> = self.rumours.keys().map(|(_, teller)| teller).collect();
         self.spent.retain(|teller, _| tellers.contains(teller));
@@ -86,10 +83,9 @@ impl Hearsay {
     /// The doubted members that this node may have to stand in for, and is not looking at.
     fn weighty(&self, cx: &Context, all: &Neighbours) -> BTreeSet<Address> {
         let mut doubted: BTreeSet<_> = self.rumours.keys().map(|(member, _)| *member).collect();
-        let is_usable = |adult: &_| all.get(adult).is_none_or(Neighbour::takes_copies);
         let adults = cx.section.adults().map(|(adult, _)| (*adult, 0));
         let trusted: Vec<_> =
-            adults.filter(|(a, _)| is_usable(a) && !doubted.contains(a)).collect();
+            adults.filter(|(a, _)| all.is_usable(a) && !doubted.contains(a)).collect();
         // This node would be a keeper without the member, so it is at most the next after them.
         let reach = cx.network.params().copies() + 1;
         let matters = |member: &Address| {

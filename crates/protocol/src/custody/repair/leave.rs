@@ -17,14 +17,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::catalog::{Catalog, Known};
-use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
-use super::said;
-use super::shelf::{Shelf, Work};
-use super::sweep::Sweeper;
-use super::watch::sample;
+use super::challenge::sample;
+use super::delete::Deleter;
 use crate::crypto::Nonces;
-use crate::io::{CallId, CallResult, Context};
+use crate::custody::catalog::{Catalog, Known};
+use crate::custody::neighbours::{Neighbour, Neighbours};
+use crate::custody::shelf::{Shelf, Work};
+use crate::io::{CallId, CallResult, Context, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Refusal};
@@ -59,6 +58,7 @@ enum Stage {
     Done,
 }
 
+/// A leaver's chunks, on their way to its heirs.
 #[derive(Debug)]
 pub struct Bequest {
     stage: Stage,
@@ -148,7 +148,7 @@ impl Bequest {
         &mut self,
         cx: &mut Context,
         shelf: &Shelf,
-        (neighbours, sweeper): (&Neighbours, &Sweeper),
+        (neighbours, deleter): (&Neighbours, &Deleter),
         nonces: &mut Nonces,
     ) {
         while self.cases.len() < AT_ONCE
@@ -156,7 +156,7 @@ impl Bequest {
         {
             let is_due = self.owed.contains(&chunk) && !self.cases.contains_key(&chunk);
             let known = shelf.catalog.get(&chunk).filter(|_| is_due);
-            let case = known.and_then(|known| Case::new(cx, neighbours, sweeper, (&chunk, known)));
+            let case = known.and_then(|known| Case::new(cx, neighbours, deleter, (&chunk, known)));
             if let Some(case) = case {
                 self.fewest = self.fewest.min(case.lacking);
                 self.pursue(cx, chunk, case, nonces);
@@ -205,7 +205,7 @@ impl Bequest {
         let duty = neighbours.duty_of(cx, adult);
         let lacks = |chunk| catalog.get(chunk).is_some_and(|known| known.claims & flag == 0);
         let surveyed = self.owed.iter().filter(|chunk| neighbours.share().covers(chunk));
-        surveyed.filter(|c| lacks(c)).find(|c| duty.rank(c).is_some_and(acts_as_holder)).copied()
+        surveyed.filter(|c| lacks(c)).find(|c| duty.holds(c)).copied()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -242,7 +242,7 @@ impl Case {
     fn new(
         cx: &Context,
         neighbours: &Neighbours,
-        sweeper: &Sweeper,
+        deleter: &Deleter,
         (chunk, known): (&Address, &Known),
     ) -> Option<Self> {
         let leaves = |adult| neighbours.get(adult).is_some_and(|neighbour| neighbour.leaving);
@@ -256,7 +256,7 @@ impl Case {
         let claims = |n: &Neighbour| n.answers() && (!surveyed || known.claims & n.flag != 0);
         let may_have = |p: &Peer| neighbours.with_key(&p.key).map_or(!surveyed, |(_, n)| claims(n));
         let is_heir = |adult: &_| neighbours.get(adult).is_none_or(|n| !n.leaving && !n.failing);
-        let (_, mut heirs) = sweeper.closest(cx, chunk, usize::MAX, is_heir)?;
+        let (_, mut heirs) = deleter.closest(cx, chunk, usize::MAX, is_heir)?;
         heirs.truncate(MOST_ASKED);
         let seats = HOLDERS.min(heirs.len());
         heirs[..seats].sort_by_key(|heir| !may_have(heir));

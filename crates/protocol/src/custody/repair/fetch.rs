@@ -10,12 +10,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::Limits;
-use super::catalog::{Flags, Known};
-use super::neighbours::{Neighbour, Neighbours, acts_as_holder};
-use super::said;
-use super::shelf::{Purpose, Shelf, Work};
-use crate::io::{CallId, CallResult, Context};
+use crate::custody::catalog::{Flags, Known};
+use crate::custody::neighbours::{Neighbour, Neighbours};
+use crate::custody::shelf::{Purpose, Shelf, Work};
+use crate::io::{CallId, CallResult, Context, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Refusal};
@@ -94,9 +92,9 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(params: &Params, limits: Limits) -> Self {
+    pub fn new(params: &Params, rate: Option<u64>) -> Self {
         // Until there is a measurement, take the sources to be as slow as this node.
-        let rate = limits.upload.into_iter().chain(limits.download).min().unwrap_or(u64::MAX);
+        let rate = rate.unwrap_or(u64::MAX);
         Self {
             shortfall: Shortfall::default(),
             queue: BTreeMap::new(),
@@ -136,8 +134,7 @@ impl Fetcher {
         self.shortfall = Shortfall::default();
         for (chunk, known) in shelf.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
-            let (spare, copies) =
-                (!acts_as_holder(rank), (known.claims & sound).count_ones() as u8);
+            let (spare, copies) = (rank >= HOLDERS, (known.claims & sound).count_ones() as u8);
             let short = usize::from(copies) < HOLDERS;
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(short);
@@ -271,7 +268,7 @@ impl Fetcher {
             }
             Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0.max(self.usual / 8), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
-                shelf.catalog.disclaim(neighbours.get(&source).map_or(0, |n| n.flag), &address);
+                shelf.catalog.disclaim(neighbours.flag(&source), &address);
                 return Err(address);
             }
             Ok(_) => (REST.1, Err(address)),

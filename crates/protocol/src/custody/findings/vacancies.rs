@@ -7,9 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::said;
 use crate::history::{Generation, State, Vacancy};
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, said};
 use crate::network::HOLDERS;
 use crate::share::companions;
 use crate::wire::custody::{Request, Response};
@@ -21,7 +20,7 @@ const PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs
 const TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
-pub struct Mending {
+pub struct Vacancies {
     /// Each vacancy that can be mended, with its generation and those who have yet to say so.
     awaited: BTreeMap<Address, (Generation, BTreeSet<PublicKey>)>,
     /// What each adult has last said.
@@ -33,22 +32,22 @@ pub struct Mending {
     next_pass: Option<Time>,
 }
 
-impl Mending {
+impl Vacancies {
     pub fn handle_section(&mut self, cx: &Context) {
         let section = cx.section;
         let mut before = std::mem::take(&mut self.awaited);
         self.todo.retain(|key| section.knows(key));
         self.words.retain(|key, _| section.knows(key));
-        let seated = section.authority.index_of(&cx.key.public()).is_some();
         // Fewer than five adults cannot make five copies.
-        let can_mend = seated && section.adults().nth(HOLDERS - 1).is_some();
+        let can_mend = cx.is_seated() && section.adults().nth(HOLDERS - 1).is_some();
         for (address, vacancy) in section.losses.vacancies.iter().filter(|_| can_mend) {
             let known = before.remove(address).filter(|(since, _)| *since == vacancy.since);
             if known.is_none() {
                 (self.pause, self.next_pass) = (PAUSE.0, None);
             }
             let awaited = known.filter(|(_, awaited)| awaited.is_empty()).unwrap_or_else(|| {
-                let keys = heirs(section, address, vacancy).map(|heir| section.members[&heir].key);
+                let keys =
+                    around(section, address, vacancy).map(|adult| section.members[&adult].key);
                 let is_awaited = |key: &_| self.words.get(key) < Some(&vacancy.since);
                 (vacancy.since, keys.filter(is_awaited).collect())
             });
@@ -110,11 +109,11 @@ impl Mending {
 
 /// The adults that can share a chunk with the vacancy at `address`, and the novices that may have
 /// displaced it as a holder before they had heard it.
-fn heirs(section: &State, address: &Address, vacancy: &Vacancy) -> impl Iterator<Item = Address> {
+fn around(section: &State, address: &Address, vacancy: &Vacancy) -> impl Iterator<Item = Address> {
     let adults: Vec<_> = section.adults().map(|(adult, _)| (*adult, 0)).collect();
     let by_age = section.adults().map(|(adult, member)| (*adult, member.since));
     let by_age: Vec<_> = by_age.chain([(*address, vacancy.promoted)]).collect();
     let novices = section.losses.novices.iter().copied();
-    let is_heir = move |novice: &Address| companions(novice, &by_age, HOLDERS).contains(address);
-    companions(address, &adults, HOLDERS).into_iter().chain(novices.filter(is_heir))
+    let displaces = move |novice: &Address| companions(novice, &by_age, HOLDERS).contains(address);
+    companions(address, &adults, HOLDERS).into_iter().chain(novices.filter(displaces))
 }

@@ -2,19 +2,19 @@
 //! holders, all strictly closer, have each proved a random range of it in one generation.
 //!
 //! If none of them has the chunk, it is handed to them first. If some have it, the others will
-//! fetch it from those, and the next sweep looks again.
+//! fetch it from those, and the next pass looks again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::catalog::Known;
-use super::neighbours::{Neighbour, Neighbours};
-use super::shelf::{Purpose, Shelf, Work};
-use super::watch::sample;
+use super::challenge::sample;
 use crate::chunk::Chunk;
 use crate::contact::Book;
 use crate::crypto::Nonces;
+use crate::custody::catalog::Known;
+use crate::custody::neighbours::{Neighbour, Neighbours};
+use crate::custody::shelf::{Purpose, Shelf, Work};
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
@@ -26,7 +26,7 @@ use crate::{Address, Hash, Peer, Prefix, PublicKey};
 const AT_ONCE: usize = 4;
 /// Proofs go last on the link, and a handed chunk may take a slow one long.
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// The most chances to sweep that are let pass after sweeps that deleted nothing.
+/// The most chances that are skipped after passes that deleted nothing.
 const MAX_SKIPS: u32 = 7;
 
 /// One chunk that is being looked into.
@@ -55,27 +55,27 @@ enum Lookup {
 }
 
 #[derive(Debug, Default)]
-pub struct Sweeper {
+pub struct Deleter {
     todo: Vec<Address>,
     cases: BTreeMap<Address, Case>,
     calls: BTreeMap<CallId, (Address, Errand)>,
-    /// Holders that have held this sweep up. Their other chunks wait for the next.
+    /// Holders that have held this pass up. Their other chunks wait for the next.
     lagging: BTreeSet<PublicKey>,
-    /// The other sections that this sweep has looked up, and how to reach their members.
+    /// The other sections that this pass has looked up, and how to reach their members.
     abroad: Vec<(Section, BTreeMap<PublicKey, Peer>)>,
     lookup: Lookup,
-    /// Sweeps since one deleted something, and chances let pass since the last.
+    /// Passes since one deleted something, and chances skipped since the last.
     fruitless: u32,
     skipped: u32,
 }
 
-impl Sweeper {
-    /// Something has changed that may let the next sweep succeed.
+impl Deleter {
+    /// Something has changed that may let the next pass succeed.
     pub fn hurry(&mut self) {
         self.fruitless = 0;
     }
 
-    /// Begins a sweep, if none is under way and the last ones were of use.
+    /// Begins a pass, if none is under way and the last ones were of use.
     pub fn begin(&mut self, shelf: &Shelf, neighbours: &Neighbours, rng: &mut fastrand::Rng) {
         self.skipped = self.skipped.saturating_add(1);
         if !self.todo.is_empty() || !self.cases.is_empty() || self.skipped < self.fruitless {
@@ -102,7 +102,7 @@ impl Sweeper {
             && self.lookup == Lookup::None
             && let Some(address) = self.todo.pop()
         {
-            let Some(known) = shelf.catalog.get(&address).filter(|known| known.held) else {
+            let Some(known) = shelf.catalog.copy(&address) else {
                 continue;
             };
             let Some((mark, holders)) = self.closest(cx, &address, HOLDERS, |_| true) else {

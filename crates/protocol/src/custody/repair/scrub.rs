@@ -1,6 +1,6 @@
 //! Reads the node's own chunks back, in a circle, so that rot is found before a reader finds it.
 
-use super::shelf::{Purpose, Shelf, Work};
+use crate::custody::shelf::{Purpose, Shelf, Work};
 use crate::io::Context;
 use crate::{Address, Prefix};
 

@@ -8,13 +8,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::catalog::{Catalog, Flags, Known, parts};
-use super::neighbours::Neighbours;
 use crate::crypto::Nonces;
+use crate::custody::catalog::{Catalog, Flags, Known, parts};
+use crate::custody::neighbours::Neighbours;
 use crate::history::Generation;
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, back_off};
 use crate::share::Share;
-use crate::wire::custody::{Digest, PAGE, Request, Response};
+use crate::wire::custody::{Digest, PAGE, Request, Response, TIME_TO_LIST};
 use crate::wire::{self, Refusal, Reply};
 use crate::{Address, Hash, Prefix, Time};
 
@@ -25,8 +25,6 @@ const MAX_STEPS: u32 = 1024;
 /// The time for an answer. It grows with each failure, up to `MAX_PATIENCE` times as much.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PATIENCE: u32 = 6;
-/// And for each address in a list, which may get a kilobyte a second of a slow and busy link.
-pub const TIME_TO_LIST: Duration = Duration::from_millis(40);
 /// The first wait before another try, and the longest. Most failures are a neighbour that has
 /// not yet had the latest entry.
 const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));
@@ -165,14 +163,13 @@ impl Surveys {
         {
             // No honest node says this. A liar could as well say that it has nothing, so it is
             // taken at that, and cannot hold every denial up. Nor can it prove the chunk named.
-            let flag = neighbours.get(&from).map_or(0, |neighbour| neighbour.flag);
-            catalog.reclaim(flag, Prefix::ROOT, |_, _| false);
+            catalog.disclaim_all(neighbours.flag(&from), Prefix::ROOT);
             neighbours.note(&from, |n| (n.heard, n.failing, n.unproved) = (true, true, Some(from)));
             return Progress::Failed;
         }
         let taken = result.ok().and_then(|reply| pass.take(cx, catalog, neighbours, from, reply));
         if taken.is_none() {
-            let wait = RETRY.0.saturating_mul(2u32.saturating_pow(pass.failures)).min(RETRY.1);
+            let wait = back_off(RETRY, pass.failures);
             let failures = pass.failures.saturating_add(1);
             self.0.insert(from, Survey::Due { at: cx.now + wait, failures });
             return Progress::Failed;
@@ -231,7 +228,7 @@ impl Pass {
                     self.steps.push(Step::List { prefix, after: Some(chunks.last()?.0), count });
                 }
                 if after.is_none() {
-                    catalog.reclaim(flag, prefix, |_, _| false);
+                    catalog.disclaim_all(flag, prefix);
                 }
                 let sound = neighbours.get(&from)?.is_sound();
                 for chunk in chunks.into_iter().filter(|c| neighbours.share().covers(&c.0)) {

@@ -1,9 +1,9 @@
 //! How an elder finds out for itself that an adult answers but will not store.
 //!
-//! A member's complaint names a holder and a chunk, and proves nothing. The elder asks the holder
-//! for a receipt. If the holder lacks the chunk, the elder gets it from another holder and writes
-//! it as a publisher would. Any receipt ends the inquiry. So all that a liar can do to an honest
-//! holder is to have it given a chunk that it should have.
+//! A member's complaint names a holder and a chunk, and proves nothing. It opens an *inquiry*: the
+//! elder asks the holder for a receipt. If the holder lacks the chunk, the elder gets it from another
+//! holder and writes it as a publisher would. Any receipt ends the inquiry. So all that a liar can do
+//! to an honest holder is to have it given a chunk that it should have.
 //!
 //! A full disk is no fault, but two of them block writes as surely as two liars. So it counts as
 //! a refusal only if it lasts, and only while two thirds of the adults have room to take over.
@@ -11,11 +11,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::said;
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::history::{Member, Role};
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, said};
 use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Receipt, Refusal};
 use crate::{Address, Hash, PublicKey, Time};
@@ -74,13 +73,13 @@ struct Census {
 }
 
 #[derive(Debug, Default)]
-pub struct Inquiries {
+pub struct Refusers {
     open: BTreeMap<Address, Inquiry>,
     verdicts: BTreeMap<Address, Verdict>,
     census: Option<Census>,
 }
 
-impl Inquiries {
+impl Refusers {
     pub fn complaint(&mut self, cx: &Context, from: PublicKey, holder: Address, chunk: Address) {
         let theirs = self.open.values().filter(|inquiry| inquiry.complainant == from).count();
         let known = self.open.contains_key(&holder) || self.verdicts.contains_key(&holder);
@@ -101,7 +100,7 @@ impl Inquiries {
         self.open.insert(holder, inquiry);
     }
 
-    pub fn refusers(&self) -> impl Iterator<Item = Address> {
+    pub fn convicted(&self) -> impl Iterator<Item = Address> {
         self.verdicts.iter().filter(|(_, verdict)| verdict.refuses).map(|(address, _)| *address)
     }
 

@@ -7,10 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::catalog::Catalog;
-use super::neighbours::Neighbours;
-use super::said;
-use crate::io::{CallId, CallResult, Context, earliest};
+use crate::custody::catalog::Catalog;
+use crate::custody::neighbours::Neighbours;
+use crate::io::{CallId, CallResult, Context, earliest, said};
 use crate::network::HOLDERS;
 use crate::wire;
 use crate::wire::custody::{PAGE, Request, Response};
@@ -40,7 +39,7 @@ pub enum Checked {
 }
 
 #[derive(Debug, Default)]
-pub struct Spreader {
+pub struct Offers {
     /// Each with whether a writer brought it.
     stored: BTreeMap<Address, bool>,
     offer_at: Option<Time>,
@@ -51,7 +50,7 @@ pub struct Spreader {
     calls: BTreeMap<CallId, (Address, Errand)>,
 }
 
-impl Spreader {
+impl Offers {
     pub fn stored(&mut self, now: Time, chunk: Address, written: bool) {
         if self.stored.len() < PAGE {
             self.stored.insert(chunk, written);
@@ -93,7 +92,7 @@ impl Spreader {
         let mut sound: Vec<_> = neighbours.iter().filter(|(_, n)| n.is_sound()).collect();
         let mut offers = BTreeMap::<_, Vec<_>>::new();
         for (chunk, fresh) in std::mem::take(&mut self.stored) {
-            let Some(known) = catalog.get(&chunk).filter(|known| known.held) else { continue };
+            let Some(known) = catalog.copy(&chunk) else { continue };
             sound.sort_unstable_by_key(|(address, _)| address.distance(&chunk));
             let mut others = if fresh { cx.network.params().copies() } else { HOLDERS } - 1;
             for (address, neighbour) in &sound {

@@ -14,12 +14,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::catalog::Catalog;
-use super::survey::TIME_TO_LIST;
+use crate::custody::catalog::Catalog;
 use crate::history::{Generation, Member, State};
-use crate::io::{CallId, CallResult, Context, earliest};
+use crate::io::{CallId, CallResult, Context, back_off, earliest};
 use crate::network::{HOLDERS, RECEIPTS};
-use crate::wire::custody::{PAGE, Request, Response};
+use crate::wire::custody::{PAGE, Request, Response, TIME_TO_LIST};
 use crate::wire::{self, Refusal, Reply};
 use crate::{Address, Prefix, PublicKey, Time};
 
@@ -81,7 +80,7 @@ impl Strays {
     /// A search goes on if the split is no longer due, so that a liar cannot renew its time. It begins
     /// again after a `bequest`, as the senior may have inherited strays.
     pub fn handle_section(&mut self, cx: &Context, bequest: Option<Generation>) {
-        let seated = cx.section.authority.index_of(&cx.key.public()).is_some();
+        let seated = cx.is_seated();
         self.split_is_due = seated && cx.section.due_split(cx.network.params()).is_some();
         let mut before = std::mem::take(&mut self.searches);
         for half in cx.section.prefix().children().into_iter().flatten().filter(|_| seated) {
@@ -139,10 +138,6 @@ fn filled_since(section: &State, half: Prefix) -> Option<Generation> {
     let mut ages: Vec<_> = adults.map(|(_, member)| member.since).collect();
     ages.sort_unstable();
     ages.get(HOLDERS - 1).copied()
-}
-
-fn back_off((least, most): (Duration, Duration), times: u32) -> Duration {
-    least.saturating_mul(2u32.saturating_pow(times)).min(most)
 }
 
 impl Search {

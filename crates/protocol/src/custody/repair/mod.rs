@@ -1,31 +1,54 @@
-//! All that a member does about its chunks unasked. This ties the parts together, and decides
-//! when each of them runs.
+//! All that a member does about its chunks unasked. This file decides when each part runs.
+//!
+//! It is one loop. A *review* works out the node's share and neighbours. Surveys find out what those
+//! have. A *plan* sorts what is wanted and missing, and it is fetched. Events only make a step come
+//! sooner: whatever has been missed, the next visit finds.
+//!
+//! | to find out | | to act | |
+//! |---|---|---|---|
+//! | `survey` | what a neighbour claims | `fetch` | pulls what is wanted |
+//! | `probe` | whether it answers | `offer` | tells others what has come |
+//! | `challenge` | whether its claims are true | `delete` | the rule for deleting |
+//! | `scrub` | whether the node's own copies are sound | `leave` | the rule for leaving |
+//!
+//! `visit` picks whom to look at as a routine, and `doubts` whom to look at on others' word.
+//! `complete` says when nothing is left to do.
 
-use std::collections::BTreeSet;
+mod challenge;
+mod complete;
+mod delete;
+mod doubts;
+mod fetch;
+mod leave;
+mod offer;
+mod probe;
+mod scrub;
+mod survey;
+mod visit;
+
 use std::time::Duration;
 
-use super::Limits;
-use super::bequest::Bequest;
-use super::fetch::{Fetcher, Shortfall};
-use super::hearsay::Hearsay;
+use challenge::Challenges;
+use complete::Completeness;
+use delete::Deleter;
+use doubts::Doubts;
+use fetch::{Fetcher, Shortfall};
+use leave::Bequest;
+use offer::{Checked, Offers};
+use probe::Probes;
+use scrub::Scrubber;
+use survey::{Progress, Surveys};
+use visit::Visits;
+
 use super::neighbours::{MAX_DOUBTS, Neighbours};
-use super::scrub::Scrubber;
-use super::shelf::Shelf;
-use super::spread::{Checked, Spreader};
-use super::survey::{Progress, Surveys};
-use super::sweep::Sweeper;
-use super::watch::{Challenges, Probes, wards};
+use super::shelf::{Job, Purpose, Shelf, Work};
 use crate::crypto::Nonces;
-use crate::history::Generation;
+use crate::disk::{DiskResult, Done};
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
-use crate::wire::Notice;
 use crate::wire::custody::Doubt;
-use crate::{Address, Hash, Prefix, PublicKey, Time};
+use crate::{Address, Prefix, PublicKey, Time};
 
-/// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
-/// a new connection, and that is nearly all that an idle node's custody costs.
-const VISIT_EVERY: Duration = Duration::from_secs(20);
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
 /// time while surveys are running, so that copies are counted before the fewest are chosen.
 const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
@@ -37,10 +60,6 @@ const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 /// that it must hold all that the others have.
 const REUNION: Duration = Duration::from_secs(20);
 
-/// A neighbour that has been silent for this long should have been removed, so those who watch it
-/// on the ring may be keeping quiet. Each visit then tells an elder, who passes it on.
-const OVERDUE: Duration = Duration::from_secs(60);
-
 /// What the owner of a [`Repair`] must act on.
 pub enum Report {
     /// This holder will not store this chunk.
@@ -51,22 +70,17 @@ pub enum Report {
 
 pub struct Repair {
     pub neighbours: Neighbours,
-    pub sweeper: Sweeper,
-    pub scrubber: Scrubber,
-    /// The latest generation in which the node has lacked nothing as a holder, or 0. What it
-    /// has no room for, or cannot get, it may lack if the other four holders have it.
-    pub complete: Generation,
-    /// The promotion for which the node vouches, for as long as it is a novice.
-    pub vouches_since: Option<Generation>,
+    pub deleter: Deleter,
+    pub completeness: Completeness,
     surveys: Surveys,
     probes: Probes,
     challenges: Challenges,
     fetcher: Fetcher,
-    spreader: Spreader,
+    offers: Offers,
+    scrubber: Scrubber,
     nonces: Nonces,
-    /// When the next routine visit is, and whom the last was to.
-    visit: (Time, Option<Address>),
-    hearsay: Hearsay,
+    visits: Visits,
+    doubts: Doubts,
     /// Until when news of a neighbour makes no review.
     unhurried_until: Time,
     /// Since when the fetcher's plan has been out of date.
@@ -79,24 +93,24 @@ pub struct Repair {
 }
 
 impl Repair {
-    pub fn new(cx: &Context, shelf: &mut Shelf, limits: Limits, mut nonces: Nonces) -> Self {
+    /// `rate` is the lower of the node's transfer limits.
+    pub fn new(cx: &Context, shelf: &mut Shelf, rate: Option<u64>, mut nonces: Nonces) -> Self {
         // The flags of an earlier membership mean nothing now.
-        shelf.catalog.reclaim(!0, Prefix::ROOT, |_, _| false);
+        shelf.catalog.disclaim_all(!0, Prefix::ROOT);
         let returned = shelf.catalog.usage().0 > 0;
         Self {
             neighbours: Neighbours::new(cx, returned),
-            sweeper: Sweeper::default(),
+            deleter: Deleter::default(),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
-            complete: 0,
-            vouches_since: None,
+            completeness: Completeness::default(),
             surveys: Surveys::default(),
             probes: Probes::default(),
             challenges: Challenges::default(),
-            fetcher: Fetcher::new(cx.network.params(), limits),
-            spreader: Spreader::default(),
-            visit: (cx.now + VISIT_EVERY * nonces.rng().u32(50..100) / 100, None),
+            fetcher: Fetcher::new(cx.network.params(), rate),
+            offers: Offers::default(),
+            visits: Visits::new(cx.now, &mut nonces),
             nonces,
-            hearsay: Hearsay::default(),
+            doubts: Doubts::default(),
             unhurried_until: cx.now,
             stale_since: None,
             patience: None,
@@ -146,7 +160,7 @@ impl Repair {
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
-        self.sweeper.hurry();
+        self.deleter.hurry();
         self.bequest.iter_mut().for_each(|bequest| bequest.handle_section(cx, &shelf.catalog));
         self.review(cx, shelf);
     }
@@ -154,7 +168,7 @@ impl Repair {
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         let ask_all = self.neighbours.review(cx, &mut shelf.catalog);
         self.unhurried_until = cx.now + REVIEW_REST * self.probes.strain;
-        self.hearsay.stir();
+        self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
         self.fetcher.prune(cx, &self.neighbours);
@@ -179,7 +193,7 @@ impl Repair {
     }
 
     /// Some chunk has come or gone, here or at a neighbour.
-    pub fn stir(&mut self, now: Time) {
+    fn stir(&mut self, now: Time) {
         self.stale_since.get_or_insert(now);
     }
 
@@ -189,19 +203,7 @@ impl Repair {
             bequest.plan(&shelf.catalog);
         }
         self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
-        let is_complete = self.shortfall().owed == 0
-            && self.neighbours.is_informed()
-            && self.neighbours.make_up_for_it(cx, &shelf.catalog);
-        if is_complete {
-            self.complete = cx.section.generation;
-        }
-        let losses = &cx.section.losses;
-        let is_spread =
-            || !losses.misses(&cx.key.public()) || self.neighbours.have_all(cx, &shelf.catalog);
-        let promoted =
-            cx.member().filter(|_| losses.novices.contains(&cx.address)).map(|m| m.since);
-        self.vouches_since =
-            promoted.filter(|_| promoted == self.vouches_since || is_complete && is_spread());
+        self.completeness.update(cx, &shelf.catalog, &self.neighbours, self.shortfall().owed);
     }
 
     fn plan_at(&self) -> Option<Time> {
@@ -225,11 +227,11 @@ impl Repair {
 
     /// Takes note of what another member has found.
     pub fn handle_doubts(&mut self, cx: &Context, from: PublicKey, doubts: Vec<Doubt>) {
-        doubts.into_iter().take(MAX_DOUBTS).for_each(|doubt| self.hearsay.hear(cx, from, doubt));
+        doubts.into_iter().take(MAX_DOUBTS).for_each(|doubt| self.doubts.hear(cx, from, doubt));
     }
 
     fn look_into_doubts(&mut self, cx: &mut Context) {
-        let doubts = self.hearsay.take_due(cx, &mut self.neighbours, self.probes.strain);
+        let doubts = self.doubts.take_due(cx, &mut self.neighbours, self.probes.strain);
         for Doubt { member, chunk } in doubts {
             self.probes.request(cx.now, member);
             self.surveys.request(cx.now, member);
@@ -255,9 +257,20 @@ impl Repair {
         self.stir(now);
     }
 
-    /// A writer's chunk is on disk.
-    pub fn written(&mut self, now: Time, chunk: Address) {
-        self.spreader.stored(now, chunk, true);
+    /// Work on the disk has ended.
+    pub fn handle_disk(&mut self, cx: &mut Context, job: &Job, result: &DiskResult) {
+        let (now, address) = (cx.now, job.address);
+        match (&job.purpose, &job.work, result) {
+            (Purpose::Answer(_), Work::Store(_), Ok(_)) => self.offers.stored(now, address, true),
+            (Purpose::Fetch, ..) => self.fetched(now, address, result.is_ok()),
+            (Purpose::Scrub, ..) => self.scrubber.finished(),
+            (Purpose::HandOver, _, Ok(Done::Chunk(chunk))) => {
+                self.deleter.hand_over(cx, address, Some(chunk.clone()));
+            }
+            (Purpose::HandOver, ..) => self.deleter.hand_over(cx, address, None),
+            (_, Work::Delete(_), _) => self.stir(now),
+            _ => {}
+        }
     }
 
     /// A copy is damaged or gone. While it was here, nothing made the node ask who else has one.
@@ -267,10 +280,10 @@ impl Repair {
     }
 
     /// The disk has stored a fetched chunk, or failed to.
-    pub fn fetched(&mut self, now: Time, chunk: Address, durable: bool) {
+    fn fetched(&mut self, now: Time, chunk: Address, durable: bool) {
         self.fetcher.stored(now, &chunk, durable, self.neighbours.is_adult());
         if durable && self.neighbours.is_adult() {
-            self.spreader.stored(now, chunk, false);
+            self.offers.stored(now, chunk, false);
         }
         if !durable || self.fetcher.is_done() {
             self.stir(now);
@@ -279,14 +292,14 @@ impl Repair {
 
     fn callee(&self, id: CallId) -> Option<Address> {
         (self.fetcher.callee(id))
-            .or_else(|| self.spreader.callee(id))
+            .or_else(|| self.offers.callee(id))
             .or_else(|| self.surveys.callee(id))
             .or_else(|| self.probes.callee(id))
             .or_else(|| self.challenges.callee(id))
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.sweeper.awaits(id)
+        self.deleter.awaits(id)
             || self.callee(id).is_some()
             || self.bequest.as_ref().is_some_and(|bequest| bequest.awaits(id))
     }
@@ -303,7 +316,7 @@ impl Repair {
             return None;
         }
         let Some(callee) = self.callee(id) else {
-            let deleted = self.sweeper.handle_reply(cx, shelf, &self.neighbours, (id, result));
+            let deleted = self.deleter.handle_reply(cx, shelf, &self.neighbours, (id, result));
             return deleted.then_some(Report::Deleted);
         };
         match result {
@@ -319,8 +332,8 @@ impl Repair {
                 self.challenges.doubt(cx, neighbours, callee, chunk);
                 self.stir(cx.now);
             }
-        } else if self.spreader.callee(id).is_some() {
-            match self.spreader.handle_reply(cx, neighbours, (id, result))? {
+        } else if self.offers.callee(id).is_some() {
+            match self.offers.handle_reply(cx, neighbours, (id, result))? {
                 Checked::Claims(chunk) => {
                     self.challenges.start(cx, &shelf.catalog, neighbours, nonces, (callee, chunk));
                 }
@@ -330,7 +343,7 @@ impl Repair {
             let progress =
                 self.surveys.handle_reply(cx, &mut shelf.catalog, neighbours, callee, result);
             // What one neighbour alone has brought to light, the others have a word on too.
-            if progress == (Progress::Ended { news: true }) && self.visit.1 == Some(callee) {
+            if progress == (Progress::Ended { news: true }) && self.visits.last == Some(callee) {
                 self.ask_around(cx.now, Some(callee));
             }
             self.stir(cx.now);
@@ -345,12 +358,8 @@ impl Repair {
     }
 
     fn ask_around(&mut self, now: Time, except: Option<Address>) {
-        for (address, neighbour) in self.neighbours.iter() {
-            if neighbour.close
-                && neighbour.answers()
-                && Some(*address) != except
-                && !self.surveys.is_pending(address)
-            {
+        for (address, _) in self.neighbours.within_reach() {
+            if Some(*address) != except && !self.surveys.is_pending(address) {
                 self.surveys.request(now, *address);
             }
         }
@@ -367,7 +376,7 @@ impl Repair {
             self.ask_around(now, None);
             self.stir(now);
         }
-        if self.visit.0 <= now {
+        if self.visits.next_at <= now {
             self.visit(cx, shelf);
         } else if now.reached(self.review_at()) {
             self.review(cx, shelf);
@@ -377,28 +386,28 @@ impl Repair {
         self.look_into_doubts(cx);
         self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
-        self.spreader.send_due(cx, &shelf.catalog, &self.neighbours);
+        self.offers.send_due(cx, &shelf.catalog, &self.neighbours);
         if let Some(bequest) = &mut self.bequest {
-            bequest.pump(cx, shelf, (&self.neighbours, &self.sweeper), &mut self.nonces);
+            bequest.pump(cx, shelf, (&self.neighbours, &self.deleter), &mut self.nonces);
         }
         // A leaver fetches only while it is somebody's keeper, and may be one for long.
         let fetches = self.bequest.is_none() || self.neighbours.is_adult() && !self.is_closed();
         if fetches {
             self.fetcher.pump(cx, shelf, &self.neighbours);
         }
-        self.sweeper.pump(cx, shelf, &mut self.nonces);
+        self.deleter.pump(cx, shelf, &mut self.nonces);
         self.scrubber.pump(cx, shelf);
         earliest([
-            Some(self.visit.0),
+            Some(self.visits.next_at),
             self.patience,
             self.reunion,
             self.bequest.as_ref().and_then(Bequest::poll_timeout),
             self.plan_at(),
             self.review_at(),
-            self.hearsay.poll_timeout(),
+            self.doubts.poll_timeout(),
             self.surveys.poll_timeout(),
             self.probes.poll_timeout(),
-            self.spreader.poll_timeout(),
+            self.offers.poll_timeout(),
             self.fetcher.poll_timeout().filter(|_| fetches),
         ])
     }
@@ -406,50 +415,17 @@ impl Repair {
     /// The routine that makes repair level-triggered: whatever has been missed, this finds.
     fn visit(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.review(cx, shelf);
-        // Each node has an order of its own, so that every node is visited often by someone.
-        let own = cx.address;
-        let turn = |address: &Address| Hash::of("visit", &(own, address));
-        let close = self.neighbours.iter().filter(|(_, n)| n.close && n.answers());
-        let last = self.visit.1.as_ref().map(turn);
-        let next = close.clone().map(|(a, _)| *a).min_by_key(|a| (Some(turn(a)) <= last, turn(a)));
-        self.visit = (cx.now + VISIT_EVERY, next);
+        let visited = self.visits.advance(cx, &self.neighbours);
         self.probes.strain = self.probes.strain.saturating_sub(1);
-        if let Some(address) = next.filter(|address| !self.surveys.is_pending(address)) {
+        if let Some(address) = visited.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }
-        let answering = self.neighbours.iter().filter(|(_, neighbour)| neighbour.answers());
-        let doubted = answering.filter(|(_, n)| n.failing || n.unproved.is_some()).map(|(a, _)| *a);
-        // The one that is visited, over the same connection; but a turn is not wasted on one that
-        // claims nothing.
-        let known = shelf.catalog.under(self.neighbours.share().prefix(), None);
-        let mut sets = BTreeSet::new();
-        sets.extend(known.map(|(_, known)| known.claims));
-        let claims = sets.iter().fold(0, |all, flags| all | flags);
-        let claimants: Vec<_> =
-            close.filter(|(_, n)| n.flag & claims != 0).map(|(a, _)| *a).collect();
-        let visited = next.filter(|address| claimants.contains(address));
-        let challenged = visited.or_else(|| self.nonces.rng().choice(claimants));
-        let wards = wards(cx, &self.neighbours, &sets);
-        for address in challenged.into_iter().chain(doubted).chain(wards).collect::<Vec<_>>() {
-            let Self { challenges, neighbours, nonces, .. } = self;
+        let Self { visits, challenges, neighbours, nonces, .. } = self;
+        for address in visits.whom_to_challenge(cx, &shelf.catalog, neighbours, nonces) {
             challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }
-        self.report_overdue(cx);
-        self.sweeper.begin(shelf, &self.neighbours, &mut self.nonces.rng());
+        visit::report_overdue(cx, neighbours, nonces);
+        self.deleter.begin(shelf, &self.neighbours, &mut self.nonces.rng());
         self.scrubber.allow(shelf, false);
-    }
-
-    /// Not if several are: then the quorum is lost or this node is starved, and dialling the elders
-    /// would only add to that.
-    fn report_overdue(&mut self, cx: &mut Context) {
-        let silent = self.neighbours.iter().filter_map(|(a, n)| Some((*a, n.silent_since?)));
-        let overdue = silent.filter(|(_, since)| cx.now - *since >= OVERDUE).map(|(a, _)| a);
-        let overdue = Vec::from_iter(overdue);
-        if (1..RECEIPTS).contains(&overdue.len())
-            && let Some(seat) = self.nonces.rng().choice(&cx.section.authority.seats)
-            && seat.address != cx.address
-        {
-            cx.notify(seat.key, Notice::Suspect(overdue));
-        }
     }
 }
