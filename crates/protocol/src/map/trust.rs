@@ -46,8 +46,15 @@ pub struct Correction {
 struct End {
     generation: Generation,
     entry: Hash,
-    /// It was absorbed or re-founded, so its own last entries may never have been seen.
-    cut_short: bool,
+    cause: Cause,
+}
+
+/// What ended a term. Unless that was its own step, its last entries may never have been seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Cause {
+    OwnStep,
+    Absorb,
+    Refounding,
 }
 
 /// Why a proof was not accepted.
@@ -237,7 +244,10 @@ impl Map {
         let (signer, hash) = (header.authority.id(), header.hash());
         let prefix = header.authority.prefix;
         let contradicted = if let Some(mandate) = &certified.mandate {
-            if self.has_ended(signer, hash) || self.is_installer(header, hash) {
+            if self.has_ended(signer, hash)
+                || self.is_installer(header, hash)
+                || self.was_absorbed_after(header)
+            {
                 return Ok(());
             } else if !self.trusts_parent(header, mandate) {
                 return Err(Rejected::Unconnected(prefix));
@@ -246,8 +256,8 @@ impl Map {
             check_outcomes(header)?;
             self.outlived_by(header)
         } else if let Some(end) = self.ended.get(&signer) {
-            let earlier =
-                header.generation < end.generation && (end.cut_short || !header.is_step());
+            let earlier = header.generation < end.generation
+                && (end.cause != Cause::OwnStep || !header.is_step());
             if earlier || hash == end.entry {
                 return Ok(());
             }
@@ -280,6 +290,12 @@ impl Map {
     /// Whether `term` was trusted, and has ended in `entry`.
     fn has_ended(&self, term: Hash, entry: Hash) -> bool {
         self.ended.get(&term).is_some_and(|end| end.entry == entry)
+    }
+
+    /// Whether `header` may be among the last entries of an absorbed side, which a proof skips.
+    fn was_absorbed_after(&self, header: &Header) -> bool {
+        let end = self.ended.get(&header.authority.id());
+        end.is_some_and(|end| end.cause == Cause::Absorb && end.generation > header.generation)
     }
 
     /// Whether the section that a re-founding starts from is, or was, in this map's history.
@@ -343,12 +359,15 @@ impl Map {
                 .flat_map(|outcome| self.overlapping(outcome.prefix))
                 .map(|(prefix, anchor)| (*prefix, anchor.authority))
                 .collect();
+            let end = |cause| {
+                let cause = if certified.mandate.is_some() { Cause::Refounding } else { cause };
+                End { generation, entry: head, cause }
+            };
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
-                self.ended.insert(term, End { generation, entry: head, cut_short: true });
+                self.ended.insert(term, end(Cause::Absorb));
             }
-            let cut_short = certified.mandate.is_some();
-            self.ended.insert(signer, End { generation, entry: head, cut_short });
+            self.ended.insert(signer, end(Cause::OwnStep));
             self.fresh_steps.push(certified.clone());
             self.forget_oldest_terms();
         }

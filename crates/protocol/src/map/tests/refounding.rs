@@ -107,6 +107,32 @@ fn a_re_founding_is_an_alarm_after_another_a_long_history_or_a_merge() {
     }
 }
 
+/// The proof of a merged section leads through the absorber, and skips the other side's steps.
+#[test]
+fn a_re_founding_that_is_shown_after_its_side_was_absorbed_is_no_alarm() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    past.idle(prefix("1"));
+    let mut map = past.map();
+    past.refound(prefix("1"), 99);
+    let stale = past.clone();
+    past.merge(ROOT);
+    assert_eq!(past.show(&mut map, ROOT), Ok(()));
+    assert_ne!(stale.show(&mut map, prefix("1")), Err(Rejected::Rival));
+    assert_eq!(map.rivals().count(), 0);
+    assert_eq!(map.section(&ROOT.last()), Some(&past.sections[&ROOT]));
+}
+
+#[test]
+fn two_re_foundings_of_one_term_are_an_alarm_in_either_order() {
+    let (mut early, mut late) = (Past::new(), Past::new());
+    late.idle(ROOT);
+    early.refound(ROOT, 4);
+    late.refound(ROOT, 4);
+    assert_eq!(early.show(&mut late.map(), ROOT), Err(Rejected::Rival));
+    assert_eq!(late.show(&mut early.map(), ROOT), Err(Rejected::Rival));
+}
+
 #[test]
 fn retired_elders_cannot_date_a_re_founding_after_their_term() {
     let (mut real, mut forged) = (Past::new(), Past::new());
