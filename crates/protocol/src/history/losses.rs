@@ -30,6 +30,9 @@ use crate::{Address, Prefix, PublicKey};
 
 /// A blind spot is rounded up to whole 256ths of its section, which bounds their number.
 const FINEST_BITS: u8 = 8;
+/// Blind spots that name more keys than this between them become one. That is 128 KiB, and a state
+/// must fit a message: a liar that keeps vacancies open has each later failure named in dozens.
+const MAX_NAMED: usize = 4096;
 
 /// An adult's place, from its going until others have its chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +111,10 @@ impl Losses {
             for range in self.thin_ranges(prefix, adults) {
                 self.blind_spots.entry(range).or_default().extend(&absent);
             }
+        }
+        if self.blind_spots.values().map(BTreeSet::len).sum::<usize>() > MAX_NAMED {
+            let absent = std::mem::take(&mut self.blind_spots).into_values().flatten().collect();
+            self.blind_spots.insert(prefix, absent);
         }
     }
 
@@ -216,6 +223,23 @@ mod tests {
             }
             nodes.keys().for_each(|node| losses.vouch(node, &PublicKey(node.0)));
             prop_assert_eq!(Losses { last_failure: 0, ..losses }, Losses::default());
+        }
+    }
+
+    #[test]
+    fn vacancies_that_a_liar_keeps_open_leave_the_state_small_and_hide_no_less() {
+        let address = |number: u64| Address(crate::Hash::of("adult", &number).0);
+        let (mut losses, mut hidden) = (Losses::default(), BTreeSet::new());
+        for since in 0..600 {
+            let gone = address(since);
+            let vacancy = Vacancy { key: PublicKey(gone.0), promoted: 0, since, heirs: 0 };
+            let adults = (since + 1..since + 60).map(address).collect();
+            losses.open(Prefix::ROOT, &adults, [(gone, vacancy)].into());
+            losses.vacancies.retain(|address, _| address.0[0] % 64 < 24);
+
+            assert!(hidden.iter().all(|chunk| losses.may_hide(chunk)));
+            hidden.extend(losses.blind_spots.keys().map(|spot| spot.first()));
+            assert!(crate::codec::encoded_len(&losses) < crate::wire::MAX_CONTROL_BYTES / 2);
         }
     }
 }
