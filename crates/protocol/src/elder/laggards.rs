@@ -1,7 +1,9 @@
 //! The adults that hold the section up, by not getting ready or not voting.
 //!
 //! Only one that answers is charged. One that is dead is removed instead, and keeps its rank: if
-//! every crash cost rank, seats would drift to whoever stays online, liars included.
+//! every crash cost rank, seats would drift to whoever stays online, liars included. But an
+//! unready one that cannot be reached is reported as both, and removal goes first in a batch. Or one
+//! that answers half of the elders would leave each finding short of a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,12 +47,18 @@ impl Laggards {
         }
     }
 
-    pub fn findings(&self, section: &Section) -> impl Iterator<Item = Finding> {
+    pub fn findings(
+        &self,
+        section: &Section,
+        agenda: &Agenda,
+        liveness: &Liveness,
+    ) -> impl Iterator<Item = Finding> {
         // Nothing changes for the one who has been ranked last in this term already.
         let marked = section.unfit.iter().filter(|(address, _)| section.is_ranked_last(address));
         let last = marked.max_by_key(|(address, at)| (*at, *address)).map(|(address, _)| address);
-        let unfit =
-            self.0.iter().filter(move |(a, ticks)| **ticks >= UNFIT_AFTER && Some(*a) != last);
-        unfit.map(|(address, _)| Finding::Unfit(*address))
+        let slow = self.0.iter().filter(|(_, ticks)| **ticks >= UNFIT_AFTER).map(|(a, _)| *a);
+        let absent =
+            agenda.unready().filter(|a| liveness.unreachable().any(|(gone, _)| gone == *a));
+        slow.chain(absent).filter(move |address| Some(address) != last).map(Finding::Unfit)
     }
 }

@@ -350,7 +350,7 @@ impl Elder {
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
         let failures: Vec<_> = (unreachable.map(|(address, _)| Finding::Unreachable(address)))
-            .chain(self.laggards.findings(section))
+            .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
             .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
             .collect();
         // Said only when it matters, as an elder repeats its findings and should be quiet.

@@ -116,6 +116,21 @@ fn s05_an_elder_to_be_that_stays_silent_is_passed_over() {
     assert_works(&mut world);
 }
 
+/// Half of the elders then find it unreachable and the others unready, and neither are a quorum.
+#[test]
+fn s05_an_elder_to_be_that_answers_only_half_of_the_elders_is_passed_over() {
+    let mut world = one_section(5, 13, 24);
+    let (sitting, candidate) = (elders(&world), add_ranked(&mut world, Prefix::ROOT, true));
+    world.corrupt(candidate, NeverReady);
+    world.run_until("it is promoted", secs(10), |w| w.is_adult(candidate));
+    let snubbed = sitting[..7].to_vec();
+    world.drop_messages(move |e| e.from == candidate && snubbed.contains(&e.to));
+
+    world.kill(sitting[0]);
+    await_removal(&mut world, &sitting[..1]);
+    assert!(!world.is_elder(candidate) && elders(&world).len() == 13);
+}
+
 #[test]
 fn s06_a_new_elder_that_missed_its_promotion_catches_up() {
     let mut world = one_section(6, 7, 20);
