@@ -169,16 +169,21 @@ impl Agenda {
     pub fn add_ready(
         &mut self,
         network: &Network,
-        from: &PublicKey,
-        signature: Signature,
+        (address, signature): (Address, Signature),
     ) -> Result<(), Invalid> {
-        let seat = self.evidence.candidates().find(|seat| seat.key == *from);
-        let address = seat.ok_or(Invalid::NotDue)?.address;
-        if !network.verify(from, &Ready(self.slot()), &signature) {
+        let seat = self.evidence.candidates().find(|seat| seat.address == address);
+        let key = seat.ok_or(Invalid::NotDue)?.key;
+        let known = self.ready_of(&address) == Some(signature);
+        if !known && !network.verify(&key, &Ready(self.slot()), &signature) {
             return Err(Invalid::Forged);
         }
         self.evidence.ready.insert(address, signature);
         Ok(())
+    }
+
+    /// The "ready" of the elder-to-be at `address`, if it has come.
+    pub fn ready_of(&self, address: &Address) -> Option<Signature> {
+        self.evidence.ready.get(address).copied()
     }
 
     /// The elders-to-be that have not said "ready".

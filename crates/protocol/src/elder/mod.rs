@@ -222,13 +222,20 @@ impl Elder {
                 let findings = report.findings.clone();
                 self.agenda.add_report(network, section, &from, report)?;
                 for finding in findings {
-                    if let Finding::Unreachable(address) = finding {
-                        liveness.check(cx, address);
+                    match finding {
+                        Finding::Unreachable(address) => liveness.check(cx, address),
+                        // Two that each say "ready" to other elders would hold a succession up for good.
+                        Finding::Unfit(address)
+                            if let Some(said) = self.agenda.ready_of(&address) =>
+                        {
+                            cx.notify(from, Notice::Ready((address, said)));
+                        }
+                        _ => {}
                     }
                 }
                 Ok(())
             }
-            Notice::Ready(signature) => self.agenda.add_ready(network, &from, signature),
+            Notice::Ready(said) => self.agenda.add_ready(network, said),
             Notice::Petition(petition)
                 if petition.wish != Wish::Promote
                     || self.throttles.promotions.allows(cx.now, &petition.address) =>

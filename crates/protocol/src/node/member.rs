@@ -89,7 +89,7 @@ impl Member {
         if self.candidate && !self.wish.is_some_and(Wish::is_leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
-            notices.push(Notice::Ready(cx.network.sign(cx.key, &Ready(slot))));
+            notices.push(Notice::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));
         }
         self.pause = (self.pause + REPEAT_EVERY / 4).clamp(REPEAT_EVERY, REPEAT_AT_LEAST_EVERY);
         self.next = (!notices.is_empty() || self.is_vouching(cx)).then_some(cx.now + self.pause);

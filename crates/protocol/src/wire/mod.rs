@@ -226,8 +226,8 @@ pub enum Notice {
     Consensus(consensus::Message),
     /// Between elders: what the sender finds, for the slot after the note's mark.
     Report(Report),
-    /// To elders: the sender's signature on [`Ready`](crate::history::Ready) for that slot.
-    Ready(Signature),
+    /// To elders: an elder-to-be's signature on [`Ready`](crate::history::Ready) for that slot.
+    Ready((Address, Signature)),
     /// To elders: the sender's wish.
     Petition(Petition),
     /// To elders: these members do not answer the sender.

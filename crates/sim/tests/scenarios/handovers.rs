@@ -131,6 +131,19 @@ fn s05_an_elder_to_be_that_answers_only_half_of_the_elders_is_passed_over() {
     assert!(!world.is_elder(candidate) && elders(&world).len() == 13);
 }
 
+/// No elder then hears both, and no quorum misses either.
+#[test]
+fn s05_two_elders_that_say_ready_to_different_halves_do_not_stop_handovers() {
+    let mut world = one_section(5, 13, 24);
+    let sitting = elders(&world);
+    let (liars, half) = ([sitting[1], sitting[12]], sitting[..7].to_vec());
+    world.drop_messages(move |e| {
+        e.kind == Kind::Ready && e.from == liars[usize::from(half.contains(&e.to))]
+    });
+    world.kill(sitting[0]);
+    await_removal(&mut world, &sitting[..1]);
+}
+
 #[test]
 fn s06_a_new_elder_that_missed_its_promotion_catches_up() {
     let mut world = one_section(6, 7, 20);
