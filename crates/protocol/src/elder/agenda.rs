@@ -166,6 +166,11 @@ impl Agenda {
         Ok(())
     }
 
+    /// How many elders report `finding`.
+    pub fn reporters(&self, finding: Finding) -> usize {
+        self.evidence.reports.values().filter(|report| report.findings.contains(&finding)).count()
+    }
+
     pub fn add_ready(
         &mut self,
         network: &Network,

@@ -348,8 +348,12 @@ impl Elder {
         }
     }
 
+    /// One honest elder's search is enough, and more than f include one. Or an adult that answers only
+    /// half of the searches would be neither passed nor demoted.
     fn finds_gathered(&self, cx: &Context, senses: &Senses) -> bool {
-        senses.custody.is_gathered() && self.leavers.allow_split(cx)
+        let is_attested =
+            self.agenda.reporters(Finding::Gathered) > cx.section.authority.tolerated();
+        (senses.custody.is_gathered() || is_attested) && self.leavers.allow_split(cx)
     }
 
     fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Finding> {

@@ -148,6 +148,20 @@ fn an_adult_that_lies_about_strays_does_not_stop_a_split_for_good() {
     assert_eq!(world.sections().len(), 2);
 }
 
+/// Neither those who pass it nor those who give up on it are a quorum.
+#[test]
+fn an_adult_that_lists_its_strays_to_only_half_of_the_elders_does_not_stop_a_split() {
+    let (mut world, away) = lopsided(3);
+    let (senior, snubbed) = (adults(&world)[0], elders(&world)[..2].to_vec());
+    world.drop_messages(move |e| {
+        let asks =
+            matches!(e.message.request(), Some(Request::Custody(custody::Request::List { .. })));
+        asks && e.to == senior && snubbed.contains(&e.from)
+    });
+    (0..7).for_each(|_| _ = add_ranked(&mut world, away, false));
+    world.run_until("the split", secs(1200), |w| w.sections().len() == 2);
+}
+
 #[test]
 fn a_dead_adult_stops_a_split_only_until_it_is_removed() {
     let (mut world, away) = lopsided(4);
