@@ -112,6 +112,18 @@ entry. Any other vote still counts.
 
 **Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md).
 
+**A re-founding can still raise a needless alarm** in a map that had followed the old elders into a handover which it abandoned, and hears of the
+side's merge before it hears of the re-founding (by reading).
+
+**A lying elder and a lying old adult together can still stop a split**, if the adult lists its strays to between one and f honest elders, and the
+lying elders report nothing (by reading). Handovers go on meanwhile.
+
+**Nothing removes an adult that keeps vacancies open.** In time its whole section is a blind spot, where a missing chunk is "unavailable", and the state
+then still grows by 32 bytes for each death, and by each open vacancy.
+
+**Liars can keep a holder that takes no writes from being demoted** (by reading): any receipt to an elder clears it, and one lying elder can
+promote it again at once. Two such holders block the writes of the chunks that they share.
+
 **Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
 sweep gives that ticket only to a node that is alone, so a seed can fail for this.
 
@@ -229,6 +241,29 @@ the entry. Now a ping's answer says whether entries are still being fetched, and
 
 **A member that had moved while all its contacts did stayed lost** (sweep seed 1007100123). Only a fresh ticket can help, and the sweep gave
 none to a node that was still a member. Now it does if no running node can reach it either. Test: `a_member_that_has_moved_while`.
+
+## Found in a third review
+
+Another reviewer who wrote none of the code attacked the protocol. Each test failed before its fix. The first three have one cause: every
+liar that we had simulated refused all elders alike, but a finding needs a quorum, and a liar can **divide the elders between two findings**.
+
+**One adult could stop every handover and split for good**, so that dead elders were never replaced. It was preferred for a seat, never said
+"ready", and answered the probes of six elders in 13. Those found it unfit and the others unreachable. Now an elder that cannot reach an unready
+successor reports both. Test: `s05_an_elder_to_be_that_answers_only_half`.
+
+**So could two elders or successors**, if each said "ready" to another half of the elders. Nobody had both words, and no quorum missed either. Now
+an elder passes a "ready" on to whoever reports its signer unfit. Test: `s05_two_elders_that_say_ready_to_different_halves`.
+
+**One old adult could stop a split for good** by listing its strays to half of the elders: too few passed it, and too few gave up on it. One honest
+search is enough, so an elder now also finds the chunks gathered if more than f others do. Test: `an_adult_that_lists_its_strays_to_only_half`.
+
+**A stale node, or anyone, could raise a false fork alarm** with a true re-founding of a side that had been absorbed since. The merged section's
+proof skips that step, so a map took it for a rival of the absorb, and refused writes from then on. A map now remembers what ended each term.
+Test: `a_re_founding_that_is_shown_after_its_side_was_absorbed`.
+
+**Liars could make a state too large for a message**, and then nobody can look the section up or join it. They only had to keep vacancies open: each
+later death was then named in every blind spot. Among 50 adults, the state took 146 KB after 400 deaths with one liar, and 587 KB after 200 with four.
+A message has 512 KiB. Blind spots that name over 4,096 keys now become one for the whole section. Test: `vacancies_that_a_liar_keeps_open`.
 
 ## Losing touch
 

@@ -211,7 +211,8 @@ that only they had looks to everyone else exactly like one that was never saved.
 - One of the oldest adults can delay a split by those eight minutes, by lying, and again whenever more than f elders are
   new. Meanwhile each entry waits a second for the split. Two liars among a stray's new holders can get honest seniors demoted for a minute.
 - A blind spot lasts until all but three of the absent return with their keys. Otherwise missing chunks in it stay
-  "unavailable" for good, and its bytes stay in the state. A liar that keeps vacancies open makes more of them.
+  "unavailable" for good, and its bytes stay in the state. A liar that keeps vacancies open makes more of them,
+  and once they name 4,096 keys they become one for the whole section.
 - Only failures that the history shows are counted. Three removed holders and a fourth that lied or lost its files can still
   end in "not found". Promise 1 allows that loss. By reasoning, the fourth can also be a leaver that is restarted, and takes a write
   while its petition is held back.
