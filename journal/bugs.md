@@ -432,7 +432,7 @@ one shared core never got ready, with or without the first change. A network tha
 gave up after two minutes, in three runs of three. Two such networks shared about 18 cores, and each node had made some 700
 dials. A peer that is silent for half a second is dialled again in case it has restarted, and a handshake was dropped after
 4 s, so on a starved machine most handshakes were wasted and each caused more. Now a node has four dials under way at a time,
-and both waits stretch with what its handshakes have lately taken (`net/dialler.rs`). In the same setting that gave 140
+and both waits stretch with what its handshakes have lately taken (`net/peers/dialler.rs`). In the same setting that gave 140
 dials for each node. **It was not enough.** The two networks still did not calm down in two minutes on 25 cores: doubts had
 made every section a full mesh of 90 connections a node, and a few healthy nodes were removed. When we stopped one network,
 the other was calm within half a minute. So a mass restart needs about 2% of a core for each node. See [starved.md](starved.md) for what followed.

@@ -16,7 +16,7 @@ source the probe that follows carries no stream data. So the bytes come after th
 - A shorter acknowledgment delay would take at most 25 ms off the timeout.
 - Hedging every short read at once would double its bytes.
 - Sending the end of the stream in a packet of its own would make every call wait for that packet.
-- **An empty datagram once a reader's connection falls quiet** (`net/tail.rs`, fbb0ae8). iroh does not offer noq's ping.
+- **An empty datagram once a reader's connection falls quiet** (`net/quic/tail.rs`, fbb0ae8). iroh does not offer noq's ping.
 
 Our first comparison used two networks, which differ by more than the change does: the same build gave 361 and 390 ms for whole records. So
 two gateways read from one network at the same time. One was too old to send or accept datagrams.

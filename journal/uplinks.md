@@ -24,7 +24,7 @@ burst of one round trip always measures less than it was sent at, and every lost
 estimate sinks. A storm leaves a chunk with few copies, each of which then gets more than a sunken pace carries. The queue grows
 until the gateway's 20 s are up. That last step is inferred: neither traced run failed a read.
 
-**The fix** (`net/congestion.rs`) is a floor. A path that loses under 2%, and queues for under 80 ms, may always send as fast as a
+**The fix** (`net/quic/congestion.rs`) is a floor. A path that loses under 2%, and queues for under 80 ms, may always send as fast as a
 home link. That also gives a new or idle connection its full speed at once, which is what a gateway among 25,000 nodes
 mostly has. The cost is that we take up to 20 Mbit/s on a path where TCP would have backed off. Starting BBR3 afresh after each
 pause was considered and not built: it would forget that a reader's own link is slow.
@@ -36,7 +36,7 @@ Priorities mean nothing in a router's queue, so the queue must be ours. Three wa
 - One transfer of repair at a time, paused for readers. A slow puller would hold the turn, and a fast link stay idle.
 - One window for all connections. A dead peer's bytes would hold it, and noq cannot wake one connection for another's
   acknowledgment.
-- **A rate, found from delay** (`net/gauge.rs`), as LEDBAT does for one flow. Repair goes through the scheduler that limits
+- **A rate, found from delay** (`net/quic/gauge.rs`), as LEDBAT does for one flow. Repair goes through the scheduler that limits
   already had. Readers do not wait there, but their bytes are charged to repair, so it stands still while they go. A wrong
   rate thus never holds a reader back.
 

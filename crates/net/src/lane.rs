@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
 use crate::fault::Fault;
-use crate::hub::{Hub, lock};
+use crate::sync::{Scope, lock};
 
 /// A longer round trip is no local network, even between private addresses.
 const NEAR: Duration = Duration::from_millis(20);
@@ -115,13 +115,13 @@ impl Pool {
     }
 
     /// A call has moved `bytes`. If they were many, the next such call should find a lane free.
-    pub fn keep_one_spare(self: &Arc<Self>, hub: &Hub, node: SocketAddr, bytes: usize) {
+    pub fn keep_one_spare(self: &Arc<Self>, scope: &Scope, node: SocketAddr, bytes: usize) {
         if bytes >= WORTHWHILE_BYTES
             && lock(&self.free).is_empty()
             && *lock(&self.dial_from) <= Instant::now()
             && let Ok(place) = self.places.clone().try_acquire_owned()
         {
-            hub.spawn(self.clone().dial(node, place));
+            scope.spawn(self.clone().dial(node, place));
         }
     }
 
@@ -155,59 +155,58 @@ impl Pool {
     }
 }
 
-/// A node's lanes, by name.
-#[derive(Default)]
-pub struct Offered(Mutex<BTreeMap<u64, Lane>>);
+/// A node's lanes, by name. Clones share them.
+#[derive(Clone, Default)]
+pub struct Offered(Arc<Mutex<BTreeMap<u64, Lane>>>);
 
 impl Offered {
     pub fn get(&self, name: u64) -> Result<Lane, Fault> {
         lock(&self.0).get(&name).cloned().ok_or(Fault::Lost)
     }
-}
 
-/// Takes the TCP port, if it is free, and offers lanes there.
-pub fn offer(hub: &Arc<Hub>, at: SocketAddr) {
-    let listen = || {
-        let socket = socket(at)?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(at)?;
-        socket.listen(MAX_OFFERED as u32)
-    };
-    match listen() {
-        Ok(listener) => hub.spawn(accept(hub.clone(), listener)),
-        Err(error) => debug!(%at, "offering no lanes: {error}"),
+    /// Takes the TCP port, if it is free, and offers lanes there.
+    pub fn offer(&self, scope: &Scope, at: SocketAddr) {
+        let listen = || {
+            let socket = socket(at)?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(at)?;
+            socket.listen(MAX_OFFERED as u32)
+        };
+        match listen() {
+            Ok(listener) => scope.spawn(self.clone().accept(scope.clone(), listener)),
+            Err(error) => debug!(%at, "offering no lanes: {error}"),
+        }
     }
-}
 
-async fn accept(hub: Arc<Hub>, listener: TcpListener) {
-    let places = Arc::new(Semaphore::new(MAX_OFFERED));
-    loop {
-        match listener.accept().await {
-            Ok((stream, from)) => {
-                if is_private(from.ip())
-                    && let Ok(place) = places.clone().try_acquire_owned()
-                {
-                    hub.spawn(keep(hub.clone(), stream, place));
+    async fn accept(self, scope: Scope, listener: TcpListener) {
+        let places = Arc::new(Semaphore::new(MAX_OFFERED));
+        loop {
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    if is_private(from.ip())
+                        && let Ok(place) = places.clone().try_acquire_owned()
+                    {
+                        scope.spawn(self.clone().keep(stream, place));
+                    }
                 }
-            }
-            Err(error) => {
-                debug!("cannot accept a lane: {error}");
-                sleep(STALL).await;
+                Err(error) => {
+                    debug!("cannot accept a lane: {error}");
+                    sleep(STALL).await;
+                }
             }
         }
     }
-}
 
-/// Names a lane, and knows it by that name until the caller drops it.
-async fn keep(hub: Arc<Hub>, mut stream: TcpStream, place: OwnedSemaphorePermit) {
-    let name = getrandom::u64().expect("the system has entropy");
-    if stream.write_u64(name).await.is_ok() {
-        let stream = Arc::new(stream);
-        lock(&hub.lanes.0)
-            .insert(name, Lane { name, stream: stream.clone(), _place: place.into() });
-        let ended = timeout(LIFETIME, stream.ready(Interest::ERROR)).await;
-        debug!(name, "a lane has ended: {ended:?}");
-        lock(&hub.lanes.0).remove(&name);
+    /// Names a lane, and knows it by that name until the caller drops it.
+    async fn keep(self, mut stream: TcpStream, place: OwnedSemaphorePermit) {
+        let name = getrandom::u64().expect("the system has entropy");
+        if stream.write_u64(name).await.is_ok() {
+            let stream = Arc::new(stream);
+            lock(&self.0).insert(name, Lane { name, stream: stream.clone(), _place: place.into() });
+            let ended = timeout(LIFETIME, stream.ready(Interest::ERROR)).await;
+            debug!(name, "a lane has ended: {ended:?}");
+            lock(&self.0).remove(&name);
+        }
     }
 }
 

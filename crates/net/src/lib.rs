@@ -17,34 +17,43 @@
 //! - Packets go only to peers: to the sockets in their `Reach`, to those that they name once
 //!   connected, and to the relays that the network names. No public service is contacted.
 //! - A connection that begins at a relay becomes direct if a hole can be punched.
+//!
+//! # Inside
+//!
+//! Each row imports only from those below it, and each folder's `mod.rs` introduces its files.
+//!
+//! | | |
+//! |---|---|
+//! | `transport` | What a driver holds. |
+//! | `tasks` | All that runs: dialling and listening, calls out and in, and staying at a relay. |
+//! | `hub` | The one of each part below that those tasks share. |
+//! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
+//! | `stream`, `lane`, `pacer` | Moving one frame: over QUIC, with its chunk over TCP, under limits. |
+//! | `quic` | iroh's settings, and our repairs to its congestion control. |
+//! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
+//! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
+//!
+//! A call leaves by `tasks/outbound`, which has `tasks/dial` make a line if there is none, and
+//! `stream` move the frame as `pacer` allows. At the other end `tasks/inbound` claims room for it
+//! and queues it for the [`Transport`], and the reply comes back on the same stream.
 
 mod config;
-mod congestion;
-mod dialler;
-mod door;
-mod endpoint;
 mod fault;
 mod frame;
-mod gauge;
-mod handshake;
 mod hub;
-mod inbound;
 mod lane;
-mod link;
-mod lookout;
-mod outbound;
 mod pacer;
-mod pin;
+mod peers;
+mod quic;
 mod relays;
-mod room;
-mod socket;
-mod sources;
 mod stats;
 mod stream;
-mod tail;
+mod sync;
+mod tasks;
+mod tls;
 mod transport;
 
 pub use config::{Config, Role, listen_near};
-pub use endpoint::BindError;
+pub use quic::endpoint::BindError;
 pub use stats::{Stats, Tally};
 pub use transport::{Incoming, Transport};

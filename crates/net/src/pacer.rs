@@ -17,10 +17,10 @@ use sectionstore_protocol::wire::Priority;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::Tally;
 use crate::frame::SMALL_BYTES;
-use crate::gauge::Gauge;
-use crate::hub::lock;
+use crate::quic::gauge::Gauge;
+use crate::stats::Tally;
+use crate::sync::lock;
 
 /// Questions and receipts are shorter than this. Holding them up would idle the other direction.
 const TINY_BYTES: usize = 256;

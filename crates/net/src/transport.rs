@@ -15,10 +15,15 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tracing::debug;
 
-use crate::hub::{Hub, Queues, lock};
-use crate::inbound::{Asker, Delivery};
+use crate::config::Config;
+use crate::hub::Hub;
+use crate::peers::Queues;
+use crate::peers::crowd::{Asker, Delivery};
+use crate::quic::endpoint::BindError;
 use crate::relays::{self, Known};
-use crate::{BindError, Config, Stats, endpoint, outbound};
+use crate::stats::Stats;
+use crate::sync::lock;
+use crate::tasks::{self, outbound};
 
 /// How long last notes, and then goodbyes, wait for peers that may be dead.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -58,9 +63,8 @@ impl Transport {
     }
 
     async fn bind_knowing(config: Config, relays: Known) -> Result<Self, BindError> {
-        let gauge = Arc::default();
-        let endpoint = endpoint::bind(&config, &relays, &gauge).await?;
-        let (hub, queues) = Hub::new(config, endpoint, relays, gauge);
+        let (hub, queues) = Hub::bind(config, relays).await?;
+        tasks::start(&hub);
         Ok(Self {
             hub,
             queues,
@@ -72,7 +76,7 @@ impl Transport {
 
     /// The port that was bound.
     pub fn port(&self) -> u16 {
-        self.hub.socket.port
+        self.hub.socket.address().port()
     }
 
     /// Where this machine's interfaces can be dialled at the moment, if anywhere.
@@ -98,7 +102,7 @@ impl Transport {
 
     /// Names the members of the node's section, whom no stranger can then crowd out.
     pub fn set_members(&mut self, keys: BTreeSet<PublicKey>) {
-        self.hub.set_members(keys);
+        self.hub.peers.set_members(keys);
     }
 
     /// Starts `op`. It never waits.
@@ -207,6 +211,6 @@ impl Transport {
 
 impl Drop for Transport {
     fn drop(&mut self) {
-        self.hub.stop.cancel();
+        self.hub.scope.end();
     }
 }

@@ -1,77 +1,26 @@
-//! How connections begin: our own dials, and those of others.
+//! Others' dials: who is calling, and whether their handshake may begin.
 
-use std::future::pending;
 use std::net::{IpAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::{Incoming, IncomingAddr};
-use iroh::{EndpointAddr, EndpointId, RelayUrl, TransportAddr};
+use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Source;
-use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
-use crate::door::{Door, Verdict};
-use crate::hub::{Hub, lock};
-use crate::link::Link;
-use crate::socket::Bound;
-use crate::{endpoint, relays};
+use super::serve;
+use crate::hub::Hub;
+use crate::peers::door::{Door, Verdict};
+use crate::quic::socket::Bound;
+use crate::relays;
 
 /// Handshakes that others may have under way. Beyond half, they must prove their address first.
 const MAX_HANDSHAKES: usize = 128;
 /// Those under way get this long to finish before the endpoint is replaced.
 const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
-/// A dial that takes this much longer than usual tries every relay. That is not done at once, as
-/// each relay that a connection knows of costs it keep-alives.
-const AT_HOME_ONLY: Duration = Duration::from_millis(400);
-
-/// Tries to give `link` a new line.
-pub async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
-    let key = link.key;
-    let local = hub.config.listen.ip().is_loopback();
-    let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
-    let Ok(id) = EndpointId::from_bytes(&key.0) else {
-        return debug!(peer = ?key, "not dialling a key that nobody can have");
-    };
-    let named = hub.relays.list();
-    if reach.relay.is_some_and(|home| named.iter().all(|relay| relay.socket != home))
-        && let Some(peer) = hub.connected().first()
-    {
-        relays::swap(hub, *peer);
-    }
-    let at = |relays: Vec<RelayUrl>| {
-        let relays = relays.into_iter().map(TransportAddr::Relay);
-        EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
-    };
-    lock(&hub.counted).dials += 1;
-    let alpn = endpoint::alpn(&hub.config.network);
-    loop {
-        let Bound { endpoint, retired } = hub.socket.bound().await;
-        let everywhere = async {
-            if named.is_empty() {
-                return pending().await;
-            }
-            sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
-            hub.lookout.doubt();
-            endpoint.connect(at(hub.lookout.everywhere()), &alpn).await
-        };
-        let handshake = hub.dialler.run(|| link.is_awaited(), async {
-            let at_home = at(Vec::from_iter(hub.lookout.at_home(reach.relay)));
-            tokio::select! {
-                connected = endpoint.connect(at_home, &alpn) => connected,
-                connected = everywhere => connected,
-            }
-        });
-        let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
-        return match outcome {
-            Some(Ok(connection)) => hub.adopt(connection, retired, None),
-            Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
-            None => debug!(peer = ?key, "a dial got no answer"),
-        };
-    }
-}
 
 /// Takes others' dials until the transport is closed.
 pub async fn listen(hub: Arc<Hub>) {
@@ -85,7 +34,7 @@ pub async fn listen(hub: Arc<Hub>) {
             },
             () = hub.socket.spoiled.notified() => {}
         }
-        hub.socket.replace(&hub.config, &hub.relays, &hub.gauge).await;
+        hub.socket.replace().await;
     }
 }
 
@@ -104,10 +53,10 @@ async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
         {
             begun += 1;
             let (host, retired) = (hub.clone(), bound.retired.clone());
-            hub.spawn(retired.clone().run_until_cancelled_owned(async move {
+            hub.scope.spawn(retired.clone().run_until_cancelled_owned(async move {
                 let handshake = timeout(host.dialler.patience(), incoming);
                 match tokio::join!(handshake, caller.relayed_from(&host)) {
-                    (Ok(Ok(connection)), from) => host.adopt(connection, retired, from),
+                    (Ok(Ok(connection)), from) => serve::adopt(&host, connection, retired, from),
                     (Ok(Err(error)), _) => debug!("a peer's handshake failed: {error:#}"),
                     (Err(_), _) => debug!("a peer's handshake stalled"),
                 }
@@ -136,7 +85,7 @@ impl Caller {
                 Self::Direct { ip: Some(socket.ip()), is_proved: incoming.remote_addr_validated() }
             }
             IncomingAddr::Relay { url, endpoint_id } => match PublicKey(*endpoint_id.as_bytes()) {
-                key if hub.is_member(&key) => Self::RelayedMember,
+                key if hub.peers.is_member(&key) => Self::RelayedMember,
                 key => relays::socket(&url)
                     .map_or(unknown, |relay| Self::RelayedStranger { relay, key }),
             },
@@ -171,7 +120,7 @@ impl Caller {
         incoming.ignore();
         if !hub.sources.was_asked(&key) {
             let asker = hub.clone();
-            hub.spawn(async move { self.relayed_from(&asker).await });
+            hub.scope.spawn(async move { self.relayed_from(&asker).await });
         }
     }
 

@@ -10,27 +10,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use iroh::{Endpoint, RelayUrl};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use tracing::{info, warn};
+use tokio::time::{Instant, timeout_at};
 
-use crate::hub::{Hub, lock};
-use crate::relays::{self, Known};
+use super::Known;
+use super::sources::Sources;
+use crate::sync::lock;
 
 /// A relay gets this much longer than a few times what the quickest takes. With the half second in which
 /// silence is noticed, that is well under the five after which an elder is removed.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Bounds what silent peers cost the relays.
-const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(1);
-/// A home gets this long to take us. Where UDP is blocked, iroh waits 3 s before it tries TCP.
-const REHOME_AFTER: Duration = Duration::from_secs(6);
-/// Bounds what a relay that comes and goes can cost us.
-const REPLACE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Lookout {
     relays: Known,
@@ -50,11 +44,6 @@ impl Lookout {
         Self { relays, seen: Mutex::default() }
     }
 
-    /// Something is silent, and a relay may be why.
-    pub fn doubt(&self) {
-        self.relays.doubts.send_replace(());
-    }
-
     /// Where to dial a peer that says that it is at `home`, unless that is dead or not named.
     pub fn at_home(&self, home: Option<SocketAddrV4>) -> Option<RelayUrl> {
         let is_named = self.relays.list().iter().any(|relay| Some(relay.socket) == home);
@@ -68,6 +57,11 @@ impl Lookout {
         list.iter().map(|relay| self.take(relay.socket)).collect()
     }
 
+    /// The endpoint has been replaced, and the new one knows no relay.
+    pub fn forget_used(&self) {
+        lock(&self.seen).used.clear();
+    }
+
     fn is_dead(&self, socket: &SocketAddrV4) -> bool {
         lock(&self.seen).alive.get(socket) == Some(&false)
     }
@@ -78,11 +72,12 @@ impl Lookout {
     }
 
     /// Gives a dead relay that the endpoint has used. If none answers, the fault may be our own.
-    async fn check(&self, hub: &Hub) -> Option<SocketAddrV4> {
+    /// `handshake` is what one has lately taken.
+    pub async fn check(&self, sources: &Sources, handshake: Duration) -> Option<SocketAddrV4> {
         let mut sockets = lock(&self.seen).used.clone();
         sockets.extend(self.relays.list().iter().map(|relay| relay.socket));
-        let patience = CHECK_TIMEOUT + 4 * hub.dialler.usual();
-        let ask = async |socket| hub.sources.answers(socket, patience).await.then_some(socket);
+        let patience = CHECK_TIMEOUT + 4 * handshake;
+        let ask = async |socket| sources.answers(socket, patience).await.then_some(socket);
         let asked = FuturesUnordered::from_iter(sockets.iter().copied().map(ask));
         let (mut answering, began) = (asked.filter_map(std::future::ready), Instant::now());
         let mut next = answering.next().await;
@@ -101,7 +96,7 @@ impl Lookout {
     }
 
     /// Moves to the first live relay after `last`, or to the first of all.
-    async fn settle(&self, endpoint: &Endpoint, home: &mut Home, last: Option<SocketAddrV4>) {
+    pub async fn settle(&self, endpoint: &Endpoint, home: &mut Home, last: Option<SocketAddrV4>) {
         let mut ranked = self.relays.ranked();
         ranked.retain(|socket| !self.is_dead(socket));
         let after = ranked.iter().skip_while(|socket| Some(**socket) != last).nth(1);
@@ -116,66 +111,9 @@ impl Lookout {
     }
 }
 
-struct Home {
-    socket: Option<SocketAddrV4>,
+/// The relay at which one endpoint is to be found.
+pub struct Home {
+    pub socket: Option<SocketAddrV4>,
     /// When it was chosen, or last found connected.
-    since: Instant,
-}
-
-/// Keeps each endpoint in turn at a live relay of the latest list, and away from dead ones.
-pub async fn watch(hub: Arc<Hub>) {
-    let mut not_before = Instant::now();
-    loop {
-        let bound = hub.socket.bound().await;
-        let watched = bound.retired.run_until_cancelled(async {
-            let dead = until_one_dies(&hub, &bound.endpoint, not_before).await;
-            let handshake = hub.dialler.usual();
-            warn!(relay = %dead, ?handshake, "a relay does not answer, so the others take its place");
-            not_before = Instant::now() + REPLACE_AT_MOST_EVERY;
-            hub.socket.spoiled.notify_one();
-            std::future::pending::<()>().await;
-        });
-        watched.await;
-        lock(&hub.lookout.seen).used.clear();
-    }
-}
-
-async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant) -> SocketAddrV4 {
-    let (lookout, mut changes) = (&hub.lookout, hub.relays.changes());
-    let mut doubts = hub.relays.doubts.subscribe();
-    let mut home = Home { socket: None, since: Instant::now() };
-    lookout.settle(endpoint, &mut home, None).await;
-    loop {
-        if let Some(dead) = lookout.check(hub).await {
-            sleep_until(not_before).await;
-            return dead;
-        }
-        // Nothing is checked while all is well.
-        loop {
-            let idle = if home.socket.is_some() { REHOME_AFTER } else { Duration::MAX };
-            let doubted = async {
-                sleep(CHECK_AT_MOST_EVERY).await;
-                timeout(idle, doubts.changed()).await.is_ok()
-            };
-            let is_doubted = tokio::select! {
-                is_doubted = doubted => is_doubted,
-                _ = changes.changed() => {
-                    info!(relays = ?hub.relays.ranked(), "the network has named other relays");
-                    hub.connected().into_iter().for_each(|key| relays::swap(hub, key));
-                    lookout.settle(endpoint, &mut home, None).await;
-                    break;
-                }
-            };
-            if relays::home(endpoint) == home.socket {
-                home.since = Instant::now();
-            } else if home.since.elapsed() >= REHOME_AFTER {
-                let last = home.socket;
-                lookout.settle(endpoint, &mut home, last).await;
-                break;
-            }
-            if is_doubted {
-                break;
-            }
-        }
-    }
+    pub since: Instant,
 }

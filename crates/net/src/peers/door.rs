@@ -1,16 +1,13 @@
-//! Who may begin a handshake, and whose connection must go when there are too many.
+//! Who may begin a handshake.
 //!
 //! A handshake costs a millisecond or two, and iroh remembers each new key for a minute. So under
 //! load a peer must first prove its address, and each source gets fewer the more there are in all.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use sectionstore_protocol::io::Source;
 use tokio::time::Instant;
-
-use crate::link::Line;
 
 /// Handshakes are counted anew this often.
 const PERIOD: Duration = Duration::from_secs(10);
@@ -58,14 +55,6 @@ impl Door {
         self.total += 1;
         Verdict::Admit
     }
-}
-
-/// Of the source with the most `lines`, the one longest unused; and how many that source has.
-pub fn most_expendable(lines: &[Arc<Line>]) -> Option<(&Arc<Line>, usize)> {
-    let mut counts = BTreeMap::<Source, usize>::new();
-    lines.iter().for_each(|line| *counts.entry(line.origin.source()).or_default() += 1);
-    let counted = lines.iter().map(|line| (line, counts[&line.origin.source()]));
-    counted.max_by_key(|(line, count)| (*count, std::cmp::Reverse(line.used_at())))
 }
 
 #[cfg(test)]

@@ -14,9 +14,9 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
 use tracing::debug;
 
-use crate::hub::lock;
-use crate::relays::Known;
-use crate::{endpoint, pin};
+use super::{Known, pin};
+use crate::sync::lock;
+use crate::tls;
 
 /// Covers a new TLS connection on a poor link, and leaves a handshake time to finish.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -98,7 +98,7 @@ impl Sources {
 
     fn http(&self) -> &reqwest::Client {
         self.http.get_or_init(|| {
-            let tls = pin::to(&self.relays).client_config(endpoint::crypto());
+            let tls = pin::to(&self.relays).client_config(tls::crypto());
             reqwest::Client::builder()
                 .tls_backend_preconfigured(tls.expect("pinning cannot fail"))
                 .no_proxy()
@@ -119,7 +119,7 @@ mod tests {
     use sectionstore_protocol::testing::{Cast, key};
 
     use super::*;
-    use crate::Config;
+    use crate::config::Config;
 
     #[tokio::test]
     async fn strangers_cannot_make_us_ask_until_the_relay_shuts_us_out() {

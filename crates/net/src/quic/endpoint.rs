@@ -11,10 +11,12 @@ use iroh::endpoint::{
 use iroh::{Endpoint, RelayMap, RelayMode};
 use sectionstore_protocol::{Network, wire};
 
-use crate::gauge::Gauge;
-use crate::relays::Known;
-use crate::tail::DATAGRAM_BUFFER_BYTES;
-use crate::{Config, Role, congestion, pin};
+use super::congestion;
+use super::gauge::Gauge;
+use super::tail::DATAGRAM_BUFFER_BYTES;
+use crate::config::{Config, Role};
+use crate::relays::{Known, pin};
+use crate::tls;
 
 /// Calls that one peer may have open. Enough for a gateway to keep a node's disk busy.
 pub const CALL_STREAMS: u32 = 128;
@@ -41,9 +43,6 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// at once, and then 1,325. The usual search in four steps was half of a short one's bytes.
 const MTU_STEP: u16 = 127;
 
-/// Its number among TLS's groups for exchanging keys.
-const X25519: u16 = 29;
-
 /// The socket could not be bound.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot listen on {listen} ({reason}): choose another address or port")]
@@ -66,13 +65,6 @@ pub fn alpn(network: &Network) -> Vec<u8> {
     format!("sectionstore/{}/{}", wire::VERSION, network.id()).into_bytes()
 }
 
-/// Whatever their order, the library picks P-384 if it may, which costs far more.
-pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
-    let mut crypto = Arc::unwrap_or_clone(iroh::tls::default_provider());
-    crypto.kx_groups.retain(|group| u16::from(group.name()) == X25519);
-    crypto.into()
-}
-
 /// Binds the socket.
 pub async fn bind(
     config: &Config,
@@ -85,7 +77,7 @@ pub async fn bind(
     probes.https_probes = true;
     let mapping = if config.map_port { Default::default() } else { PortmapperConfig::Disabled };
     let mut builder = Endpoint::builder(presets::Minimal)
-        .crypto_provider(crypto())
+        .crypto_provider(tls::crypto())
         .secret_key(iroh::SecretKey::from_bytes(&config.key.clone().into()))
         .relay_mode(RelayMode::Custom(RelayMap::empty()))
         .ca_tls_config(pin::to(relays))

@@ -6,25 +6,30 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sectionstore_protocol::Peer;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
 use sectionstore_protocol::wire::{
     Call, Note, Priority, Refusal, Reply, Request, Response, custody,
 };
+use sectionstore_protocol::{Peer, PublicKey};
 use tokio::time::timeout;
 use tracing::debug;
 
-use crate::endpoint::NODE_STREAM_WINDOW;
+use super::dial;
 use crate::fault::Fault;
 use crate::frame::{Frame, Message, SMALL_BYTES};
-use crate::hub::{Hub, lock};
-use crate::inbound::Delivery;
+use crate::hub::Hub;
 use crate::lane::Lane;
-use crate::link::{Line, Link};
+use crate::peers::crowd::Delivery;
+use crate::peers::line::Line;
+use crate::peers::link::Link;
+use crate::quic::endpoint::NODE_STREAM_WINDOW;
 use crate::stream::{Receiver, Sender};
+use crate::sync::lock;
 
 /// By then a note is out of date, and its sender has repeated it if it mattered.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A lost swap is made up for by the next connection's.
+const SWAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// One connection may be dead and the next be closed as unused just as we pick it.
 const CONNECTIONS_TRIED: usize = 3;
 
@@ -35,7 +40,7 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
         if to.key == hub.key {
             let (request, answer) =
                 Delivery::request(Origin { key: hub.key, ip: None }, call, None);
-            hub.deliver_own(request).await?;
+            deliver_own(&hub, request).await?;
             answer.await.map_err(|_| Fault::Abandoned)
         } else {
             call_peer(&hub, &to, call).await
@@ -55,7 +60,7 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
     let bulk = hub.has_lanes() && moves_chunk(&call.request);
     let glances = is_glance(&call.request);
     let frame = &Frame::new(call.request.priority(), call);
-    let (link, priority, len) = (hub.link(to.key), frame.header.priority, frame.header.len());
+    let (link, priority, len) = (hub.peers.link(to.key), frame.header.priority, frame.header.len());
     link.is_worth_keeping.fetch_or(!glances, Relaxed);
     let mut turns = Vec::new();
     if priority != Priority::Agreement {
@@ -105,7 +110,7 @@ async fn converse_near(
     }
     let mut reply = outcome?;
     let received = reply.payload().map_or(0, |bytes| bytes.len());
-    line.lanes.keep_one_spare(hub, node, frame.header.payload_len + received);
+    line.lanes.keep_one_spare(&hub.scope, node, frame.header.payload_len + received);
     if let Some(dialled) = dialled {
         line.lanes.give_back(dialled);
     }
@@ -140,15 +145,28 @@ async fn converse(
     Ok(reply)
 }
 
+/// Shows our list of relays to `key` on an open connection, and learns its own.
+pub fn swap_relays(hub: &Arc<Hub>, key: PublicKey) {
+    let call = Call { known: Default::default(), request: Request::Relays(hub.relays.latest()) };
+    let (to, known) = (Peer { key, reach: Arc::default() }, hub.relays.clone());
+    let called = self::call(hub.clone(), to, call, SWAP_TIMEOUT);
+    hub.scope.spawn(hub.notes.track_future(async move {
+        match called.await {
+            Ok(Reply { response: Response::Relays(theirs), .. }) => known.learn(theirs),
+            other => debug!(peer = ?key, "no list of relays came back: {other:?}"),
+        }
+    }));
+}
+
 /// Sends a note in the background, or drops it if too many wait for that peer.
 pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
-    let link = hub.link(to.key);
+    let link = hub.peers.link(to.key);
     let Ok(turn) = link.notes.clone().try_acquire_owned() else {
         lock(&hub.counted).refused += 1;
         return;
     };
     let sender = hub.clone();
-    hub.spawn(hub.notes.track_future(async move {
+    hub.scope.spawn(hub.notes.track_future(async move {
         let sent = timeout(NOTE_TIMEOUT, notify_peer(&sender, &link, &to, note)).await;
         if let Err(fault) = sent.unwrap_or(Err(Fault::Slow)) {
             debug!(peer = ?to.key, "a note is lost: {fault}");
@@ -159,7 +177,7 @@ pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
 
 async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) -> Result<(), Fault> {
     if to.key == hub.key {
-        return hub.deliver_own(Delivery::Note(hub.key, note, None)).await;
+        return deliver_own(hub, Delivery::Note(hub.key, note, None)).await;
     }
     let frame = &Frame::new(Priority::Agreement, note);
     exchange(hub, link, to, |line| async move {
@@ -170,6 +188,11 @@ async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) ->
     .await
 }
 
+/// Queues a message from the machine to itself.
+async fn deliver_own(hub: &Hub, delivery: Delivery) -> Result<(), Fault> {
+    hub.peers.crowd(&hub.key).queue.send(delivery).await.map_err(|_| Fault::Abandoned)
+}
+
 /// Runs `attempt` on a connection to `to`, and again on another if that one is lost.
 async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
     hub: &Arc<Hub>,
@@ -178,16 +201,16 @@ async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
     attempt: impl Fn(Arc<Line>) -> F,
 ) -> Result<T, Fault> {
     for _ in 0..CONNECTIONS_TRIED {
-        let line = link.line(hub, &to.reach).await?;
-        let heard = line.0.heard();
+        let line = link.line(None, &to.reach, || dial::start(hub, link, &to.reach)).await?.enter();
+        let heard = line.heard();
         let watched = async {
-            link.watch(&line.0, heard, hub, &to.reach).await;
+            dial::watch(hub, link, &to.reach, &line, heard).await;
             pending().await
         };
         let outcome = tokio::select! {
-            outcome = attempt(line.0.clone()) => outcome,
+            outcome = attempt(line.clone()) => outcome,
             never = watched => never,
-            () = line.0.retire() => Err(Fault::Lost),
+            () = line.retire() => Err(Fault::Lost),
         };
         if !matches!(outcome, Err(Fault::Lost)) {
             return outcome;

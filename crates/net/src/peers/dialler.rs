@@ -10,8 +10,8 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Role;
-use crate::hub::lock;
+use crate::config::Role;
+use crate::sync::lock;
 
 /// Covers four tries of the first packet, so a peer that comes back is found within 2 s.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(4);

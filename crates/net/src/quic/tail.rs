@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 use tracing::debug;
 
-use crate::gauge::NEAR;
+use super::gauge::NEAR;
 
 /// Room for a datagram or two with no content. Nobody reads them, and each pushes out an older one.
 pub const DATAGRAM_BUFFER_BYTES: usize = 64;
@@ -61,8 +61,9 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::config::Config;
+    use crate::quic::endpoint;
     use crate::relays::Known;
-    use crate::{Config, endpoint};
 
     #[tokio::test]
     async fn a_far_readers_burst_is_followed_by_a_datagram_that_the_peer_accepts() {

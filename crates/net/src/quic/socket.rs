@@ -18,9 +18,10 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
-use crate::gauge::Gauge;
+use super::endpoint::{self, BindError};
+use super::gauge::Gauge;
+use crate::config::Config;
 use crate::relays::Known;
-use crate::{Config, endpoint};
 
 /// Time for goodbyes to leave, and between tries to bind. Nothing waits for a peer's answer.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -42,16 +43,31 @@ impl From<Endpoint> for Bound {
 
 /// The endpoints, one after the other.
 pub struct Socket {
-    pub port: u16,
     /// Asks for a replacement.
     pub spoiled: Notify,
     bound: watch::Sender<Option<Bound>>,
+    /// With the port that the first endpoint was given.
+    config: Config,
+    relays: Known,
+    gauge: Arc<Gauge>,
 }
 
 impl Socket {
-    pub fn new(endpoint: Endpoint) -> Self {
+    pub async fn bind(
+        mut config: Config,
+        relays: Known,
+        gauge: Arc<Gauge>,
+    ) -> Result<Self, BindError> {
+        let endpoint = endpoint::bind(&config, &relays, &gauge).await?;
         let port = endpoint.bound_sockets().first().map_or(0, SocketAddr::port);
-        Self { port, spoiled: Notify::new(), bound: watch::Sender::new(Some(endpoint.into())) }
+        config.listen = SocketAddr::new(config.listen.ip(), port);
+        let bound = watch::Sender::new(Some(endpoint.into()));
+        Ok(Self { spoiled: Notify::new(), bound, config, relays, gauge })
+    }
+
+    /// Where it is bound.
+    pub fn address(&self) -> SocketAddr {
+        self.config.listen
     }
 
     /// None during a replacement.
@@ -67,7 +83,7 @@ impl Socket {
     }
 
     /// Ends only when there is a new endpoint: a node without one is of no use.
-    pub async fn replace(&self, config: &Config, relays: &Known, gauge: &Arc<Gauge>) {
+    pub async fn replace(&self) {
         let Some(old) = self.bound.send_replace(None) else { return };
         let sockets = old.endpoint.bound_sockets().len();
         warn!("starting the QUIC endpoint afresh");
@@ -75,11 +91,9 @@ impl Socket {
         sleep(PAUSE).await;
         // Closing it would wait for its peers, and a stranger could draw that out.
         drop(old);
-        let listen = SocketAddr::new(config.listen.ip(), self.port);
-        let config = Config { listen, ..config.clone() };
         for tries in 0.. {
             sleep(PAUSE * PATIENT_TRIES.min(tries + 1)).await;
-            match endpoint::bind(&config, relays, gauge).await {
+            match endpoint::bind(&self.config, &self.relays, &self.gauge).await {
                 Ok(new) if new.bound_sockets().len() < sockets && tries < PATIENT_TRIES => {
                     new.close().await;
                 }

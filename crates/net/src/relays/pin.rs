@@ -13,7 +13,7 @@ use rustls::server::ParsedCertificate;
 use rustls::sign::public_key_to_spki;
 use rustls::{CertificateError, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme};
 
-use crate::relays::Known;
+use super::Known;
 
 /// Trusts those that `known` has at the time of each handshake.
 pub fn to(known: &Known) -> CaTlsConfig {

@@ -4,50 +4,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::{RecvStream, SendStream};
-use sectionstore_protocol::PublicKey;
-use sectionstore_protocol::io::Origin;
-use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request, Response};
-use tokio::sync::oneshot;
+use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
-use crate::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
-use crate::gauge::NEAR;
-use crate::hub::{Crowd, Hub, lock};
+use crate::hub::Hub;
 use crate::lane::Lane;
-use crate::link::{InUse, Line, Link};
-use crate::room::Claim;
+use crate::peers::crowd::{Crowd, Delivery};
+use crate::peers::line::{InUse, Line};
+use crate::peers::link::Link;
+use crate::peers::room::Claim;
+use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
+use crate::quic::gauge::NEAR;
 use crate::stream::{Receiver, Sender};
+use crate::sync::lock;
 
 /// How long a peer that does not read can make us hold a reply. A chunk takes under a minute at
 /// 20 KB/s, and an honest caller gives up sooner.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(180);
-
-/// A message for the machine.
-pub enum Delivery {
-    Request(Origin, Call, Asker),
-    Note(PublicKey, Note, Option<Claim>),
-}
-
-/// Who waits for a reply. The request keeps its room until then, even if the caller has gone.
-pub struct Asker {
-    pub reply: oneshot::Sender<Reply>,
-    _room: Option<Claim>,
-}
-
-impl Delivery {
-    /// A request, and where its reply will come.
-    pub fn request(from: Origin, call: Call, room: Option<Claim>) -> (Self, Answer) {
-        let (reply, replied) = oneshot::channel();
-        (Self::Request(from, call, Asker { reply, _room: room }), replied)
-    }
-}
-
-type Answer = oneshot::Receiver<Reply>;
 
 /// Serves `line` until it closes.
 pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
@@ -134,10 +112,10 @@ impl Caller {
             let frame = self.request(&mut from, header, lane.as_ref()).await?;
             let _room = self.claim_bytes(frame.header)?;
             let sent = async {
-                let is_near = lane.is_some() || self.line.0.rtt() < NEAR;
+                let is_near = lane.is_some() || self.line.rtt() < NEAR;
                 let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
                 to.send(&frame, lane.as_ref(), pacer).await?;
-                self.line.0.tail.expect(frame.header.priority, self.line.0.rtt());
+                self.line.tail.expect(frame.header.priority, self.line.rtt());
                 if lane.is_some() {
                     lock(&self.hub.counted).add_lane_call(frame.header, header);
                 }
@@ -152,7 +130,7 @@ impl Caller {
             () = self.evict.cancelled() => Err(Fault::Busy),
         };
         if let Err(fault) = outcome {
-            self.line.0.count_failed_call();
+            self.line.count_failed_call();
             self.fail(to, from, fault);
         }
     }
@@ -168,8 +146,8 @@ impl Caller {
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
         }
-        let mut origin = self.line.0.origin;
-        match (&call.request, self.line.0.relay) {
+        let mut origin = self.line.origin;
+        match (&call.request, self.line.relay) {
             (Request::Relays(theirs), _) => {
                 self.hub.relays.learn(theirs.clone());
                 let response = Response::Relays(self.hub.relays.latest());
@@ -196,7 +174,7 @@ impl Caller {
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
-            self.hub.widen(&self.line.0)?;
+            self.hub.peers.widen(&self.line)?;
         }
         Ok((from.message(header, lane, &self.hub.download).await?, room))
     }
@@ -209,9 +187,9 @@ impl Caller {
         wrap: impl FnOnce(Option<Claim>) -> (Delivery, T),
     ) -> Result<T, Fault> {
         let _of_key = self.link.turn.lock().await;
-        let _of_source = match self.hub.is_member(&self.link.key) {
+        let _of_source = match self.hub.peers.is_member(&self.link.key) {
             true => None,
-            false => Some(self.line.0.turn.lock().await),
+            false => Some(self.line.turn.lock().await),
         };
         let place = self.crowd().queue.reserve().await.map_err(|_| Fault::Abandoned)?;
         room.iter().try_for_each(Claim::settle)?;
@@ -221,18 +199,18 @@ impl Caller {
     }
 
     fn claim_task(&self) -> Result<Claim, Fault> {
-        self.crowd().tasks.claim(self.line.0.origin, Priority::Agreement, 1, &self.evict)
+        self.crowd().tasks.claim(self.line.origin, Priority::Agreement, 1, &self.evict)
     }
 
     /// Small frames are bounded by the number of tasks.
     fn claim_bytes(&self, header: Header) -> Result<Option<Claim>, Fault> {
-        let (room, origin) = (&self.crowd().bytes, self.line.0.origin);
+        let (room, origin) = (&self.crowd().bytes, self.line.origin);
         let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
         (header.len() > SMALL_BYTES).then(claim).transpose()
     }
 
     fn crowd(&self) -> &Crowd {
-        self.hub.crowd(&self.link.key)
+        self.hub.peers.crowd(&self.link.key)
     }
 
     fn fail(&self, mut to: Sender, mut from: Receiver, fault: Fault) {

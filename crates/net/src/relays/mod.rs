@@ -2,24 +2,23 @@
 //!
 //! A party that has a list swaps it with each node that it dials, and with all that it is connected
 //! to when it learns a later one. So one use of a new ticket brings its list to the whole network.
+//!
+//! The [`lookout`] knows which of them are alive, [`sources`] asks them where a relayed peer really
+//! is, and [`pin`] trusts them for their keys.
+
+pub mod lookout;
+pub mod pin;
+pub mod sources;
 
 use std::net::{IpAddr, SocketAddrV4};
-use std::sync::Arc;
-use std::time::Duration;
 
 use iroh::{Endpoint, RelayConfig, RelayUrl, Watcher};
 use iroh_relay::RelayQuicConfig;
 use sectionstore_protocol::relays::{Relay, Relays};
-use sectionstore_protocol::wire::{Call, Reply, Request, Response};
-use sectionstore_protocol::{Hash, Network, Peer, PublicKey};
+use sectionstore_protocol::{Hash, Network, PublicKey};
 use tokio::sync::watch;
-use tracing::debug;
 
-use crate::hub::Hub;
-use crate::{Config, outbound};
-
-/// A lost swap is made up for by the next connection's.
-const SWAP_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::config::Config;
 
 /// The latest list that this party has seen. Clones share it.
 #[derive(Clone, Debug)]
@@ -29,8 +28,8 @@ pub struct Known {
     /// From loopback, only loopback is dialled.
     local: bool,
     latest: watch::Sender<Option<Relays>>,
-    /// Wakes when something is silent. A client's endpoints would else each find out in turn.
-    pub doubts: watch::Sender<()>,
+    /// Shared too, or a client's endpoints would each find out in turn.
+    doubts: watch::Sender<()>,
 }
 
 impl Known {
@@ -80,6 +79,16 @@ impl Known {
         self.latest.subscribe()
     }
 
+    /// Something is silent, and a relay may be why.
+    pub fn doubt(&self) {
+        self.doubts.send_replace(());
+    }
+
+    /// Wakes at each such doubt.
+    pub fn doubts(&self) -> watch::Receiver<()> {
+        self.doubts.subscribe()
+    }
+
     /// Names the network too, as a relay serves only its own.
     pub fn url(&self, socket: SocketAddrV4) -> RelayUrl {
         let url = format!("https://{socket}/?token={}", self.network.id());
@@ -100,17 +109,4 @@ pub fn socket(url: &RelayUrl) -> Option<SocketAddrV4> {
 pub fn home(endpoint: &Endpoint) -> Option<SocketAddrV4> {
     let homes = endpoint.home_relay_status().get();
     homes.iter().filter(|home| home.is_connected()).find_map(|home| socket(home.url()))
-}
-
-/// Shows our list to `key` on an open connection, and learns its own.
-pub fn swap(hub: &Arc<Hub>, key: PublicKey) {
-    let call = Call { known: Default::default(), request: Request::Relays(hub.relays.latest()) };
-    let (to, known) = (Peer { key, reach: Arc::default() }, hub.relays.clone());
-    let called = outbound::call(hub.clone(), to, call, SWAP_TIMEOUT);
-    hub.spawn(hub.notes.track_future(async move {
-        match called.await {
-            Ok(Reply { response: Response::Relays(theirs), .. }) => known.learn(theirs),
-            other => debug!(peer = ?key, "no list of relays came back: {other:?}"),
-        }
-    }));
 }

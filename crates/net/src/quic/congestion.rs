@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
-use crate::gauge::{BestTrip, Gauge, HOME_RATE, NEAR, QUEUED};
+use super::gauge::{BestTrip, Gauge, HOME_RATE, NEAR, QUEUED};
 
 /// Ten packets, the burst that any QUIC sender may begin with.
 const UNPACED_BYTES: u64 = 14_720;

@@ -14,7 +14,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use crate::hub::lock;
+use crate::sync::lock;
 
 /// In bytes a second, a home uplink: the rate before anything is measured.
 pub const HOME_RATE: f64 = 2_500_000.0;

@@ -14,7 +14,7 @@ use sectionstore_protocol::wire::Priority;
 use tokio_util::sync::CancellationToken;
 
 use crate::fault::Fault;
-use crate::hub::lock;
+use crate::sync::lock;
 
 /// An amount that peers share.
 #[derive(Debug)]

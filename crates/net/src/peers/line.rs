@@ -1,0 +1,182 @@
+//! One connection: where it comes from, how it is doing, and whether it is in use.
+
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
+use std::ops::Deref;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use iroh::TransportAddr;
+use iroh::endpoint::Connection;
+use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::io::Origin;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::lane::{self, Pool};
+use crate::quic::endpoint::NODE_WINDOW;
+use crate::quic::tail::Tail;
+use crate::relays;
+use crate::sync::lock;
+
+/// Two connections made within this time are taken to have crossed.
+const CROSSING: Duration = Duration::from_secs(2);
+/// For each call that we end early, noq keeps about 100 bytes until the connection closes. So it is
+/// closed after this many. The peer dials again, and sends its other calls again.
+const MAX_FAILED_CALLS: usize = 2048;
+
+/// Held by the one message of a key, or of a source, that waits for the machine's queue.
+pub type Turn = tokio::sync::Mutex<()>;
+
+/// One connection.
+#[derive(Debug)]
+pub struct Line {
+    pub connection: Connection,
+    /// Where its packets come from, unless they are relayed.
+    pub remote: Option<SocketAddr>,
+    /// The relay that it began at, if it did.
+    pub relay: Option<SocketAddrV4>,
+    pub origin: Origin,
+    /// Shared by all lines of its source.
+    pub turn: Arc<Turn>,
+    pub lanes: Arc<Pool>,
+    pub tail: Tail,
+    /// Its endpoint's.
+    retired: CancellationToken,
+    wide: AtomicBool,
+    failed_calls: AtomicUsize,
+    /// Of a peer's lines, the one with the latest rank is used.
+    pub rank: Instant,
+    /// The exchanges on it now, and when the last one ended.
+    usage: Mutex<(usize, Instant)>,
+}
+
+/// Keeps a [`Line`] from being closed as unused.
+pub struct InUse(Arc<Line>);
+
+impl Line {
+    /// `preferred` must be the same at both ends, and differ between crossed connections.
+    /// `relayed_from` is where a relay says that the peer is.
+    pub fn new(
+        connection: Connection,
+        retired: CancellationToken,
+        preferred: bool,
+        relayed_from: Option<IpAddr>,
+        others: &[Arc<Self>],
+    ) -> Self {
+        let remote = connection.paths().iter().find_map(|path| match path.remote_addr() {
+            TransportAddr::Ip(socket) => Some(*socket),
+            _ => None,
+        });
+        let relay = connection.paths().iter().find_map(|path| match path.remote_addr() {
+            TransportAddr::Relay(url) if remote.is_none() => relays::socket(url),
+            _ => None,
+        });
+        let now = Instant::now();
+        let rank = if preferred { now + CROSSING } else { now };
+        let key = PublicKey(*connection.remote_id().as_bytes());
+        let origin = Origin { key, ip: remote.map(|at| at.ip()).or(relayed_from) };
+        let fellow = others.iter().find(|other| other.origin.source() == origin.source());
+        let turn = fellow.map_or_else(Arc::default, |fellow| fellow.turn.clone());
+        let (wide, usage) = (AtomicBool::new(false), Mutex::new((0, now)));
+        Self {
+            connection,
+            remote,
+            relay,
+            origin,
+            turn,
+            lanes: Pool::new(),
+            tail: Tail::default(),
+            retired,
+            wide,
+            failed_calls: 0.into(),
+            rank,
+            usage,
+        }
+    }
+
+    /// Gives it a node's full window, for good: QUIC cannot take back what it has offered.
+    pub fn widen(&self) {
+        if !self.wide.swap(true, Relaxed) {
+            self.connection.set_receive_window(NODE_WINDOW.into());
+        }
+    }
+
+    /// Where its lanes go, if it is to have any.
+    pub fn near(&self) -> Option<SocketAddr> {
+        let rtt = self.rtt();
+        self.remote.filter(|remote| lane::is_near(*remote, rtt))
+    }
+
+    pub fn count_failed_call(&self) {
+        if self.failed_calls.fetch_add(1, Relaxed) == MAX_FAILED_CALLS {
+            self.close("worn out");
+        }
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.wide.load(Relaxed)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        lock(&self.usage).0 == 0
+    }
+
+    pub fn enter(self: &Arc<Self>) -> InUse {
+        lock(&self.usage).0 += 1;
+        InUse(self.clone())
+    }
+
+    /// When it was last in use.
+    pub fn used_at(&self) -> Instant {
+        let (exchanges, ended) = *lock(&self.usage);
+        if exchanges > 0 { Instant::now() } else { ended }
+    }
+
+    pub fn close(&self, reason: &str) {
+        self.connection.close(0u32.into(), reason.as_bytes());
+    }
+
+    /// Closes it when its endpoint is replaced. The caller must then let go of it.
+    pub async fn retire(&self) {
+        self.retired.cancelled().await;
+        self.close("retired");
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.connection.close_reason().is_none()
+    }
+
+    /// Whether its packets go through a relay at the moment.
+    pub fn is_relayed(&self) -> bool {
+        self.connection.paths().iter().any(|path| path.is_selected() && path.is_relay())
+    }
+
+    /// The round trip of the path in use, smoothed.
+    pub fn rtt(&self) -> Duration {
+        let paths = self.connection.paths();
+        let path = paths.iter().max_by_key(|path| path.is_selected());
+        path.map_or(Duration::ZERO, |path| path.rtt())
+    }
+
+    /// How many packets have arrived.
+    pub fn heard(&self) -> u64 {
+        self.connection.stats().udp_rx.datagrams
+    }
+}
+
+impl Deref for InUse {
+    type Target = Arc<Line>;
+
+    fn deref(&self) -> &Arc<Line> {
+        &self.0
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        let mut usage = lock(&self.0.usage);
+        *usage = (usage.0 - 1, Instant::now());
+    }
+}

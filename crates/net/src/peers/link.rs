@@ -1,0 +1,119 @@
+//! All that we have with one peer: its connections, and the dials and messages under way.
+//!
+//! There is usually one connection. A second appears when both sides dial at once, and then both
+//! settle on the same one, or when the peer has restarted.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use sectionstore_protocol::{PublicKey, Reach};
+use tokio::sync::{Semaphore, watch};
+
+use super::line::{Line, Turn};
+use crate::fault::Fault;
+use crate::quic::endpoint::{CALL_STREAMS, NODE_WINDOW};
+
+/// Crossed dials make two, and a restart just then a third. More is abuse.
+const MAX_LINES: usize = 3;
+/// Notes that may wait for one peer. When it is dead, later ones are dropped.
+const MAX_NOTES: usize = 256;
+
+#[derive(Default)]
+struct State {
+    lines: Vec<Arc<Line>>,
+    dialling: Vec<Arc<Reach>>,
+}
+
+impl State {
+    fn best(&self, except: Option<&Arc<Line>>) -> Option<Arc<Line>> {
+        let others = self.lines.iter().filter(|line| except.is_none_or(|e| !Arc::ptr_eq(e, line)));
+        others.filter(|line| line.is_open()).max_by_key(|line| line.rank).cloned()
+    }
+}
+
+/// One peer. It lives while a connection, a dial or a message needs it.
+pub struct Link {
+    pub key: PublicKey,
+    pub turn: Turn,
+    /// Our calls to it, but for agreement's, which so always find a stream free.
+    pub streams: Semaphore,
+    /// The bytes of those calls, which likewise leave some of the peer's window free.
+    pub window: Semaphore,
+    /// Our notes to it.
+    pub notes: Arc<Semaphore>,
+    /// Whether we have asked it for more than a glance.
+    pub is_worth_keeping: AtomicBool,
+    state: watch::Sender<State>,
+}
+
+impl Link {
+    pub fn new(key: PublicKey) -> Self {
+        Self {
+            key,
+            turn: Turn::default(),
+            streams: Semaphore::new(CALL_STREAMS as usize / 4 * 3),
+            window: Semaphore::new(NODE_WINDOW as usize / 4 * 3),
+            notes: Arc::new(Semaphore::new(MAX_NOTES)),
+            is_worth_keeping: AtomicBool::new(false),
+            state: watch::Sender::default(),
+        }
+    }
+
+    pub fn lines(&self) -> Vec<Arc<Line>> {
+        self.state.borrow().lines.clone()
+    }
+
+    /// Whether some message waits for a dial.
+    pub fn is_awaited(&self) -> bool {
+        self.state.receiver_count() > 0
+    }
+
+    pub fn add(&self, line: Arc<Line>) {
+        self.state.send_modify(|state| {
+            state.lines.push(line);
+            if let Some(surplus) = state.lines.iter().rev().nth(MAX_LINES) {
+                surplus.close("replaced");
+            }
+        });
+    }
+
+    pub fn remove(&self, line: &Arc<Line>) {
+        self.state.send_modify(|state| state.lines.retain(|other| !Arc::ptr_eq(other, line)));
+    }
+
+    /// An open line but `except`. If there is none and `reach` is not being dialled, it calls `dial`,
+    /// which must lead to [`Self::dial_ended`].
+    pub async fn line(
+        &self,
+        except: Option<&Arc<Line>>,
+        reach: &Arc<Reach>,
+        dial: impl Fn(),
+    ) -> Result<Arc<Line>, Fault> {
+        let best = || self.state.borrow().best(except).ok_or(Fault::Unreachable);
+        let settled = |s: &State| s.best(except).is_some() || !s.dialling.contains(reach);
+        // Another's dial may have been about to fail, so it does not count as our try.
+        for _ in 0..2 {
+            if best().is_ok() || reach.is_empty() {
+                break;
+            }
+            let mut state = self.state.subscribe();
+            let ours = self.state.send_if_modified(|state| {
+                let new = !state.dialling.contains(reach);
+                state.dialling.extend(new.then(|| reach.clone()));
+                new
+            });
+            if ours {
+                dial();
+            }
+            state.wait_for(settled).await.map_err(|_| Fault::Unreachable)?;
+            if ours {
+                break;
+            }
+        }
+        best()
+    }
+
+    pub fn dial_ended(&self, reach: &Arc<Reach>) {
+        self.state.send_modify(|state| state.dialling.retain(|other| other != reach));
+    }
+}

@@ -1,0 +1,11 @@
+//! iroh, as we set it up and work around it.
+//!
+//! [`endpoint`] has the settings, and [`socket`] replaces an endpoint that is worn out.
+//! [`congestion`] paces each path, and reports to the [`gauge`], which finds the speed of the
+//! uplink. [`tail`] makes the loss of a burst's last packet show sooner.
+
+mod congestion;
+pub mod endpoint;
+pub mod gauge;
+pub mod socket;
+pub mod tail;

@@ -1,0 +1,139 @@
+//! Our own dials: for a peer that has no connection, and for one that has fallen silent.
+//!
+//! iroh forgets its stateless reset key when it stops, so a restarted peer cannot tell us that our
+//! connection is dead. So whoever sends and hears nothing dials again, and closes the old connection
+//! if the new one works while the old stays silent. A peer that is only slow loses nothing by that.
+//!
+//! In a network with relays, a silent connection is also closed if the new dial is silent too.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iroh::endpoint::Connection;
+use iroh::{EndpointAddr, EndpointId, RelayUrl, TransportAddr};
+use sectionstore_protocol::{PublicKey, Reach};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tracing::debug;
+
+use super::{outbound, serve};
+use crate::config::Role;
+use crate::hub::Hub;
+use crate::peers::line::Line;
+use crate::peers::link::Link;
+use crate::quic::endpoint;
+use crate::quic::socket::Bound;
+use crate::sync::lock;
+
+/// A live peer acknowledges a packet within a few round trips and this much.
+const SILENCE: Duration = Duration::from_millis(500);
+/// A dial that takes this much longer than usual tries every relay. That is not done at once, as
+/// each relay that a connection knows of costs it keep-alives.
+const AT_HOME_ONLY: Duration = Duration::from_millis(400);
+
+/// Starts a dial, which outlives its caller.
+pub fn start(hub: &Arc<Hub>, link: &Arc<Link>, reach: &Arc<Reach>) {
+    let (dialler, link, reach) = (hub.clone(), link.clone(), reach.clone());
+    hub.scope.spawn(async move {
+        dial(&dialler, &link, &reach).await;
+        link.dial_ended(&reach);
+    });
+}
+
+/// Closes `line` if it proves dead. `heard` is its count from before something was sent.
+pub async fn watch(
+    hub: &Arc<Hub>,
+    link: &Arc<Link>,
+    reach: &Arc<Reach>,
+    line: &Arc<Line>,
+    heard: u64,
+) {
+    let rtt = line.rtt();
+    loop {
+        let silence = SILENCE + 3 * rtt.max(2 * hub.dialler.usual());
+        // Checking the relays costs no handshake with the peer, so that need not wait as long.
+        let quiet = SILENCE + 3 * rtt;
+        for pause in [quiet, silence - quiet] {
+            sleep(pause).await;
+            if line.heard() != heard {
+                return;
+            }
+            hub.relays.doubt();
+        }
+        // While a connection is open, iroh sends a new dial only along its path.
+        let moved = !reach.sockets.is_empty()
+            && line.remote.is_some_and(|remote| !reach.sockets.contains(&remote));
+        let redialled = link.line(Some(line), reach, || start(hub, link, reach));
+        let gives_up = match (moved, hub.relays.list().is_empty()) {
+            (true, _) => true,
+            (false, true) => redialled.await.is_ok(),
+            // It may be the path that has died, while a relay has another.
+            (false, false) => !matches!(timeout(silence, redialled).await, Ok(Err(_))),
+        };
+        if gives_up {
+            if line.heard() == heard {
+                line.close("silent");
+            }
+            return;
+        }
+    }
+}
+
+/// Tries to give `link` a new line.
+async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
+    let key = link.key;
+    let local = hub.config.listen.ip().is_loopback();
+    let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
+    let Ok(id) = EndpointId::from_bytes(&key.0) else {
+        return debug!(peer = ?key, "not dialling a key that nobody can have");
+    };
+    let named = hub.relays.list();
+    if reach.relay.is_some_and(|home| named.iter().all(|relay| relay.socket != home))
+        && let Some(peer) = hub.peers.connected().first()
+    {
+        outbound::swap_relays(hub, *peer);
+    }
+    let at = |relays: Vec<RelayUrl>| {
+        let relays = relays.into_iter().map(TransportAddr::Relay);
+        EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
+    };
+    lock(&hub.counted).dials += 1;
+    let alpn = endpoint::alpn(&hub.config.network);
+    loop {
+        let Bound { endpoint, retired } = hub.socket.bound().await;
+        let everywhere = async {
+            if named.is_empty() {
+                return pending().await;
+            }
+            sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
+            hub.relays.doubt();
+            endpoint.connect(at(hub.lookout.everywhere()), &alpn).await
+        };
+        let handshake = hub.dialler.run(|| link.is_awaited(), async {
+            let at_home = at(Vec::from_iter(hub.lookout.at_home(reach.relay)));
+            tokio::select! {
+                connected = endpoint.connect(at_home, &alpn) => connected,
+                connected = everywhere => connected,
+            }
+        });
+        let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
+        return match outcome {
+            Some(Ok(connection)) => adopt(hub, key, connection, retired),
+            Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
+            None => debug!(peer = ?key, "a dial got no answer"),
+        };
+    }
+}
+
+fn adopt(hub: &Arc<Hub>, key: PublicKey, connection: Connection, retired: CancellationToken) {
+    let has_relays = hub.relays.latest().is_some();
+    if has_relays && hub.config.role == Role::Client {
+        // For the one call that a client takes: a later list, while it can still hear it.
+        connection.set_max_concurrent_bi_streams(1u32.into());
+    }
+    serve::adopt(hub, connection, retired, None);
+    if has_relays {
+        outbound::swap_relays(hub, key);
+    }
+}

@@ -1,0 +1,79 @@
+//! Keeps each endpoint in turn at a live relay of the latest list, and away from dead ones.
+
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iroh::Endpoint;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::{info, warn};
+
+use super::outbound;
+use crate::hub::Hub;
+use crate::relays;
+use crate::relays::lookout::Home;
+
+/// Bounds what silent peers cost the relays.
+const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(1);
+/// A home gets this long to take us. Where UDP is blocked, iroh waits 3 s before it tries TCP.
+const REHOME_AFTER: Duration = Duration::from_secs(6);
+/// Bounds what a relay that comes and goes can cost us.
+const REPLACE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
+
+/// Runs until the transport ends.
+pub async fn keep(hub: Arc<Hub>) {
+    let mut not_before = Instant::now();
+    loop {
+        let bound = hub.socket.bound().await;
+        let watched = bound.retired.run_until_cancelled(async {
+            let dead = until_one_dies(&hub, &bound.endpoint, not_before).await;
+            let handshake = hub.dialler.usual();
+            warn!(relay = %dead, ?handshake, "a relay does not answer, so the others take its place");
+            not_before = Instant::now() + REPLACE_AT_MOST_EVERY;
+            hub.socket.spoiled.notify_one();
+            std::future::pending::<()>().await;
+        });
+        watched.await;
+        hub.lookout.forget_used();
+    }
+}
+
+async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant) -> SocketAddrV4 {
+    let (lookout, mut changes) = (&hub.lookout, hub.relays.changes());
+    let mut doubts = hub.relays.doubts();
+    let mut home = Home { socket: None, since: Instant::now() };
+    lookout.settle(endpoint, &mut home, None).await;
+    loop {
+        if let Some(dead) = lookout.check(&hub.sources, hub.dialler.usual()).await {
+            sleep_until(not_before).await;
+            return dead;
+        }
+        // Nothing is checked while all is well.
+        loop {
+            let idle = if home.socket.is_some() { REHOME_AFTER } else { Duration::MAX };
+            let doubted = async {
+                sleep(CHECK_AT_MOST_EVERY).await;
+                timeout(idle, doubts.changed()).await.is_ok()
+            };
+            let is_doubted = tokio::select! {
+                is_doubted = doubted => is_doubted,
+                _ = changes.changed() => {
+                    info!(relays = ?hub.relays.ranked(), "the network has named other relays");
+                    hub.peers.connected().into_iter().for_each(|key| outbound::swap_relays(hub, key));
+                    lookout.settle(endpoint, &mut home, None).await;
+                    break;
+                }
+            };
+            if relays::home(endpoint) == home.socket {
+                home.since = Instant::now();
+            } else if home.since.elapsed() >= REHOME_AFTER {
+                let last = home.socket;
+                lookout.settle(endpoint, &mut home, last).await;
+                break;
+            }
+            if is_doubted {
+                break;
+            }
+        }
+    }
+}

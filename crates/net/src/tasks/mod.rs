@@ -1,0 +1,31 @@
+//! All that runs. Only these modules use the [`Hub`].
+//!
+//! | for | ours | others' |
+//! |---|---|---|
+//! | a handshake | [`dial`] | [`listen`] |
+//! | a call or a note | [`outbound`] | [`inbound`] |
+//!
+//! Either kind of handshake ends in [`serve`], which looks after the connection. [`home`] keeps us
+//! at a live relay. [`outbound`] and [`dial`] need each other: a call may take a dial, and a dial is
+//! followed by a call that swaps lists of relays.
+
+mod dial;
+mod home;
+mod inbound;
+mod listen;
+pub mod outbound;
+mod serve;
+
+use std::sync::Arc;
+
+use crate::config::Role;
+use crate::hub::Hub;
+
+/// Starts those that run for as long as the transport does.
+pub fn start(hub: &Arc<Hub>) {
+    hub.scope.spawn(listen::listen(hub.clone()));
+    hub.scope.spawn(home::keep(hub.clone()));
+    if hub.config.role == Role::Node && hub.has_lanes() {
+        hub.lanes.offer(&hub.scope, hub.socket.address());
+    }
+}
