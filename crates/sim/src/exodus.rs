@@ -5,8 +5,6 @@
 //! that the history shows, so it excuses none. It does not ask that the network recovers.
 
 use sectionstore_protocol::client::{Outcome, ReadError};
-use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, Request, custody};
 use sectionstore_protocol::{Address, Prefix};
 
 use crate::{Detail, Envelope, FilterId, HostId, Kind, Setup, Tally, World, secs};
@@ -67,7 +65,13 @@ impl Exodus {
                 self.filters.drain(..).for_each(|filter| world.unfilter(filter))
             }
             _ => {
-                let kinds = [is_copy, is_copy, is_petition, is_petition, is_custody];
+                let kinds = [
+                    Envelope::is_copy,
+                    Envelope::is_copy,
+                    Envelope::is_petition,
+                    Envelope::is_petition,
+                    is_custody,
+                ];
                 let is_held_back = kinds[world.dice.usize(..kinds.len())];
                 let concerns = move |e: &Envelope| group.contains(&e.from) || group.contains(&e.to);
                 self.filters.push(world.drop_messages(move |e| is_held_back(e) && concerns(e)));
@@ -97,22 +101,9 @@ impl Exodus {
         let world = &mut self.world;
         for _ in 0..[1, 3, 15, 15, 80][world.dice.usize(..5)] {
             world.run_for(secs(1));
-            let has_left = |node: &mut HostId| world.standing(*node) == Some(Standing::Left);
-            for node in self.leavers.extract_if(.., has_left).collect::<Vec<_>>() {
-                world.kill(node);
-            }
+            world.stop_departed(&mut self.leavers);
         }
     }
-}
-
-fn is_copy(envelope: &Envelope) -> bool {
-    let is_fetch =
-        |request: &_| matches!(request, Request::Custody(custody::Request::Fetch { .. }));
-    envelope.kind == Kind::Write || envelope.message.request().is_some_and(is_fetch)
-}
-
-fn is_petition(envelope: &Envelope) -> bool {
-    envelope.message.note().is_some_and(|note| matches!(note.notice, Notice::Petition(_)))
 }
 
 fn is_custody(envelope: &Envelope) -> bool {

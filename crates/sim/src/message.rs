@@ -27,6 +27,11 @@ impl Message {
         if let Self::Call(call) = self { Some(&call.request) } else { None }
     }
 
+    /// The request, if this is a call about custody.
+    pub fn custody(&self) -> Option<&custody::Request> {
+        if let Request::Custody(request) = self.request()? { Some(request) } else { None }
+    }
+
     /// The response, if this is a reply.
     pub fn response(&self) -> Option<&Response> {
         if let Self::Reply(reply) = self { Some(&reply.response) } else { None }
@@ -73,6 +78,23 @@ pub struct Envelope {
     pub(crate) receiver: PublicKey,
     /// Which call of which of the caller's lives a reply belongs to.
     pub(crate) call: Option<(u32, CallId)>,
+}
+
+impl Envelope {
+    /// Whether it asks for a copy of a chunk.
+    pub fn is_fetch(&self) -> bool {
+        matches!(self.message.custody(), Some(custody::Request::Fetch { .. }))
+    }
+
+    /// Whether it is part of a write or asks for a copy. Without these no chunk gets to a node.
+    pub fn is_copy(&self) -> bool {
+        self.kind == Kind::Write || self.is_fetch()
+    }
+
+    /// Whether it tells an elder of a member's wish.
+    pub fn is_petition(&self) -> bool {
+        self.message.note().is_some_and(|note| matches!(note.notice, Notice::Petition(_)))
+    }
 }
 
 /// What a message is about: the name of its request or notice.

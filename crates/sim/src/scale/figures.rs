@@ -7,8 +7,10 @@ use sectionstore_protocol::client::Stats;
 use sectionstore_protocol::history::{Change, Finding, Section};
 use sectionstore_protocol::{Address, Prefix, Time};
 
-use super::run::CHUNK_BYTES;
 use crate::{Count, HostId, Kind, Op, Tally, Traffic, World, secs};
+
+/// A large chunk costs the simulator more, and the protocol nothing. `sim storm` has their weight.
+pub const CHUNK_BYTES: usize = 1024;
 
 /// What each running node had sent at some moment, and whether it had a seat.
 pub struct Sent {

@@ -2,15 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::{Address, Time};
 
-use super::figures::{self, Quorums, Readers, Sent};
+use super::figures::{self, CHUNK_BYTES, Quorums, Readers, Sent};
 use super::{SHORT_PHASE, Scale};
 use crate::{HostId, Load, Op, Tally, World, secs};
 
-/// A large chunk costs the simulator more, and the protocol nothing. `sim storm` has their weight.
-pub const CHUNK_BYTES: usize = 1024;
 /// Writes a second while the network is stocked.
 const STOCKING: u32 = 2000;
 const GATEWAYS: usize = 8;
@@ -172,9 +169,7 @@ impl Run {
     /// What is done after every second: stopping those that have left, and taking stock.
     fn look_around(&mut self) {
         let world = &mut self.world;
-        let has_left = |node: &mut HostId| world.standing(*node) == Some(Standing::Left);
-        let left: Vec<_> = self.leaving.extract_if(.., has_left).collect();
-        left.into_iter().for_each(|node| world.kill(node));
+        world.stop_departed(&mut self.leaving);
         let ended = self.writes.extract_if(.., |(_, op)| world.outcome(*op).is_some());
         self.chunks.extend(ended.filter(|(_, op)| world.succeeded(*op)).map(|(chunk, _)| chunk));
         self.quorums.look(world);

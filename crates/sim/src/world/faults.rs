@@ -6,6 +6,7 @@ use std::time::Duration;
 use sectionstore_protocol::Address;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, Identity};
+use sectionstore_protocol::node::Standing;
 
 use super::{Cut, Direction, Fate, FilterId, World, require};
 use crate::host::{HostId, Input, Pace, Volunteer};
@@ -144,6 +145,12 @@ impl World {
     pub fn leave(&mut self, node: HostId) {
         self.tell(format_args!("{node:?} asks to leave"));
         self.input(node, Input::Leave);
+    }
+
+    /// Stops those of the `leavers` that say that they have left, and takes them off the list.
+    pub fn stop_departed(&mut self, leavers: &mut Vec<HostId>) {
+        let left = leavers.extract_if(.., |node| self.standing(*node) == Some(Standing::Left));
+        left.collect::<Vec<_>>().into_iter().for_each(|node| self.kill(node));
     }
 
     /// Freezes the process. Its clock runs on, and messages wait for it.

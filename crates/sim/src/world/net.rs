@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, NetOp, Origin, RequestId};
-use sectionstore_protocol::wire::{Call, Note, Priority, Reply};
+use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request};
 use sectionstore_protocol::{Peer, PublicKey, Time};
 
 use super::{Event, World};
@@ -191,6 +191,11 @@ impl World {
     /// Sends a call or a note in the name of `from`, which knows nothing of it.
     pub fn inject(&mut self, from: HostId, to: HostId, message: Message) {
         self.send(self.envelope(from, (to, self.host(to).key), message));
+    }
+
+    /// The same for a call from one who knows no section.
+    pub fn inject_call(&mut self, from: HostId, to: HostId, request: Request) {
+        self.inject(from, to, Message::Call(Call { known: Default::default(), request }));
     }
 
     fn envelope(&self, from: HostId, to: (HostId, PublicKey), message: Message) -> Box<Envelope> {

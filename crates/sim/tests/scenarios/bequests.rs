@@ -2,9 +2,10 @@
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
-use sectionstore_protocol::wire::{Call, Notice, Request, custody};
+use sectionstore_protocol::wire::custody::Request::{Fetch, Prove};
+use sectionstore_protocol::wire::{Notice, custody};
 use sectionstore_protocol::{Address, Prefix};
-use sectionstore_sim::{FilterId, HostId, Kind, Message, Setup, World, secs};
+use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
@@ -16,28 +17,10 @@ fn assert_not_denied(world: &mut World, chunk: Address) {
     }
 }
 
-/// Kills the nodes one by one, each long after the last.
-fn fail_in_turn(world: &mut World, nodes: &[HostId], apart: u64) {
-    for &node in nodes {
-        world.kill(node);
-        await_removal(world, &[node]);
-        world.run_for(secs(apart));
-    }
-}
-
 /// Makes the nodes forget the chunks that they have only heard of, and any wish to leave.
 fn restart(world: &mut World, nodes: &[HostId]) {
     nodes.iter().for_each(|node| world.restart(*node));
     world.run_for(secs(5));
-}
-
-/// From now on no chunk gets from one node to another.
-fn stop_copies(world: &mut World) -> FilterId {
-    world.drop_messages(|e| {
-        let fetch =
-            |request: &_| matches!(request, Request::Custody(custody::Request::Fetch { .. }));
-        e.kind == Kind::Write || e.message.request().is_some_and(fetch)
-    })
 }
 
 /// The elders do not hear that the nodes are ready to go.
@@ -118,7 +101,7 @@ fn a_chunk_is_not_denied_if_its_holders_lack_it_and_the_heirs_of_leavers_fail() 
         let (mut world, chunk) = rings(51, 3);
         let chunk = save(&mut world, chunk);
         let passed = pass_over(&mut world, &chunk, 7);
-        stop_copies(&mut world);
+        world.drop_messages(Envelope::is_copy);
         let heirs = world.keepers(&chunk);
         fail_in_turn(&mut world, &heirs, apart);
         restart(&mut world, &passed);
@@ -141,7 +124,7 @@ fn a_chunk_is_not_denied_if_a_split_takes_the_heirs_of_leavers_away() {
     end_novitiates(&mut world, &chunk.0);
     let address = save(&mut world, chunk);
     let passed = pass_over(&mut world, &address, 14);
-    let copies = stop_copies(&mut world);
+    let copies = world.drop_messages(Envelope::is_copy);
     restart(&mut world, &passed);
     world.add_node_under(far);
     world.run_for(secs(120));
@@ -160,7 +143,7 @@ fn a_chunk_is_not_denied_if_a_split_takes_the_heirs_of_leavers_away() {
 fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() {
     let (mut world, chunk) = rings(53, 3);
     let chunk = save(&mut world, chunk);
-    stop_copies(&mut world);
+    world.drop_messages(Envelope::is_copy);
     let mut keepers = nearest(&world, &chunk, 14);
     let successors = keepers.split_off(7);
     fail_in_turn(&mut world, &keepers, 300);
@@ -172,7 +155,7 @@ fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() 
 /// of it while the filter lasts. Gives the chunk, the keepers and the novices.
 fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], FilterId) {
     let (mut world, chunk) = rings(seed, 0);
-    let petitions = world.drop_messages(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let petitions = world.drop_messages(Envelope::is_petition);
     let (keepers, novices) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
     world.run_for(secs(4));
     let (to, from) = (novices.clone(), keepers.clone());
@@ -180,7 +163,7 @@ fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], FilterId) {
         e.kind == Kind::Custody && to.contains(&e.to) && from.contains(&e.from)
     });
     let chunk = save(&mut world, chunk);
-    stop_copies(&mut world);
+    world.drop_messages(Envelope::is_copy);
     world.unfilter(petitions);
     world.calm_down();
     (world, chunk, [keepers, novices], deaf)
@@ -201,11 +184,7 @@ fn a_flood_of_false_claims_does_not_make_holders_forget_a_chunk_and_deny_it() {
             };
             let chunks = (0..custody::PAGE).map(claim).collect();
             let request = custody::Request::Offer { chunks, fresh: false }.into();
-            world.inject(
-                *liar,
-                *victim,
-                Message::Call(Call { known: Default::default(), request }),
-            );
+            world.inject_call(*liar, *victim, request);
         }
     }
     world.run_for(secs(1));
@@ -231,23 +210,21 @@ fn a_leaver_does_not_go_on_the_proofs_of_heirs_that_have_failed_since() {
     let mut world = one_section(55, 7, 20);
     let chunk = world.stock(50, 1024)[0];
     let leaver = world.holders(&chunk)[0];
-    let others = world.drop_messages(move |e| {
-        use custody::Request::Prove;
-        matches!(e.message.request(), Some(Request::Custody(Prove { address, .. })) if *address != chunk)
-    });
+    let others = world.drop_messages(
+        move |e| matches!(e.message.custody(), Some(Prove { address, .. }) if *address != chunk),
+    );
     world.leave(leaver);
     world.run_for(secs(60));
-    let copies = stop_copies(&mut world);
+    let copies = world.drop_messages(Envelope::is_copy);
     let mut heirs = world.keepers(&chunk);
     heirs.retain(|node| *node != leaver);
     fail_in_turn(&mut world, &heirs, 0);
     world.unfilter(others);
     // Only this chunk stays where it is.
     world.unfilter(copies);
-    world.drop_messages(move |e| {
-        use custody::Request::Fetch;
-        matches!(e.message.request(), Some(Request::Custody(Fetch { address, .. })) if *address == chunk)
-    });
+    world.drop_messages(
+        move |e| matches!(e.message.custody(), Some(Fetch { address, .. }) if *address == chunk),
+    );
     world.run_for(secs(120));
     assert!(world.is_adult(leaver));
 }
@@ -257,11 +234,11 @@ fn a_request_to_leave_lapses_if_the_heirs_fail_before_the_elders_hear_it() {
     let (mut world, chunk) = rings(57, 2);
     let chunk = save(&mut world, chunk);
     let leavers = nearest(&world, &chunk, 7);
-    let petitions = world.record(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let petitions = world.record(Envelope::is_petition);
     let detained = detain(&mut world, &leavers);
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(60));
-    stop_copies(&mut world);
+    world.drop_messages(Envelope::is_copy);
     let mut heirs = world.keepers(&chunk);
     heirs.retain(|node| !leavers.contains(node));
     let (late, seated) = (petitions.take(), elders(&world));
@@ -287,9 +264,7 @@ fn a_chunk_is_not_denied_if_the_only_adult_that_was_to_stay_fails() {
     passed.retain(|node| *node != heir && !keepers.contains(node));
     let stuck = passed.clone();
     world.drop_messages(move |e| {
-        use custody::Request::{Fetch, Prove};
-        let is_lost = |r: &_| matches!(r, Request::Custody(Fetch { .. } | Prove { .. }));
-        stuck.contains(&e.from) && e.message.request().is_some_and(is_lost)
+        stuck.contains(&e.from) && matches!(e.message.custody(), Some(Fetch { .. } | Prove { .. }))
     });
     passed.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(30));

@@ -4,9 +4,9 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, State};
-use sectionstore_protocol::wire::{Notice, Request, Response};
+use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Address, Prefix};
-use sectionstore_sim::{FilterId, HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
@@ -19,11 +19,10 @@ fn denies(world: &mut World, node: HostId, address: Address) -> bool {
 /// has each wave promoted at once. None of them gets through to an old node's chunks, for a while.
 fn overtake(world: &mut World, old: &[HostId], waves: &[Vec<HostId>], chunk: (Address, Chunk)) {
     let (client, address) = (world.add_client(), chunk.0);
-    let petitions = waves.iter().cloned().map(|wave| {
-        world.drop_messages(move |e| {
-            wave.contains(&e.from) && matches!(notice(e), Some(Notice::Petition(_)))
-        })
-    });
+    let petitions = waves
+        .iter()
+        .cloned()
+        .map(|wave| world.drop_messages(move |e| wave.contains(&e.from) && e.is_petition()));
     let petitions: Vec<_> = petitions.collect();
     world.run_for(secs(4));
     let seniors = old.to_vec();
@@ -64,13 +63,9 @@ fn s25_newcomers_promoted_at_once_never_deny_a_saved_chunk() {
 
 #[test]
 fn s25_a_split_that_takes_every_old_holder_away_loses_nothing() {
-    let mut world = World::new(Setup::new(25).sections(4, 7, 7));
-    let home = Prefix::of(&world.address(world.nodes()[0]), 1);
-    fill(&mut world, home, 8);
-    world.calm_down();
-    let (old, away) = (world.nodes(), home.sibling().unwrap());
-    let chunk =
-        std::iter::repeat_with(|| world.new_chunk(1024)).find(|c| away.covers(&c.0)).unwrap();
+    let (mut world, away) = lopsided(25);
+    let old = world.nodes();
+    let chunk = chunk_under(&mut world, away);
     let (address, wave) = (chunk.0, (0..7).map(|_| world.add_node_under(away)).collect());
     overtake(&mut world, &old, &[wave], chunk);
     assert_eq!(world.sections().len(), 2);
@@ -81,10 +76,7 @@ fn s25_a_split_that_takes_every_old_holder_away_loses_nothing() {
 
 #[test]
 fn s25_a_merge_makes_new_holders_and_they_fetch() {
-    let mut world = World::new(Setup::new(25).sections(4, 7, 7));
-    fill(&mut world, prefix("0"), 8);
-    fill(&mut world, prefix("1"), 7);
-    world.calm_down();
+    let mut world = sides(Setup::new(25).sections(4, 7, 7), [8, 7]);
     let client = world.add_client();
     let (chunks, start) = (world.save(client, 100), world.now());
     let leavers = world.plain_adults(&world.sections()[1]);
@@ -103,8 +95,7 @@ fn a_missing_chunk_is_not_found_soon_after_the_last_change() {
     world.save(client, 200);
     world.grow(5);
     let victim = adults(&world)[0];
-    world.kill(victim);
-    await_removal(&mut world, &[victim]);
+    remove(&mut world, &[victim]);
     world.run_for(secs(3));
     for _ in 0..50 {
         let (address, _) = world.new_chunk(1);
@@ -123,8 +114,7 @@ fn remove_all_keepers(world: &mut World, client: HostId) -> (Address, Vec<HostId
     let seats = |chunk: &&_| world.keepers(chunk).iter().filter(|k| world.is_elder(**k)).count();
     let chunk = *chunks.iter().min_by_key(seats).unwrap();
     let keepers = world.keepers(&chunk);
-    keepers.iter().for_each(|node| world.kill(*node));
-    await_removal(world, &keepers);
+    remove(world, &keepers);
     (chunk, keepers)
 }
 
@@ -149,8 +139,7 @@ fn a_chunk_whose_keepers_stay_away_is_not_denied_whatever_happens_meanwhile() {
     while root(&world).generation < removed + 2 * State::JOIN_WINDOW {
         let passer_by = world.add_node_under(far);
         world.calm_down();
-        world.kill(passer_by);
-        await_removal(&mut world, &[passer_by]);
+        remove(&mut world, &[passer_by]);
     }
     world.nodes().into_iter().for_each(|node| world.restart(node));
     world.calm_down();
@@ -172,8 +161,7 @@ fn a_missing_chunk_is_not_found_after_its_holders_have_died_in_turn_or_left_toge
     world.stock(300, 64);
     for _ in 0..8 {
         let holder = world.holders(&missing)[0];
-        world.kill(holder);
-        await_removal(&mut world, &[holder]);
+        remove(&mut world, &[holder]);
         world.run_for(secs(10));
         assert_eq!(world.read(client, missing), Err(ReadError::NotFound));
     }
@@ -241,7 +229,7 @@ fn isolate(world: &mut World, nodes: &[HostId]) -> FilterId {
 fn displace_receipts(world: &mut World, client: HostId, count: usize) -> (Address, Vec<HostId>) {
     let (address, chunk) = world.new_chunk(1024);
     let holders = world.holders(&address);
-    let petitions = world.drop_messages(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let petitions = world.drop_messages(Envelope::is_petition);
     let near = |_| world.add_node_under(Prefix::of(&address, 10));
     let newcomers: Vec<_> = (0..count).map(near).collect();
     world.run_for(secs(4));
@@ -260,8 +248,7 @@ fn a_chunk_is_not_denied_if_its_holders_fail_just_after_newcomers_have_displaced
         let mut world = one_section(5, 13, 40);
         let client = world.add_client();
         let (chunk, witnesses) = displace_receipts(&mut world, client, newcomers);
-        witnesses.iter().for_each(|node| world.kill(*node));
-        await_removal(&mut world, &witnesses);
+        remove(&mut world, &witnesses);
         assert_unavailable(&mut world, client, chunk);
     }
 }
@@ -271,11 +258,7 @@ fn a_chunk_is_not_denied_if_its_displaced_holders_fail_in_turn_before_anyone_has
     let mut world = one_section(5, 13, 40);
     let client = world.add_client();
     let (chunk, witnesses) = displace_receipts(&mut world, client, 7);
-    for node in witnesses {
-        world.kill(node);
-        await_removal(&mut world, &[node]);
-        world.run_for(secs(40));
-    }
+    fail_in_turn(&mut world, &witnesses, 40);
     assert_unavailable(&mut world, client, chunk);
 }
 
@@ -286,8 +269,7 @@ fn a_chunk_is_not_denied_if_a_holder_returns_and_fails_again_before_anyone_has_h
     let (chunk, keepers) = remove_all_keepers(&mut world, client);
     let passer_by = world.add_node_under(Prefix::of(&chunk.flip(0), 1));
     world.run_for(secs(20));
-    world.kill(passer_by);
-    await_removal(&mut world, &[passer_by]);
+    remove(&mut world, &[passer_by]);
     for &node in &keepers {
         // It hears its neighbours, but they get nothing from it.
         let mute = world.drop_messages(move |e| {
@@ -297,8 +279,7 @@ fn a_chunk_is_not_denied_if_a_holder_returns_and_fails_again_before_anyone_has_h
         world.restart(node);
         world.run_until("it is back", secs(60), |w| w.is_adult(node));
         world.run_for(secs(10));
-        world.kill(node);
-        await_removal(&mut world, &[node]);
+        remove(&mut world, &[node]);
         [mute, hands].into_iter().for_each(|filter| world.unfilter(filter));
         world.run_for(secs(10));
         assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
@@ -315,11 +296,7 @@ fn outlive_keepers(world: &mut World, count: usize) -> (Address, Vec<HostId>) {
         world.restart(node);
     }
     world.calm_down();
-    for node in keepers {
-        world.kill(node);
-        await_removal(world, &[node]);
-        world.run_for(secs(200));
-    }
+    fail_in_turn(world, &keepers, 200);
     (chunk, full)
 }
 
@@ -329,8 +306,7 @@ fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_the_next_are_full() {
     let client = world.add_client();
     let (chunk, full) = outlive_keepers(&mut world, 14);
     for stand_in in world.keepers(&chunk) {
-        world.kill(stand_in);
-        await_removal(&mut world, &[stand_in]);
+        remove(&mut world, &[stand_in]);
     }
     full.iter().for_each(|node| world.restart(*node));
     for _ in 0..10 {

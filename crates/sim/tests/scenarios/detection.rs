@@ -61,8 +61,7 @@ fn s36_a_third_of_the_adults_are_removed_in_a_few_entries() {
     let (start, mut plain) = (world.now(), adults(&world));
     world.dice.shuffle(&mut plain);
     let dead = [&elders(&world)[..4], &plain[..16]].concat();
-    dead.iter().for_each(|node| world.kill(*node));
-    await_removal(&mut world, &dead);
+    remove(&mut world, &dead);
     assert!(entries(&world, start, is_removal).len() <= 4);
     assert_eq!(root(&world).adults().count(), 40);
     assert_works(&mut world);

@@ -1,9 +1,9 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Call, Notice, Request, custody};
+use sectionstore_protocol::wire::{Notice, Request, custody};
 use sectionstore_sim::liar::Refuser;
-use sectionstore_sim::{Direction, Fate, Kind, Message, Setup, World, secs};
+use sectionstore_sim::{Direction, Fate, Kind, Setup, secs};
 
 use crate::words::*;
 
@@ -14,16 +14,12 @@ fn a_run_of_lost_fetches_does_not_use_up_the_time_to_repair() {
     let unlucky = world.holders(&chunk.0)[0];
     let mut losses = 0..7;
     world.filter(move |e| {
-        let fetches =
-            matches!(e.message.request(), Some(Request::Custody(custody::Request::Fetch { .. })));
         // An inquiry would end in the holder's being given the chunk, or being demoted.
-        let complains = matches!(
-            e.message.request(),
-            Some(Request::Custody(custody::Request::Complain { .. }))
-        );
+        let complains = matches!(e.message.custody(), Some(custody::Request::Complain { .. }));
         let misses_write = e.to == unlucky && e.kind == Kind::Write;
-        let lost =
-            complains || misses_write || e.from == unlucky && fetches && losses.next().is_some();
+        let lost = complains
+            || misses_write
+            || e.from == unlucky && e.is_fetch() && losses.next().is_some();
         if lost { Fate::Drop } else { Fate::Deliver }
     });
     let write = world.begin_write(client, chunk);
@@ -49,15 +45,13 @@ fn a_backup_of_a_full_disk_does_not_fill_it_again() {
 fn a_holder_that_finds_rot_asks_its_neighbours_at_once() {
     let mut world = one_section(1, 4, 20);
     let client = world.add_client();
-    let is_offer = |r: &Request| matches!(r, Request::Custody(custody::Request::Offer { .. }));
-    world.drop_messages(move |e| e.message.request().is_some_and(is_offer));
+    world.drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Offer { .. })));
     for _ in 0..5 {
         let address = world.save(client, 1)[0];
         world.run_for(secs(1));
         let holder = world.holders(&address)[0];
         world.damage(holder, address);
-        let (known, request) = (Default::default(), Request::Read { address, range: None });
-        world.inject(client, holder, Message::Call(Call { known, request }));
+        world.inject_call(client, holder, Request::Read { address, range: None });
         world.run_until("the copy is sound", secs(3), |w| w.disk(holder).has(&address));
     }
 }
@@ -83,10 +77,7 @@ fn a_holder_that_was_deaf_for_a_moment_is_offered_its_chunks_again() {
 #[test]
 fn two_refusers_do_not_block_writes_in_a_section_that_is_as_small_as_it_may_be() {
     for sections in [1, 2] {
-        let mut world = World::new(Setup::new(1).sections(4, 8, 7));
-        fill(&mut world, prefix("0"), 6 + sections);
-        fill(&mut world, prefix("1"), 8 * (sections - 1));
-        world.calm_down();
+        let mut world = sides(Setup::new(1).sections(4, 8, 7), [6 + sections, 8 * (sections - 1)]);
         let surplus = world.plain_adults(&world.sections()[0]).split_off(3);
         see_off(&mut world, &surplus);
         assert_eq!(world.sections().len(), sections);

@@ -163,8 +163,7 @@ fn s06_a_new_elder_that_missed_its_promotion_catches_up() {
     world.run_until("it has caught up", secs(10), |w| w.is_up_to_date(elder));
     // With f others dead, nothing is decided without its vote.
     let dead: Vec<_> = elders(&world).into_iter().filter(|other| *other != elder).take(2).collect();
-    dead.iter().for_each(|node| world.kill(*node));
-    await_removal(&mut world, &dead);
+    remove(&mut world, &dead);
     assert_eq!(world.standing(elder), Some(Standing::Elder));
 }
 
@@ -205,8 +204,7 @@ fn s16_the_best_candidates_never_say_ready() {
     let dead = elders(&world)[0];
     let candidates = [(); 3].map(|()| add_ranked(&mut world, Prefix::ROOT, true));
     candidates.iter().for_each(|candidate| world.corrupt(*candidate, NeverReady));
-    world.kill(dead);
-    await_removal(&mut world, &[dead]);
+    remove(&mut world, &[dead]);
     assert_sound_elders(&mut world);
     assert!(candidates.iter().any(|node| root(&world).unfit.contains_key(&world.address(*node))));
 }
@@ -261,8 +259,7 @@ fn s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers() {
     world.corrupt(sitting[0], Busybody { accomplice, offered_after: 0 });
     world.run_until("it fills slot after slot", secs(60), |w| w.history().since(start).len() > 8);
 
-    world.kill(sitting[1]);
-    await_removal(&mut world, &[sitting[1]]);
+    remove(&mut world, &[sitting[1]]);
     assert!(!world.is_elder(sitting[0]));
     assert_works(&mut world);
 }
@@ -304,8 +301,7 @@ fn s16_a_dead_elder_is_replaced_even_if_only_one_who_is_never_ready_can_fill_the
     let mut world = one_section(5, 7, 8);
     let (shirker, dead) = (adults(&world)[0], elders(&world)[0]);
     world.corrupt(shirker, NeverReady);
-    world.kill(dead);
-    await_removal(&mut world, &[dead]);
+    remove(&mut world, &[dead]);
     assert_eq!(elders(&world).len(), 7);
     assert_works(&mut world);
 }
@@ -315,8 +311,7 @@ fn s16_two_who_are_never_ready_cannot_take_turns_to_keep_a_seat_empty() {
     let mut world = one_section(5, 7, 9);
     let dead = elders(&world)[0];
     adults(&world).into_iter().for_each(|shirker| world.corrupt(shirker, NeverReady));
-    world.kill(dead);
-    await_removal(&mut world, &[dead]);
+    remove(&mut world, &[dead]);
     assert_eq!(elders(&world).len(), 7);
     assert_works(&mut world);
 }

@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, Request, custody};
+use sectionstore_protocol::wire::{Notice, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::Pretender;
 use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
@@ -11,9 +11,7 @@ use crate::words::*;
 
 /// Two sections of twelve, with chunks.
 fn two_sides(seed: u32) -> (World, Vec<Address>) {
-    let mut world = World::new(Setup::new(seed).sections(7, 10, 9));
-    ["0", "1"].into_iter().for_each(|side| fill(&mut world, prefix(side), 12));
-    world.calm_down();
+    let mut world = sides(Setup::new(seed).sections(7, 10, 9), [12, 12]);
     assert_eq!(world.sections().len(), 2);
     let chunks = world.stock(100, 1024);
     (world, chunks)
@@ -24,15 +22,14 @@ fn await_leaves(world: &mut World, mut leavers: Vec<HostId>, chunks: &[Address])
     let has_left = |w: &World, node| w.standing(node) == Some(Standing::Left);
     while !leavers.is_empty() {
         world.step_until("one has left", secs(180), |w| leavers.iter().any(|n| has_left(w, *n)));
-        let left: Vec<_> = leavers.extract_if(.., |node| has_left(world, *node)).collect();
-        left.into_iter().for_each(|node| world.kill(node));
+        world.stop_departed(&mut leavers);
         for chunk in chunks {
             let copies = world.keepers(chunk).into_iter().filter(|n| !world.is_liar(*n)).count();
             assert!(copies >= 4, "{chunk:?} has {copies} copies");
         }
     }
     let reader = world.add_client();
-    chunks.iter().for_each(|chunk| drop(world.read(reader, *chunk).unwrap()));
+    read_all(world, reader, chunks);
 }
 
 #[test]
@@ -97,15 +94,13 @@ fn a_chunk_is_not_denied_if_its_keepers_leave_while_the_next_are_full() {
         full.iter().for_each(|node| world.fill_disk(*node, Some(0)));
         leavers.iter().for_each(|node| world.leave(*node));
         world.run_for(secs(120));
-        let left = leavers.extract_if(.., |node| world.standing(*node) == Some(Standing::Left));
-        left.collect::<Vec<_>>().into_iter().for_each(|node| world.kill(node));
+        world.stop_departed(&mut leavers);
 
         let mut stand_ins = world.keepers(&chunk);
         stand_ins.retain(|node| !leavers.contains(node));
         assert!(stand_ins.len() >= 4);
         for node in stand_ins.into_iter().filter(|_| stand_ins_fail) {
-            world.kill(node);
-            await_removal(&mut world, &[node]);
+            remove(&mut world, &[node]);
         }
         full.iter().for_each(|node| world.restart(*node));
         for _ in 0..10 {
@@ -131,7 +126,7 @@ fn two_holders_that_are_full_or_lie_do_not_keep_a_leaver_for_good() {
         }
         // The write itself must not get them demoted.
         let complaints = world.drop_messages(|e| {
-            matches!(e.message.request(), Some(Request::Custody(custody::Request::Complain { .. })))
+            matches!(e.message.custody(), Some(custody::Request::Complain { .. }))
         });
         world.write(client, chunk).unwrap();
         world.run_for(secs(60));

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use sectionstore_protocol::Prefix;
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Entry, JUMP, Motion, Section};
 use sectionstore_protocol::node::REFOUND_AFTER;
 use sectionstore_protocol::wire::{Request, Response, Stance};
-use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Direction, HostId, Setup, World, secs};
 
 use crate::words::*;
@@ -45,10 +45,6 @@ fn behead(world: &mut World, section: &Section, count: usize) -> (Vec<HostId>, V
     let survivors = world.members(section).into_iter().filter(|node| !dead.contains(node));
     let survivors = survivors.collect();
     (dead, survivors)
-}
-
-fn read_all(world: &mut World, client: HostId, chunks: &[Address]) {
-    chunks.iter().for_each(|chunk| drop(world.read(client, *chunk).unwrap()));
 }
 
 #[test]
@@ -104,8 +100,7 @@ fn old_elders_who_went_on_by_themselves_yield_and_bring_their_chunks() {
     await_removal(&mut world, &survivors);
     let start = world.now();
     let seated = elders(&world)[0];
-    world.kill(seated);
-    await_removal(&mut world, &[seated]);
+    remove(&mut world, &[seated]);
     assert!(!entries(&world, start, is_handover).is_empty());
     let apart = world.save(client, 20);
 

@@ -8,7 +8,7 @@ use sectionstore_protocol::history::{Change, Finding};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, PublicKey, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
-use sectionstore_sim::{HostId, Kind, Message, Setup, World, millis, secs};
+use sectionstore_sim::{Envelope, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -133,9 +133,7 @@ fn a_newcomer_whose_disk_takes_nothing_stays_one_and_seldom_tries_until_it_has_r
     let newcomer = world.add_node();
     world.fill_disk(newcomer, Some(0));
     world.run_for(secs(60));
-    let fetches = world.record(|e| {
-        matches!(e.message.request(), Some(Request::Custody(custody::Request::Fetch { .. })))
-    });
+    let fetches = world.record(Envelope::is_fetch);
     world.run_for(secs(1800));
     assert!(world.is_member(newcomer) && !world.is_adult(newcomer));
     assert!(fetches.count() < 20, "{} chunks were fetched in vain", fetches.count());

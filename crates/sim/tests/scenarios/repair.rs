@@ -57,7 +57,7 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
     let (in_flight, most) = (Rc::new(RefCell::new(BTreeMap::<_, i32>::new())), 16);
     world.filter(move |e| {
         let mut in_flight = in_flight.borrow_mut();
-        if let Some(Request::Custody(custody::Request::Fetch { .. })) = e.message.request() {
+        if e.is_fetch() {
             *in_flight.entry(e.from).or_default() += 1;
             assert!(in_flight[&e.from] <= most, "{:?} fetches too much at once", e.from);
         } else if let Some(Response::Custody(custody::Response::Chunk(_)) | Response::Refused(_)) =
@@ -109,8 +109,7 @@ fn s27_the_last_copy_is_handed_over_before_it_is_deleted() {
     let chunk = world.save(client, 40)[0];
     world.run_for(secs(5));
     let last = *world.holders(&chunk).iter().find(|node| !world.is_elder(**node)).unwrap();
-    world.kill(last);
-    await_removal(&mut world, &[last]);
+    remove(&mut world, &[last]);
     world.keepers(&chunk).into_iter().for_each(|node| world.damage(node, chunk));
     let distance = world.address(last).distance(&chunk);
     (0..7).for_each(|_| _ = world.add_node_where(|address| address.distance(&chunk) < distance));
@@ -176,7 +175,7 @@ fn s33_without_a_quorum_chunks_stay_readable_and_are_copied_again() {
         for victims in [&elders(&world)[..3]].into_iter().chain(plain.chunks(3)) {
             victims.iter().for_each(|node| world.kill(*node));
             world.await_repair();
-            chunks.iter().for_each(|chunk| drop(world.read(client, *chunk).unwrap()));
+            read_all(&mut world, client, &chunks);
         }
         assert_eq!(root(&world).generation, generation);
         assert!(world.fetched_chunks() > 200);
@@ -206,10 +205,7 @@ fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
 
 #[test]
 fn a_split_moves_nothing() {
-    let mut world = World::new(Setup::new(4).sections(4, 8, 7));
-    fill(&mut world, prefix("0"), 10);
-    fill(&mut world, prefix("1"), 7);
-    world.calm_down();
+    let mut world = sides(Setup::new(4).sections(4, 8, 7), [10, 7]);
     let (chunks, old) = (world.stock(1000, 64), world.nodes());
     let newcomer = world.add_node_under(prefix("1"));
     world.run_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
@@ -225,8 +221,7 @@ fn a_written_chunk_reaches_its_spares_within_seconds() {
     let mut world = one_section(5, 7, 30);
     // Its place is kept for a while, but it cannot come back with chunks that are written now.
     let victim = adults(&world)[0];
-    world.kill(victim);
-    await_removal(&mut world, &[victim]);
+    remove(&mut world, &[victim]);
     let client = world.add_client();
     let chunks = world.save(client, 100);
     world.run_until("every chunk has seven copies", secs(5), |w| is_placed(w, &chunks));

@@ -12,9 +12,7 @@ use crate::words::*;
 fn two_sections(seed: u32) -> World {
     let mut setup = Setup::new(seed).sections(4, 9, 5);
     setup.params.spares = 0;
-    let mut world = World::new(setup);
-    ["0", "1"].into_iter().for_each(|side| fill(&mut world, prefix(side), 9));
-    world.calm_down();
+    let world = sides(setup, [9, 9]);
     assert_eq!(world.sections().len(), 2);
     world
 }
@@ -114,8 +112,7 @@ fn two_sides_that_have_each_lost_all_of_their_leads_still_merge() {
     });
     while let [elder, _, ..] = nodes_under(&world, prefix("0"))[..] {
         let victim = world.plain_adults(&world.sections()[0]).pop().unwrap_or(elder);
-        world.kill(victim);
-        await_removal(&mut world, &[victim]);
+        remove(&mut world, &[victim]);
     }
     let last = nodes_under(&world, prefix("0"))[0];
     // Its routes' leads, which are the first that it has stored, move, and so does the node itself.

@@ -2,29 +2,19 @@
 
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Change, Invalid, Ready, Seat};
-use sectionstore_protocol::wire::{Notice, Reply, Request, Response, custody};
+use sectionstore_protocol::wire::{Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{FilterId, HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{Envelope, FilterId, HostId, Kind, World, secs};
 
 use crate::words::*;
-
-/// A section with eight adults in one half, and the other half, which is empty.
-fn lopsided(seed: u32) -> (World, Prefix) {
-    let mut world = World::new(Setup::new(seed).sections(4, 7, 7));
-    let home = Prefix::of(&world.address(world.nodes()[0]), 1);
-    fill(&mut world, home, 8);
-    world.calm_down();
-    (world, home.sibling().unwrap())
-}
 
 /// Saves a chunk of the empty half just before seven newcomers are promoted there, which makes a
 /// split due. They get no chunks from the old adults until the filter is removed.
 fn strand(world: &mut World, away: Prefix) -> (Address, FilterId) {
     let (old, client) = (world.nodes(), world.add_client());
-    let chunk =
-        std::iter::repeat_with(|| world.new_chunk(1024)).find(|c| away.covers(&c.0)).unwrap();
-    let petitions = world.drop_messages(|e| matches!(notice(e), Some(Notice::Petition(_))));
+    let chunk = chunk_under(world, away);
+    let petitions = world.drop_messages(Envelope::is_petition);
     fill(world, away, 7);
     world.run_for(secs(4));
     let cut = world.drop_messages(move |e| {
@@ -111,9 +101,7 @@ fn pages_of_strays_that_their_holders_have_do_not_hold_a_split_up() {
     let (mut world, away) = lopsided(2);
     world.stock(3 * custody::PAGE, 16);
     // The old adults get no proofs, so they keep their strays.
-    world.drop_messages(|e| {
-        matches!(e.message.request(), Some(Request::Custody(custody::Request::Prove { .. })))
-    });
+    world.drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Prove { .. })));
     let later_pages = world.record(|e| {
         let Some(Request::Custody(request)) = e.message.request() else { return false };
         matches!(request, custody::Request::List { after: Some(_), .. })
@@ -154,8 +142,7 @@ fn an_adult_that_lists_its_strays_to_only_half_of_the_elders_does_not_stop_a_spl
     let (mut world, away) = lopsided(3);
     let (senior, snubbed) = (adults(&world)[0], elders(&world)[..2].to_vec());
     world.drop_messages(move |e| {
-        let asks =
-            matches!(e.message.request(), Some(Request::Custody(custody::Request::List { .. })));
+        let asks = matches!(e.message.custody(), Some(custody::Request::List { .. }));
         asks && e.to == senior && snubbed.contains(&e.from)
     });
     (0..7).for_each(|_| _ = add_ranked(&mut world, away, false));
@@ -201,8 +188,7 @@ fn one_adult_that_keeps_vacancies_open_does_not_stop_a_split_for_good() {
     for _ in 0..3 {
         let passer_by = add_ranked(&mut world, near, false);
         world.calm_down();
-        world.kill(passer_by);
-        await_removal(&mut world, &[passer_by]);
+        remove(&mut world, &[passer_by]);
     }
     fill(&mut world, away, 7);
     world.run_until("the split", secs(1200), |w| w.sections().len() == 2);

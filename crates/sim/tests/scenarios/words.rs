@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
     Change, Draft, Finding, Member, Role, Section, SignedVote, State,
@@ -13,6 +14,24 @@ use sectionstore_sim::{Decision, Envelope, HostId, Message, Setup, World, secs};
 /// A calm network of one section that never splits.
 pub fn one_section(seed: u32, elders: u8, nodes: usize) -> World {
     World::grown(Setup::new(seed).one_section(elders), nodes)
+}
+
+/// A calm network with so many nodes under 0 and under 1.
+pub fn sides(setup: Setup, counts: [usize; 2]) -> World {
+    let mut world = World::new(setup);
+    fill(&mut world, prefix("0"), counts[0]);
+    fill(&mut world, prefix("1"), counts[1]);
+    world.calm_down();
+    world
+}
+
+/// A section with eight adults in one half, and the other half, which is empty.
+pub fn lopsided(seed: u32) -> (World, Prefix) {
+    let mut world = World::new(Setup::new(seed).sections(4, 7, 7));
+    let home = Prefix::of(&world.address(world.nodes()[0]), 1);
+    fill(&mut world, home, 8);
+    world.calm_down();
+    (world, home.sibling().unwrap())
 }
 
 /// The only section.
@@ -82,6 +101,30 @@ pub fn see_off(world: &mut World, nodes: &[HostId]) {
 pub fn await_removal(world: &mut World, nodes: &[HostId]) -> std::time::Duration {
     let gone = |w: &World| nodes.iter().all(|node| !w.is_member(*node) && !w.is_elder(*node));
     world.run_until("they are removed and replaced", secs(120), gone)
+}
+
+/// Kills the nodes, and waits for their removal.
+pub fn remove(world: &mut World, nodes: &[HostId]) {
+    nodes.iter().for_each(|node| world.kill(*node));
+    await_removal(world, nodes);
+}
+
+/// Kills the nodes one by one, each so many seconds after the last was removed.
+pub fn fail_in_turn(world: &mut World, nodes: &[HostId], apart: u64) {
+    for &node in nodes {
+        remove(world, &[node]);
+        world.run_for(secs(apart));
+    }
+}
+
+/// A new chunk whose address is under `prefix`.
+pub fn chunk_under(world: &mut World, prefix: Prefix) -> (Address, Chunk) {
+    std::iter::repeat_with(|| world.new_chunk(1024)).find(|chunk| prefix.covers(&chunk.0)).unwrap()
+}
+
+/// Demands that every chunk is served.
+pub fn read_all(world: &mut World, client: HostId, chunks: &[Address]) {
+    chunks.iter().for_each(|chunk| drop(world.read(client, *chunk).unwrap()));
 }
 
 /// The entries from `start` on whose change is `wanted`.

@@ -5,21 +5,23 @@
 //! Faults that pass may take any number of elders at once. Those that last (lies, lost keys,
 //! old disks) never burden a section with more than f members.
 
+mod fault;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
+use fault::{Fault, Undo, pick};
 use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::history::{Change, Section, Vote, VoteKind};
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Call, Request};
+use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time};
+use strum::VariantArray;
 
 use crate::load::Load;
-use crate::{
-    Conditions, Detail, Direction, Disk, HostId, Message, Setup, Tally, World, liar, millis, secs,
-};
+use crate::{Conditions, Detail, Disk, HostId, Setup, Tally, World, liar, millis};
 
 /// How often the plan acts.
 const TICK: Duration = millis(100);
@@ -48,7 +50,12 @@ pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) ->
     prepare(&mut world);
     let mut chaos = Chaos {
         load: Load::new(&mut world, 2),
-        mix: Fault::ALL.into_iter().filter(|_| dice.bool()).chain([Fault::Crash]).collect(),
+        mix: Fault::VARIANTS
+            .iter()
+            .copied()
+            .filter(|_| dice.bool())
+            .chain([Fault::Crash])
+            .collect(),
         fault_chance: 0.01 + dice.f64() * 0.06,
         undo: Vec::new(),
         backups: Vec::new(),
@@ -87,61 +94,6 @@ fn is_too_mild(setup: &Setup, dice: &mut Rng) -> bool {
     let elders = setup.params.elders;
     elders > 7 || elders > 4 && dice.u8(..6) > 0 || setup.conditions.loss < 0.05 && dice.bool()
 }
-
-fn pick<T: Copy, const N: usize>(dice: &mut Rng, options: [T; N]) -> T {
-    options[dice.usize(..N)]
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Fault {
-    Crash,
-    PowerCut,
-    SectionPowerCut,
-    ZoneOutage,
-    Pause,
-    Overload,
-    Partition,
-    ClockJump,
-    Move,
-    SlowDisk,
-    FullDisk,
-    Rot,
-    Vanish,
-    EmptyDisk,
-    OldDisk,
-    Lie,
-}
-
-impl Fault {
-    const ALL: [Self; 16] = {
-        use Fault::*;
-        [
-            Crash,
-            PowerCut,
-            SectionPowerCut,
-            ZoneOutage,
-            Pause,
-            Overload,
-            Partition,
-            ClockJump,
-            Move,
-            SlowDisk,
-            FullDisk,
-            Rot,
-            Vanish,
-            EmptyDisk,
-            OldDisk,
-            Lie,
-        ]
-    };
-
-    fn lasts(self) -> bool {
-        matches!(self, Self::Vanish | Self::EmptyDisk | Self::OldDisk | Self::Lie)
-    }
-}
-
-/// What ends a passing fault.
-type Undo = Box<dyn FnOnce(&mut World)>;
 
 struct Chaos {
     world: World,
@@ -248,69 +200,10 @@ impl Chaos {
         }
         if self.world.node(node).is_some() && (!fault.lasts() || self.can_bear_losing(node)) {
             self.tally.add(format!("fault: {fault:?}"), 1);
-            if fault.lasts() { self.strike_for_good(fault, node) } else { self.hit(fault, node) }
-        }
-    }
-
-    fn hit(&mut self, fault: Fault, node: HostId) {
-        let world = &mut self.world;
-        let mut neighbours = world.members(world.section_of(node));
-        let undo: Undo = match fault {
-            Fault::Crash => stop(world, vec![node], World::kill),
-            Fault::PowerCut => stop(world, vec![node], World::cut_power),
-            Fault::SectionPowerCut => stop(world, neighbours, World::cut_power),
-            Fault::ZoneOutage => {
-                let mut zone = world.nodes();
-                zone.retain(|other| world.zone(*other) == world.zone(node));
-                stop(world, zone, World::cut_power)
-            }
-            Fault::Pause => {
-                world.pause(node);
-                resume(node)
-            }
-            Fault::Overload => {
-                let stall = millis(world.dice.u64(100..5000));
-                world.overload(node, stall);
-                resume(node)
-            }
-            Fault::Partition => {
-                world.dice.shuffle(&mut neighbours);
-                neighbours.truncate(world.dice.usize(..=neighbours.len()));
-                let direction = pick(
-                    &mut world.dice,
-                    [Direction::Both, Direction::Inbound, Direction::Outbound],
-                );
-                world.partition(&neighbours, direction);
-                Box::new(World::heal)
-            }
-            Fault::SlowDisk => {
-                let delay = millis(world.dice.u64(100..3000));
-                world.slow_disk(node, Some(delay));
-                Box::new(move |world| world.slow_disk(node, None))
-            }
-            Fault::FullDisk => {
-                world.fill_disk(node, Some(0));
-                Box::new(move |world| world.fill_disk(node, None))
-            }
-            _ => return self.hit_once(fault, node),
-        };
-        let longest = pick(&mut world.dice, [500, 5000, 40_000]);
-        self.undo.push((world.now() + millis(world.dice.u64(..longest)), undo));
-    }
-
-    fn hit_once(&mut self, fault: Fault, node: HostId) {
-        let world = &mut self.world;
-        match fault {
-            Fault::ClockJump => {
-                let by = secs(pick(&mut world.dice, [1, 30, 100_000]));
-                world.jump_clock(node, by);
-            }
-            Fault::Move => world.move_home(node),
-            _ => {
-                let files: Vec<_> = world.disk(node).files().collect();
-                if let Some((chunk, _)) = world.dice.choice(files) {
-                    world.damage(node, chunk);
-                }
+            if fault.lasts() {
+                self.strike_for_good(fault, node);
+            } else {
+                self.undo.extend(fault.hit(&mut self.world, node));
             }
         }
     }
@@ -445,24 +338,8 @@ impl Chaos {
             let disk = self.world.disk(node);
             let damaged: Vec<_> = disk.files().filter(|(a, _)| disk.has_damaged(a)).collect();
             for (address, _) in damaged.repeat(4) {
-                let (known, request) = (Default::default(), Request::Read { address, range: None });
-                self.world.inject(reader, node, Message::Call(Call { known, request }));
+                self.world.inject_call(reader, node, Request::Read { address, range: None });
             }
         }
     }
-}
-
-/// Stops those of `nodes` that run, and gives what starts them again.
-fn stop(world: &mut World, mut nodes: Vec<HostId>, how: fn(&mut World, HostId)) -> Undo {
-    nodes.retain(|node| world.node(*node).is_some());
-    nodes.iter().for_each(|node| how(world, *node));
-    Box::new(move |world| nodes.into_iter().for_each(|node| world.restart(node)))
-}
-
-fn resume(node: HostId) -> Undo {
-    Box::new(move |world| {
-        if world.node(node).is_some() {
-            world.resume(node);
-        }
-    })
 }
