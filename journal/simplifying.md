@@ -62,3 +62,32 @@ send messages. So 43 files imported each other in a circle. Five files had over 
 
 **The check.** For seeds 0 to 11, `sim sweep --seed N --trace messages` printed the same bytes after each of the five commits as before them.
 Those runs do not notice changes to striping, which has only its scenarios.
+
+## Custody and the simulator
+
+| lines | custody, with its messages and shares | its `mod.rs` | `repair`'s main file | `sim/src` | `chaos`'s main file | scenarios |
+|---|---|---|---|---|---|---|
+| before | 4,535 | 461 | 455 | 6,400 | 468 | 4,804 |
+| after | 4,649 (19 are a new test) | 367 | 431 | 6,419 | 345 | 4,749 |
+
+Custody grew: we expected the fixes to have left dead code, and found none.
+
+- **Nineteen files in a row are now three parts:** `serve`, `repair/` (what a member does unasked) and `findings/` (what an elder tests).
+  Probes, visits, "I lack nothing" and the argument for "not found" were parts of other files, and each has its own.
+- **Names.** `sweep` (also the simulator's word) is `delete`, `bequest` is `leave`, `spread` is `offer`, `hearsay` is `doubts`, `watch` is `probe`
+  and `challenge`, `inquiry` is `refusers`, and `mending` is `vacancies`. A function called `heirs` meant other nodes than the design's heirs.
+- **Written once:** whether an adult is usable, whether a share's owner is a holder, dropping a neighbour's claims, and the doubling wait.
+- **Circles.** The messages are in `wire/custody.rs`, so `wire` imports no part of a node. `shelf` and `serve` no longer import each other,
+  nor do `scale`'s `figures` and `run`.
+- **Simulator.** The list of faults is derived, with `strum`, which iroh brings anyway. Scenarios share their set-up and their tests of messages.
+
+To show that nothing changed, we compared the output of `sim sweep` and `sim exodus` with `--trace messages` for twelve seeds, before and after each
+commit. For the scenarios' set-up we compared the 64,000 lines that all 188 print under `SIM_TRACE=story`. Only the backtraces of intended panics differed.
+
+Left alone:
+
+- **`repair/mod.rs` is still over 400 lines.** It is one schedule, and cutting it further would spread one struct over several files.
+- **Deleting and leaving** both ask for proofs, but one needs all five holders in one generation, and the other four of those who stay.
+  **Three requests list a node's chunks** (`List`, `ListShare`, `Has`). Fewer would do, but that changes the wire.
+- **Custody probes its neighbours apart from `liveness`**, with a measure of strain of its own. One detector would be simpler, and would change timing.
+- **The scenarios' two `surround`s and three `stocked`s** look alike and build different worlds. Merging them would change what is tested.
