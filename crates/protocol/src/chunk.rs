@@ -117,6 +117,8 @@ impl Slice {
                 bytes.extend_from_slice(&leaf.data[within(range.start)..within(range.end)]);
             }
         }
+        // A cache counts the length, and a short range comes with a thousand times as much proof.
+        bytes.shrink_to_fit();
         Ok(bytes.into())
     }
 }
@@ -130,6 +132,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_verified_range_holds_no_more_memory_than_its_bytes() {
+        let (data, range) = (vec![7; 70_000], 1023..1025);
+        let address = Address::of_chunk(&data);
+        let slice = Slice::cut(address, &data[..], 70_000, &tree(&data), &range).unwrap();
+        assert_eq!(Vec::from(slice.verify(address, &range).unwrap()).capacity(), 2);
+    }
 
     proptest! {
         #[test]
