@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use sectionstore_protocol::Address;
@@ -13,10 +14,24 @@ use crate::{Entry, Error, FileLink, Link};
 
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
-    /// With its length.
-    File(u64),
+    File(Version),
     /// In the order of the names.
     Folder(Vec<(String, Tree)>),
+}
+
+/// What tells a file from its later self, and from another that has been put in its place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Version {
+    bytes: u64,
+    modified: (i64, i64),
+    /// Whoever swaps a file for a link to someone else's can copy the rest, but not this.
+    owner: u32,
+}
+
+impl Version {
+    fn of(file: &Metadata) -> Self {
+        Self { bytes: file.len(), modified: (file.mtime(), file.mtime_nsec()), owner: file.uid() }
+    }
 }
 
 impl Tree {
@@ -27,7 +42,7 @@ impl Tree {
 
     fn of(path: &Path, metadata: &Metadata, nesting: u32) -> Result<Self, Error> {
         let reason = if metadata.is_file() {
-            return Ok(Self::File(metadata.len()));
+            return Ok(Self::File(Version::of(metadata)));
         } else if metadata.is_symlink() {
             "is a symbolic link: remove it, or replace it with a copy of what it points to"
         } else if !metadata.is_dir() {
@@ -61,7 +76,7 @@ impl Tree {
     /// The length of all its files.
     pub fn bytes(&self) -> u64 {
         match self {
-            Self::File(bytes) => *bytes,
+            Self::File(version) => version.bytes,
             Self::Folder(entries) => entries.iter().map(|(_, tree)| tree.bytes()).sum(),
         }
     }
@@ -69,10 +84,7 @@ impl Tree {
     /// Emits every chunk of the tree, which lies at `path`.
     pub fn cut(self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
         match self {
-            Self::File(bytes) => {
-                let file = cut_file(path, shape, emit)?;
-                (file.bytes == bytes).then_some(Link::File(file)).ok_or_else(|| changed(path))
-            }
+            Self::File(version) => cut_file(path, version, shape, emit).map(Link::File),
             Self::Folder(trees) => {
                 let entries = trees.into_iter().map(|(name, tree)| {
                     Ok(Entry { link: tree.cut(&path.join(&name), shape, emit)?, name })
@@ -86,30 +98,26 @@ impl Tree {
 
 /// The link that the file at `path` would get.
 pub(crate) fn link_of(path: &Path, shape: Shape) -> Result<FileLink, Error> {
-    cut_file(path, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))
+    let version = Version::of(&fs::metadata(path).map_err(Error::at(path))?);
+    cut_file(path, version, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))
 }
 
-fn cut_file(path: &Path, shape: Shape, emit: Emit) -> Result<FileLink, Error> {
+/// Emits nothing of a file that is no longer as it was `listed`.
+fn cut_file(path: &Path, listed: Version, shape: Shape, emit: Emit) -> Result<FileLink, Error> {
     let mut file = File::open(path).map_err(Error::at(path))?;
-    let version = |file: &File| {
-        file.metadata().and_then(|m| Ok((m.len(), m.modified()?))).map_err(Error::at(path))
-    };
-    let before = version(&file)?;
     let mut builder = Builder::new(shape);
-    let mut left = before.0;
-    while left > 0 {
+    let mut left = listed.bytes;
+    loop {
         let mut chunk = vec![0; left.min(shape.chunk_bytes as u64) as usize];
         let read = file.read_exact(&mut chunk);
-        if version(&file)? != before {
-            return Err(changed(path));
+        if Version::of(&file.metadata().map_err(Error::at(path))?) != listed {
+            return Err(Error::Changed(path.to_owned()));
         }
         read.map_err(Error::at(path))?;
+        if left == 0 {
+            return builder.finish(emit);
+        }
         left -= chunk.len() as u64;
         builder.push(chunk.into(), emit)?;
     }
-    builder.finish(emit)
-}
-
-fn changed(path: &Path) -> Error {
-    Error::Changed(path.to_owned())
 }

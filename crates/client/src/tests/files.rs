@@ -179,3 +179,20 @@ async fn a_file_that_changes_during_put_is_refused() {
         assert!(matches!(memory.publisher().put(&path, meddle).await, Err(Error::Changed(_))));
     }
 }
+
+#[tokio::test]
+async fn a_file_that_is_swapped_for_a_link_during_put_gives_nothing_away() {
+    let (memory, dir) = (Memory::new(KIB), tempdir().unwrap());
+    let (folder, secret) = (dir.path().join("inbox"), dir.path().join("secret"));
+    fs::write(&secret, random(100 * KIB)).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("scan"), "harmless").unwrap();
+    let meddle = |progress: crate::Progress| {
+        if progress.done_bytes == 0 {
+            fs::remove_file(folder.join("scan")).unwrap();
+            std::os::unix::fs::symlink(&secret, folder.join("scan")).unwrap();
+        }
+    };
+    assert!(matches!(memory.publisher().put(&folder, meddle).await, Err(Error::Changed(_))));
+    assert_eq!(memory.state().sent_bytes, 0);
+}
