@@ -2,7 +2,8 @@
 //! who want the same chunk at once.
 //!
 //! A full cache takes a new chunk only on probation, so a crawler that reads everything once does
-//! not push out what is popular. Errors are never cached.
+//! not push out what is popular. Errors are never cached, and "not found" is taken only from a fetch
+//! that began after the read did.
 //!
 //! A fetch is a task that belongs to none of its readers, so one that stalls or leaves holds up
 //! nobody. It is cancelled when the last has left.
@@ -108,14 +109,15 @@ impl Cache {
         let mut fetches = self.fetches();
         let (fetch, readers) =
             fetches.entry(key.clone()).or_insert_with(|| (self.fetch(key.clone(), len), 0));
-        if fetch.peek().is_some() {
+        let came_late = *readers > 0 && fetch.peek().is_none();
+        if came_late {
+            self.metrics.merges.inc();
+        } else if *readers > 0 {
             // A stalled reader must not keep a result alive for those who come later.
             *fetch = self.fetch(key.clone(), len);
-        } else if *readers > 0 {
-            self.metrics.merges.inc();
         }
         *readers += 1;
-        (fetch.clone(), Seat { cache: self, key })
+        (fetch.clone(), Seat { cache: self, key, came_late })
     }
 
     fn fetches(&self) -> MutexGuard<'_, HashMap<Key, (Fetch, usize)>> {
@@ -127,6 +129,8 @@ impl Cache {
 struct Seat<'a> {
     cache: &'a Cache,
     key: Key,
+    /// Whether the fetch was under way already.
+    came_late: bool,
 }
 
 impl Drop for Seat<'_> {
@@ -157,8 +161,15 @@ impl Source for Cache {
                 self.metrics.hits.inc();
                 return Ok(bytes);
             }
-            let (fetch, _seat) = self.join(key, len);
-            fetch.await
+            let (fetch, seat) = self.join(key.clone(), len);
+            match fetch.await {
+                // It may have been saved since that fetch began. The next begins after this read did.
+                Err(Error::NotFound(_)) if seat.came_late => {
+                    let (fetch, _seat) = self.join(key, len);
+                    fetch.await
+                }
+                fetched => fetched,
+            }
         })
     }
 }

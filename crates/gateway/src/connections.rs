@@ -4,17 +4,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
-use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use sectionstore_protocol::io::Source;
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -114,9 +114,10 @@ async fn converse(
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut socket = Socket::new(stream, budget);
-    let routes = TowerToHyperService::new(router);
+    let (routes, is_unframed) = (TowerToHyperService::new(router), socket.is_unframed.clone());
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(source);
+        is_unframed.fetch_or(request.version() < Version::HTTP_11, Relaxed);
         routes.call(request)
     });
     let served = http1::Builder::new()
@@ -127,7 +128,7 @@ async fn converse(
         .await;
     // Closing with unread input sends a reset, which could destroy the refusal of an upload
     // before the uploader has read it.
-    socket.shutdown().await?;
+    socket.finish(served.is_ok()).await?;
     timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await??;
     served.map_err(io::Error::other)
 }

@@ -3,16 +3,20 @@
 //! A stalled reader ties up its response's buffers. That is harmless while there is room, and a
 //! paused download may well go on. But a few hundred of them must not shut everyone else out, so
 //! they lose their connections sooner if another request needs the room.
+//!
+//! HTTP/1.0 has no chunks, so the end of the connection is all that ends a listing. Such a socket is
+//! reset, also if the process dies, unless [`Socket::finish`] says that all went well.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -28,11 +32,24 @@ pub(crate) struct Socket {
     budget: Arc<Budget>,
     /// While writing is blocked: ends when it is time to give up.
     patience: Option<BoxFuture<'static, ()>>,
+    /// Set before a response in HTTP/1.0 is written.
+    pub is_unframed: Arc<AtomicBool>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, budget: Arc<Budget>) -> Self {
-        Self { stream, budget, patience: None }
+        Self { stream, budget, patience: None, is_unframed: Arc::default() }
+    }
+
+    /// Ends the writing, in such a way that no reader takes a response that was cut for a whole one.
+    pub async fn finish(&mut self, is_whole: bool) -> io::Result<()> {
+        if self.is_unframed.load(Relaxed) {
+            if !is_whole {
+                return Err(ErrorKind::ConnectionAborted.into());
+            }
+            rustix::net::sockopt::set_socket_linger(&self.stream, None)?;
+        }
+        self.stream.shutdown().await
     }
 }
 
@@ -51,6 +68,9 @@ impl AsyncWrite for Socket {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
+        if this.is_unframed.load(Relaxed) {
+            this.stream.set_zero_linger()?;
+        }
         let mut written = Pin::new(&mut this.stream).poll_write_vectored(cx, buffers);
         if written.is_pending() {
             let wait = this.patience.get_or_insert_with(|| patience(this.budget.clone()).boxed());
@@ -77,8 +97,9 @@ impl AsyncWrite for Socket {
         Pin::new(&mut self.stream).poll_flush(cx)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+    /// That is left to [`Self::finish`].
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -10,6 +10,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use axum::response::Response;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use sectionstore_client::Link;
 use sectionstore_client::testing::Memory;
@@ -187,6 +188,22 @@ async fn a_failure_after_the_headers_cuts_the_connection_short() {
 }
 
 #[tokio::test]
+async fn a_listing_that_is_cut_short_does_not_look_whole_in_http_1_0() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
+    (0..600).for_each(|name| fs::write(dir.path().join(format!("{name:03}")), "").unwrap());
+    let root = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let site = Site::with(Config { cache_mib: 0, ..Config::default() }, memory.clone()).await;
+    let request = format!("GET /a/{root}/ HTTP/1.0\r\n\r\n");
+    assert!(rest(site.send(request.as_bytes()).await).await.ends_with(b"</table>\n"));
+
+    let is_last = |page: &[u8]| page.windows(3).any(|name| name == b"599");
+    let last = memory.state().chunks.iter().find(|(_, page)| is_last(page)).map(|(at, _)| *at);
+    memory.state().unavailable.extend(last);
+    let ended = site.send(request.as_bytes()).await.read_to_end(&mut Vec::new()).await;
+    assert_eq!(ended.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
 async fn an_uploader_that_does_not_wait_still_hears_the_refusal() {
     let head = format!("POST /upload HTTP/1.1\r\nHost: x\r\nContent-Length: {}\r\n\r\n", 16 * MIB);
     let answer =
@@ -240,6 +257,18 @@ async fn readers_share_a_fetch_and_without_a_cache_nothing_is_kept() {
         read().await;
         assert_eq!(site.memory.state().reads, reads);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_does_not_inherit_a_not_found_from_before_it_came() {
+    let site = Site::new(0, 64).await;
+    let path = Site::new(0, 1).await.save(b"record").await;
+    let mut early = Box::pin(site.get(&path, &[]));
+    assert!((&mut early).now_or_never().is_none());
+    // Its fetch is denied, and the verdict is still on its way when the record is saved.
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    site.save(b"record").await;
+    assert_eq!(site.get(&path, &[]).await.status(), 200);
 }
 
 #[tokio::test]
