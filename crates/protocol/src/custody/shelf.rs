@@ -164,6 +164,10 @@ impl Shelf {
         {
             result = Err(DiskError::Corrupt);
         }
+        if !job.work.changes() && result.is_ok() && !self.catalog.holds(&address) {
+            // It is about to be deleted, or a failed store has left a file that may not be durable.
+            result = Err(DiskError::Missing);
+        }
         match (&job.work, &result) {
             (Work::Store(chunk), Ok(_)) => {
                 self.stuck &= self.catalog.holds(&address);
@@ -202,5 +206,33 @@ impl Shelf {
             };
             self.running.insert(cx.out.disk(op), job);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::Section;
+    use crate::testing::{Cast, key};
+    use crate::{Params, Time};
+
+    #[test]
+    fn a_file_that_a_failed_store_has_left_is_not_vouched_for() {
+        let (cast, address) = (Cast::new(Params::default()), Address::of_chunk(b"record"));
+        let (network, key) = (&cast.network, &key("node", 0));
+        let chunk = Chunk { stamp: cast.grant().stamp(network, address), bytes: "record".into() };
+        let (section, book) = (&Section::genesis(network), &Default::default());
+        let (now, out) = (Time::default(), &mut Default::default());
+        let cx = &mut Context { now, network, key, address, section, book, out };
+        let mut shelf = Shelf::default();
+        shelf.submit(cx, address, Work::Store(chunk.clone()), Purpose::Nobody);
+        shelf.submit(cx, address, Work::Check, Purpose::Nobody);
+        let mut finish = |result| {
+            let id = *shelf.running.keys().next().unwrap();
+            shelf.finish(cx, id, result).unwrap().1
+        };
+        // The file has got its name, but the folder could not be synced.
+        finish(Err(DiskError::Failed)).unwrap_err();
+        assert_eq!(finish(Ok(Done::Chunk(chunk))).err(), Some(DiskError::Missing));
     }
 }
