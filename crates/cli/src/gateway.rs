@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sectionstore_client::{Client, Link};
 use sectionstore_gateway::{Config, DenyList, Uploads};
@@ -76,8 +76,7 @@ impl Args {
 
     fn uploads(&self) -> Result<Option<Uploads>> {
         let (Some(token), Some(grant)) = (&self.token, &self.grant) else { return Ok(None) };
-        let token = words::text("token", token)?;
-        ensure!(!token.is_empty(), "the token is empty: choose a long random one");
+        let token = words::token(token)?;
         Ok(Some(Uploads { token, grant: words::parse("grant", grant)? }))
     }
 

@@ -26,8 +26,24 @@ pub fn parse<T: FromStr<Err = WordError>>(kind: &str, given: &str) -> Result<T> 
     })
 }
 
+/// The token that `given` is or names. Any text will do for one, so a file that is missing or out of
+/// reach would leave its path as the token, which anyone could guess.
+pub fn token(given: &str) -> Result<String> {
+    let (token, path) = (text("token", given)?, Path::new(given));
+    // Random base 64 has slashes too, but also capitals.
+    let is_path = given.contains('/') && !given.contains(char::is_uppercase)
+        || path.ancestors().any(|folder| folder.file_name().is_some() && folder.is_dir())
+        || path.extension().is_some_and(|end| end == "txt" || end == "json" || end == "token");
+    ensure!(
+        path.exists() || !is_path,
+        "the token looks like the path of a file, but none is there"
+    );
+    ensure!(!token.is_empty(), "the token is empty: choose a long random one");
+    Ok(token)
+}
+
 /// `given` itself, or what the file of that name has for this `kind`.
-pub fn text(kind: &str, given: &str) -> Result<String> {
+fn text(kind: &str, given: &str) -> Result<String> {
     let path = Path::new(given);
     if !path.exists() {
         return Ok(given.to_owned());

@@ -47,6 +47,21 @@ fn mistyped_words_are_named_and_secrets_are_not_repeated() -> Result<()> {
 }
 
 #[test]
+fn the_path_of_a_missing_file_does_not_become_the_token() -> Result<()> {
+    let (shell, ticket) = steward()?;
+    // A foreign grant ends a gateway that has got past its token.
+    let gateway = format!("gateway --ticket {ticket} --listen 127.0.0.1:0");
+    let gateway = format!("{gateway} --grant {}", steward()?.0.run("steward grant")?);
+    for path in ["/etc/no-such/token", "/token", "~/token", "secrets/upload", "token.txt"] {
+        shell.refuses(&format!("{gateway} --token {path}"), "looks like the path");
+    }
+    for token in ["secret", "/k3Zq+9Lw/0aXb7RtY2mNc==", "eyJhbGciOi.eyJzdWIiOiIx.dBjftJeZ4CVP"] {
+        shell.refuses(&format!("{gateway} --token {token}"), "another network");
+    }
+    Ok(())
+}
+
+#[test]
 fn the_steward_overwrites_nothing_and_keeps_its_key_private() -> Result<()> {
     let (shell, _) = steward()?;
     let key = fs::read(shell.path("steward/key"))?;
