@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{RwLock, RwLockReadGuard};
@@ -142,10 +143,10 @@ async fn chunks_of(line: &Place, reader: &Reader) -> Result<(BTreeSet<Address>, 
     Ok((reader.explore(&link, usize::MAX, &failed).await?, are_all.into_inner()))
 }
 
-/// What changes when the file does.
-async fn stamp(file: &Path) -> Option<(std::time::SystemTime, u64)> {
+/// What changes when the file does, or who may read it. Tools set the time of modification at will.
+async fn stamp(file: &Path) -> Option<(u64, u64, i64, i64)> {
     let metadata = tokio::fs::metadata(file).await.ok()?;
-    Some((metadata.modified().ok()?, metadata.len()))
+    Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
 }
 
 /// The lines that make sense, and what is wrong with the others.

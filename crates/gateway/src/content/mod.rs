@@ -87,11 +87,15 @@ impl Content {
         let accepted = Format::accepted(&request.headers);
         let format = matches!(link, Link::Folder(_)).then_some(accepted);
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
-        let response = match &link {
-            _ if is_cached(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
+        let mut response = match &link {
+            _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) => self.file(file, &place.path, &etag, request, began).await?,
             Link::Folder(folder) => self.folder(folder, whole_path, accepted).await?,
         };
+        // Only a fetch shows that there is a record for this to match.
+        if has_tag(&request.headers, "*") {
+            response = StatusCode::NOT_MODIFIED.into_response();
+        }
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, IMMUTABLE)];
         Ok((caching, format.map(|_| [(header::VARY, "Accept")]), response).into_response())
     }
@@ -204,10 +208,10 @@ async fn begin(mut pieces: Pieces) -> Result<(Bytes, Pieces), Error> {
     Ok((first.clone(), stream::iter([Ok(first)]).chain(pieces).boxed()))
 }
 
-fn is_cached(headers: &HeaderMap, etag: &str) -> bool {
+fn has_tag(headers: &HeaderMap, etag: &str) -> bool {
     let lists = headers.get_all(header::IF_NONE_MATCH).iter().filter_map(|list| list.to_str().ok());
     let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
-    tags.any(|tag| tag == "*" || tag.trim_start_matches("W/") == etag)
+    tags.any(|tag| tag.trim_start_matches("W/") == etag)
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {

@@ -49,6 +49,23 @@ async fn what_is_denied_is_refused_by_every_way_until_it_is_allowed_again() {
 }
 
 #[tokio::test]
+async fn a_list_is_read_again_although_its_length_and_time_are_the_same() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let (draft, list) = (dir.path().join("draft"), dir.path().join("denied"));
+    fs::write(&list, "").unwrap();
+    let deny = Arc::new(DenyList::open(list.clone()).unwrap());
+    let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
+    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    for record in [b"one", b"two"] {
+        let path = site.save(record).await;
+        fs::write(&draft, &path).unwrap();
+        fs::File::open(&draft).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        fs::rename(&draft, &list).unwrap();
+        until(&site, &path, 451).await;
+    }
+}
+
+#[tokio::test]
 async fn a_line_holds_before_it_has_been_followed() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
     fs::write(dir.path().join("a"), "secret").unwrap();

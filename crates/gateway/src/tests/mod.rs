@@ -153,6 +153,14 @@ async fn ranges_and_validators() {
     assert_eq!(site.get(&path, &[("if-none-match", "\"other\"")]).await.status(), 200);
 }
 
+#[tokio::test]
+async fn any_tag_matches_only_a_record_that_exists() {
+    let (site, any) = (Site::new(0, 64).await, [("if-none-match", "*")]);
+    let path = Site::new(0, 1).await.save(b"record").await;
+    assert_eq!(site.get(&path, &any).await.status(), 404);
+    assert_eq!(site.get(&site.save(b"record").await, &any).await.status(), 304);
+}
+
 #[tokio::test(start_paused = true)]
 async fn malformed_missing_and_unavailable_are_told_apart() {
     let site = Site::new(8, 64).await;
