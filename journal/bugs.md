@@ -165,6 +165,12 @@ That does not depend on the number of sections. To end it, nodes would have to p
 **Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
 connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
 
+**A line of a deny list whose path is not in its folder denies nothing.** The log says so every 30 s, but `deny_list_mistakes` does not
+count it, so a slip in the path of an old line lifts that line. Found by reading.
+
+**`get` onto a disk that ignores case** (exFAT, most Macs) writes names that differ only in case over each other, and still says
+"verified". Found by reading.
+
 ## Forks and seats
 
 Each test failed before its fix.
@@ -371,6 +377,34 @@ and the relay counted those against the node. It would then take the relay for d
 `one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied`.
 
 **Slow dials delayed finding a dead relay.** No test holds this one, as it is about speed. See [relays.md](relays.md).
+
+## Found in a review of the disk, the gateway and `put`
+
+Each was found by reading, and its test failed before the fix.
+
+**A saved record could be "not found".** A reader who came after the upload's answer shared the fetch of one who had come before,
+and got its verdict. Now it asks again. Test: `a_reader_does_not_inherit_a_not_found`.
+
+**A receipt could be given for a file that was not durable.** A store that cannot sync its folder fails, but has named its file. A
+request for a receipt or a proof that waited behind it then read that file. Now only what is in the catalog counts. The
+test is on the shelf alone: `a_file_that_a_failed_store_has_left`.
+
+**The path of a missing token file became the token,** so a guess at `/etc/...` could upload. A bare name still does.
+Test: `the_path_of_a_missing_file_does_not_become_the_token`.
+
+**`put` published a secret if a listed file was swapped for a link to it.** It noticed the other length only after sending all.
+Now length, time and owner are compared before each chunk. Test: `a_file_that_is_swapped_for_a_link`.
+
+**A listing that failed half way looked whole in HTTP/1.0,** which many proxies speak, and could be cached for a year. Now the
+connection is reset. Test: `a_listing_that_is_cut_short`.
+
+**A cached range of two bytes took 2.4 KB and was counted as 0.5,** so a stranger could swell the cache to several times its size.
+Test: `a_verified_range_holds_no_more_memory`.
+
+**A deny list that was replaced by one of the same length and time was not read,** nor was one that had become readable.
+Test: `a_list_is_read_again_although`.
+
+**`If-None-Match: *` gave 304 for a record that never was.** Test: `any_tag_matches_only_a_record_that_exists`.
 
 ## In the simulator
 
