@@ -36,7 +36,7 @@ pub fn create_dir(dir: &Path) -> Result<()> {
 /// Writes a new private file that survives a loss of power. It never overwrites.
 pub fn create(path: &Path, line: &str) -> Result<()> {
     let write = || {
-        draft(path, line)?.persist_noclobber(path)?.sync_all()?;
+        draft(path, line)?.persist_noclobber(path)?;
         File::open(folder_of(path))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
@@ -60,10 +60,11 @@ pub fn warn_unless_private(path: &Path) {
     ensure_private(path).unwrap_or_else(|exposed| note(format_args!("warning: {exposed}")));
 }
 
-/// Temporary files are private from the start.
+/// Temporary files are private from the start. It is synced, so that no name leads to an empty file.
 fn draft(path: &Path, line: &str) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(folder_of(path))?;
     writeln!(file, "{line}")?;
+    file.as_file().sync_all()?;
     Ok(file)
 }
 
