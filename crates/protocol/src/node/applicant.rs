@@ -17,6 +17,8 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Applicant {
     invite: Invite,
     zone: Zone,
+    /// How many elders have named each zone in refusing the last request.
+    named: BTreeMap<Zone, usize>,
     calls: BTreeMap<CallId, PublicKey>,
     /// Whether an elder took the last request.
     noted: bool,
@@ -27,8 +29,9 @@ pub struct Applicant {
 
 impl Applicant {
     pub fn new(now: Time, invite: Invite) -> Self {
-        let (zone, calls) = (invite.zone.unwrap_or(Zone::Unknown), BTreeMap::new());
-        Self { invite, zone, calls, noted: false, pause: Duration::ZERO, next: now, refusal: None }
+        let zone = invite.zone.unwrap_or(Zone::Unknown);
+        let (named, calls, noted, pause, refusal) = Default::default();
+        Self { invite, zone, named, calls, noted, pause, next: now, refusal }
     }
 
     /// The section has moved on without admitting the node. A request that the elders hold stays
@@ -46,6 +49,10 @@ impl Applicant {
     /// Asks every elder, so that whoever proposes next can batch all who are waiting.
     pub fn ask(&mut self, cx: &mut Context, contact: &Contact) {
         let section = cx.section;
+        // Not the last that was named, as a liar can always answer last.
+        let most_named =
+            std::mem::take(&mut self.named).into_iter().max_by_key(|(_, count)| *count);
+        self.zone = most_named.map_or(self.zone, |(zone, _)| zone);
         let join = Join::new(cx.network, &self.invite, cx.key, self.zone, section.generation);
         let request = Request::Join(Box::new((join, contact.clone())));
         let elders = section.authority.seats.iter().filter(|seat| seat.key != contact.peer.key);
@@ -72,7 +79,7 @@ impl Applicant {
             Response::Noted => self.noted = true,
             // One elder that agrees is enough, so a liar's word on the zone costs one more try.
             Response::Refused(Refusal::Zone(zone)) if self.invite.zone.is_none() => {
-                self.zone = zone
+                *self.named.entry(zone).or_default() += 1;
             }
             Response::Refused(
                 Refusal::Starting

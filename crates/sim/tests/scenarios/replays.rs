@@ -7,10 +7,10 @@ use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::history::{Change, Equivocation, Invalid, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::wire::{Note, Notice, Refusal, Request, Response};
-use sectionstore_protocol::{Grant, Hash, Invite, Prefix, Ticket};
-use sectionstore_sim::liar::Equivocator;
-use sectionstore_sim::{Envelope, HostId, Kind, Message, Recording, World, millis, secs};
+use sectionstore_protocol::wire::{Note, Notice, Refusal, Reply, Request, Response};
+use sectionstore_protocol::{Grant, Hash, Invite, Prefix, PublicKey, Ticket, Zone};
+use sectionstore_sim::liar::{Equivocator, Liar, Lies};
+use sectionstore_sim::{Envelope, HostId, Kind, Message, Recording, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -188,4 +188,29 @@ fn s24_strangers_forgeries_and_second_uses_are_refused() {
     let client = world.add_client();
     assert_eq!(world.write(client, (address, chunk)), Err(WriteError::Chunk(BadChunk::Unstamped)));
     assert_eq!(world.keepers(&address), []);
+}
+
+/// Tells each applicant, after all other elders have answered, that it is in another zone.
+#[derive(Debug)]
+struct Misleader;
+
+impl Liar for Misleader {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        matches!(message.request()?, Request::Join(_)).then(|| {
+            cx.delay = millis(700);
+            Reply { mark: cx.mark(), response: Response::Refused(Refusal::Zone(Zone::V4([1, 2]))) }
+        })
+    }
+}
+
+#[test]
+fn elders_that_lie_about_an_applicants_zone_do_not_keep_it_out() {
+    let mut world = World::grown(Setup { zones: 4, ..Setup::new(24).one_section(7) }, 12);
+    elders(&world)[..2].iter().for_each(|elder| world.corrupt(*elder, Misleader));
+    // In turn they have a label and none.
+    for _ in 0..2 {
+        let applicant = world.add_node();
+        world.run_until("it is admitted", secs(60), |w| w.is_member(applicant));
+        world.calm_down();
+    }
 }
