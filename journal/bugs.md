@@ -271,6 +271,13 @@ Test: `a_re_founding_that_is_shown_after_its_side_was_absorbed`.
 later death was then named in every blind spot. Among 50 adults, the state took 146 KB after 400 deaths with one liar, and 587 KB after 200 with four.
 A message has 512 KiB. Blind spots that name over 4,096 keys now become one for the whole section. Test: `vacancies_that_a_liar_keeps_open`.
 
+**A lying elder could keep out every applicant whose invite has no label**, unless some other entry came by chance. It named a false zone after all
+others had named the true one, and the applicant believed the last. Now it believes the most. Test: `elders_that_lie_about_an_applicants_zone`.
+
+**A few adults could slow every verdict down.** They told the elders to probe them and answered 3 s late, which the elders took for a slow network.
+With four of them, a dead elder sat for 12 to 26 s in six seeds, and without for 7 to 8. Now only answers from a node's own rings count as lag, and it is
+7 to 8 s again. The starved scenarios calm down as before in six seeds, though the longest wait after a cut rose by up to 0.2 s. Test: `adults_that_answer_late`.
+
 ## Losing touch
 
 The tests are in `scenarios/stale.rs`, unless another is named. Each failed before its fix.

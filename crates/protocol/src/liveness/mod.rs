@@ -230,12 +230,13 @@ impl Liveness {
         replied: bool,
     ) -> Option<PublicKey> {
         let (key, sent) = self.probes.remove(&id).filter(|_| replied)?;
-        self.strain.hear(key, sent, (cx.now - sent).min(PROBE_TIMEOUT));
+        self.strain.hear(sent);
         let watch = self.watches.get_mut(&key)?;
         self.answered.insert(key, cx.now);
         let was_suspect = watch.is_suspect();
         match watch.period {
             Some(period) => {
+                self.strain.time(key, (cx.now - sent).min(PROBE_TIMEOUT));
                 let fresh = Watch::new(watch.address, cx.now.next_round(period));
                 *watch = Watch { period: Some(period), ..fresh };
             }

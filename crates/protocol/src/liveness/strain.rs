@@ -43,9 +43,14 @@ impl Strain {
         }
     }
 
-    /// `member` has answered the probe that was `sent`.
-    pub fn hear(&mut self, member: PublicKey, sent: Time, took: Duration) {
+    /// The probe that was `sent` has been answered.
+    pub fn hear(&mut self, sent: Time) {
         self.heard = self.heard.max(Some(sent));
+    }
+
+    /// How long an answer `took`, from a `member` that this node chose to watch. Anyone can have
+    /// an elder probe it, and a few that then answered late would slow every verdict down.
+    pub fn time(&mut self, member: PublicKey, took: Duration) {
         let other = self.last.replace((member, took)).filter(|(other, _)| *other != member);
         self.lag = took.min(other.map_or(self.lag, |(_, took)| took));
     }

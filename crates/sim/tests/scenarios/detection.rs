@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use sectionstore_protocol::Zone;
 use sectionstore_protocol::history::{Section, State};
-use sectionstore_protocol::wire::Notice;
-use sectionstore_sim::liar::Slanderer;
+use sectionstore_protocol::wire::{Notice, Reply, Request};
+use sectionstore_sim::liar::{Liar, Lies, Slanderer};
 use sectionstore_sim::{Direction, Fate, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
@@ -114,4 +114,29 @@ fn a_dead_adult_is_removed_although_those_who_watch_it_say_nothing() {
     world.drop_messages(move |e| e.kind == Kind::Suspect && [first, second].contains(&e.from));
     world.kill(dead);
     world.run_until("it is removed", secs(180), |w| !w.is_member(dead));
+}
+
+/// Has the elders probe it all the time, and answers late, so that the network seems slow.
+#[derive(Debug)]
+struct Dawdler;
+
+impl Liar for Dawdler {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        if *request == Request::Ping {
+            let own = *cx.section?.member_with(&cx.key.public())?.0;
+            cx.notify_elders(&Notice::Suspect(vec![own]));
+            cx.delay = secs(3);
+        }
+        Some(reply)
+    }
+}
+
+#[test]
+fn adults_that_answer_late_do_not_keep_a_dead_elder_in_its_seat() {
+    let mut world = one_section(0, 13, 30);
+    adults(&world)[..4].iter().for_each(|adult| world.corrupt(*adult, Dawdler));
+    world.run_for(secs(30));
+    let dead = elders(&world)[0];
+    world.kill(dead);
+    assert!(await_removal(&mut world, &[dead]) < secs(12));
 }
