@@ -41,6 +41,7 @@ send messages. So 43 files imported each other in a circle. Five files had over 
   and the routes are private to the crate.
 - **Merged.** f = (n-1)/3 was written three times, and "too many elders are silent" twice. "Has a seat", "is an adult", "the key at this
   address" and a prefix's range of addresses were spelt out at each use. An elder takes all its requests through one function.
+  Three doubling pauses now use `io::back_off` (after the count below).
 - **Given an owner.** A node's `Phase`, the failure detector's `Strain`, and an elder's `Laggards` and `Throttles` were loose fields
   and functions of larger types. A route's "heir" is now its standby, as the design means something else by that word.
 - **Dead code.** A search for public names that nothing uses found none, and the compiler found none in what became private.
@@ -60,7 +61,7 @@ send messages. So 43 files imported each other in a circle. Five files had over 
 - The client has two tables of nodes' speed, `speeds` for whole reads and `paces` for stripes. Joining them would change whom a read asks.
 - The types of `history` refer to each other: an absorb carries a section, and a section its last entry's header.
 
-**The check.** For seeds 0 to 11, `sim sweep --seed N --trace messages` printed the same bytes after each of the five commits as before them.
+**The check.** For seeds 0 to 11, `sim sweep --seed N --trace messages` printed the same bytes after each of the six commits as before them.
 Those runs do not notice changes to striping, which has only its scenarios.
 
 ## Custody and the simulator

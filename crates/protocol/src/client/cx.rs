@@ -14,7 +14,7 @@ use super::speeds::Speeds;
 use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
 use crate::history::{Mark, Section};
-use crate::io::{CallId, CallResult, Outbox};
+use crate::io::{CallId, CallResult, Outbox, back_off};
 use crate::lookup::{LookupError, Navigator};
 use crate::map::Map;
 use crate::wire::Request;
@@ -185,8 +185,7 @@ impl Cx<'_> {
         const FIRST: Duration = Duration::from_millis(50);
         // About as often as a section can be expected to change for the better.
         const LONGEST: Duration = Duration::from_secs(2);
-        let pause = FIRST.saturating_mul(2u32.saturating_pow(tries)).min(LONGEST);
-        pause.mul_f32(0.75 + self.shared.rng.f32() / 2.0)
+        back_off((FIRST, LONGEST), tries).mul_f32(0.75 + self.shared.rng.f32() / 2.0)
     }
 
     /// Calls a member of the operation's section.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::history::{Role, Section};
+use crate::io::back_off;
 use crate::{Address, Time};
 
 /// Admissions of one address that come without a wait, and the first wait after them.
@@ -67,9 +68,8 @@ impl Throttle {
 
     pub fn allows(&self, now: Time, address: &Address) -> bool {
         let Some((times, last)) = self.seen.get(address) else { return true };
-        times.checked_sub(self.free + 1).is_none_or(|doublings| {
-            now - *last
-                >= self.first_wait.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST)
-        })
+        times
+            .checked_sub(self.free + 1)
+            .is_none_or(|doublings| now - *last >= back_off((self.first_wait, LONGEST), doublings))
     }
 }

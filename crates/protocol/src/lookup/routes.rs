@@ -28,7 +28,7 @@ use super::walk::CALL_TIMEOUT;
 use crate::contact::{Book, Lead};
 use crate::disk::{DiskOp, Record};
 use crate::history::{Mark, Section};
-use crate::io::{CallId, CallResult, Context};
+use crate::io::{CallId, CallResult, Context, back_off};
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, Prefix, Time};
 
@@ -224,8 +224,7 @@ impl Routes {
         };
         let (turn, route) = (self.turn(), &mut self.routes[index]);
         route.tries = if route.live { 0 } else { route.tries.saturating_add(1) };
-        let retry = RETRY_AFTER.saturating_mul(2u32.saturating_pow(route.tries / 2));
-        let pause = if route.live { turn } else { retry.min(turn) };
+        let pause = if route.live { turn } else { back_off((RETRY_AFTER, turn), route.tries / 2) };
         route.due = cx.now + pause.mul_f32(0.9 + self.rng.f32() / 5.0);
         if changed {
             self.save(cx);
