@@ -168,9 +168,6 @@ connections too. That works around a queue in iroh. See [relays.md](relays.md), 
 **A line of a deny list whose path is not in its folder denies nothing.** The log says so every 30 s, but `deny_list_mistakes` does not
 count it, so a slip in the path of an old line lifts that line. Found by reading.
 
-**`get` onto a disk that ignores case** (exFAT, most Macs) writes names that differ only in case over each other, and still says
-"verified". Found by reading.
-
 ## Forks and seats
 
 Each test failed before its fix.
@@ -506,6 +503,10 @@ of 413. Test: `a_busy_endpoint_does_not_keep_another_from_being_heard`.
 
 **A section's page lost its history when the section split** (`a_new_user_kills_a_node_and_watches_the_network_heal_and_split`, once in
 four runs). It then showed only links to its heirs, to someone who had just been reading it. Now it goes on with an heir's history.
+
+**`get` onto a disk that ignores case** (exFAT, most Macs) wrote names that differ only in case over each other, and still said "verified". It was
+found by reading. Now each folder must list all of its names in the end, which needs no knowledge of the disk's rules. Test:
+`two_names_that_end_up_as_one_are_an_error`, which only imitates such a disk.
 
 **An overloaded gateway served a third of what it could**, and **a short range could hold a whole evicted chunk**: see
 [overload.md](overload.md). For two early bugs of lanes, see [lanes.md](lanes.md#what-went-wrong).

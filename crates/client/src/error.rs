@@ -53,6 +53,8 @@ pub enum Error {
     Changed(PathBuf),
     #[error("{0:?} is in the way, and is no plain {1}: move it, or choose another target")]
     InTheWay(PathBuf, &'static str),
+    #[error("the disk has not kept the name {0:?}: it may ignore case, so choose another disk")]
+    NameNotKept(PathBuf),
     #[error("the link needs {needed} bytes, and the disk of {path:?} has room for {room}")]
     NoRoom { path: PathBuf, needed: u64, room: u64 },
 }

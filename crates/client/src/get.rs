@@ -4,11 +4,13 @@
 //! synced. There is no record of progress to trust: a later run hashes what it finds, under either
 //! name, and fetches the rest.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use futures_util::TryStreamExt;
 use sectionstore_protocol::{Address, Hash};
@@ -29,7 +31,8 @@ impl Reader {
     ///
     /// A file appears under its name only when it is whole, and then replaces any other file of
     /// that name. What else a folder holds is left alone. Nothing is written through a symbolic
-    /// link within a target folder, nor over anything but a plain file.
+    /// link within a target folder, nor over anything but a plain file. It fails on a disk that
+    /// takes two of the names for one, as those do that ignore case.
     pub async fn get(
         &self,
         link: &Link,
@@ -41,6 +44,7 @@ impl Reader {
             root: link,
             window: self.window(),
             meter: Meter::new(link.bytes(), &progress),
+            names: Mutex::default(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -48,7 +52,10 @@ impl Reader {
         }
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, &target)).await?;
-        walk(vec![job], |job| get.work(job)).await
+        walk(vec![job], |job| get.work(job)).await?;
+        let folders = get.names.into_inner().expect("nothing panics under this lock");
+        blocking(|| folders.into_iter().try_for_each(|(path, names)| ensure_listed(&path, names)))
+            .await
     }
 }
 
@@ -86,6 +93,8 @@ struct Get<'a> {
     root: &'a Link,
     window: Window,
     meter: Meter<'a>,
+    /// What each folder must list in the end.
+    names: Mutex<BTreeMap<PathBuf, BTreeSet<OsString>>>,
 }
 
 impl Get<'_> {
@@ -103,9 +112,14 @@ impl Get<'_> {
                 Page::Index(runs) => {
                     runs.into_iter().map(|run| Job::Run(folder.clone(), run, nesting)).collect()
                 }
-                Page::Entries(entries) => (entries.into_iter())
-                    .map(|entry| Job::Entry(folder.join(entry.name), entry.link, nesting + 1))
-                    .collect(),
+                Page::Entries(entries) => {
+                    let mut names = self.names.lock().expect("nothing panics under this lock");
+                    let names = names.entry(folder.clone()).or_default();
+                    names.extend(entries.iter().map(|entry| OsString::from(&entry.name)));
+                    (entries.into_iter())
+                        .map(|entry| Job::Entry(folder.join(entry.name), entry.link, nesting + 1))
+                        .collect()
+                }
             }),
         }
     }
@@ -214,4 +228,12 @@ fn make_folder(path: &Path) -> Result<(), Error> {
         }
         made => made.map_err(Error::at(path)),
     }
+}
+
+/// Two names that are both listed are two entries, whatever the disk's rules for names.
+fn ensure_listed(folder: &Path, mut names: BTreeSet<OsString>) -> Result<(), Error> {
+    for entry in fs::read_dir(folder).map_err(Error::at(folder))? {
+        names.remove(&entry.map_err(Error::at(folder))?.file_name());
+    }
+    names.first().map_or(Ok(()), |name| Err(Error::NameNotKept(folder.join(name))))
 }

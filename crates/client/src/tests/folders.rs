@@ -6,7 +6,7 @@ use sectionstore_protocol::Address;
 use tempfile::tempdir;
 
 use super::*;
-use crate::{Entry, folder};
+use crate::{Entry, Progress, folder};
 
 #[tokio::test]
 async fn nested_and_empty_folders_come_back_as_they_were() {
@@ -33,6 +33,26 @@ async fn nested_and_empty_folders_come_back_as_they_were() {
     for path in ["missing", "a/..", "a/b/large/more", "a/0"] {
         assert!(matches!(memory.reader().resolve(&link, path).await, Err(Error::NoSuchPath(_))));
     }
+}
+
+#[tokio::test]
+async fn two_names_that_end_up_as_one_are_an_error() {
+    let (memory, dir) = (Memory::new(KIB), tempdir().unwrap());
+    let [upper, lower] = ["Scan", "scan"].map(|name| dir.path().join(name));
+    fs::write(&upper, "one").unwrap();
+    fs::write(&lower, "two").unwrap();
+    if fs::read(&upper).unwrap() != b"one" {
+        return eprintln!("this disk cannot hold the folder that the test would save");
+    }
+    let link = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    // What a disk that ignores case makes of them.
+    let merge = |progress: Progress| {
+        if progress.done_bytes == progress.total_bytes {
+            fs::rename(&upper, &lower).unwrap();
+        }
+    };
+    let got = memory.reader().get(&link, dir.path(), merge).await;
+    assert!(matches!(&got, Err(Error::NameNotKept(path)) if *path == upper), "{got:?}");
 }
 
 #[tokio::test]
