@@ -25,27 +25,50 @@ use crate::record::{Event, Kind, Recorder, now};
 
 const TICK: Duration = Duration::from_millis(200);
 
-/// Which nodes one machine runs.
+/// What every machine is given, whatever it runs.
 #[derive(Debug, clap::Args)]
-pub struct Host {
+pub(crate) struct Paths {
     /// The `sectionstore` binary to check
-    #[arg(long)]
-    binary: PathBuf,
+    #[arg(long, default_value = "target/release/sectionstore")]
+    pub binary: PathBuf,
     /// The folder from `checker found`
     #[arg(long)]
-    kit: PathBuf,
+    pub kit: PathBuf,
     /// The folder for the record and the logs
     #[arg(long)]
-    out: PathBuf,
+    pub out: PathBuf,
+}
+
+/// Where one machine's nodes live.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Place {
     /// The folder for the nodes' disks
     #[arg(long)]
     data: PathBuf,
     /// Where other machines reach this one
-    #[arg(long)]
-    ip: IpAddr,
+    #[arg(long, default_value = "127.0.0.1")]
+    pub ip: IpAddr,
     /// The first node's port
     #[arg(long, default_value_t = 10_000)]
-    port: u16,
+    pub port: u16,
+}
+
+impl Place {
+    /// For nodes that share the machine's disk and clock.
+    pub fn site(&self, binary: PathBuf, out: PathBuf, first_port: u16) -> Site {
+        let (data, ip) = (self.data.clone(), self.ip);
+        Site { binary, data, out, ip, first_port, own_disks: false, faketime: None }
+    }
+}
+
+/// Which nodes one machine runs.
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("ip", |ip| ip.default_value(None).required(true)))]
+pub struct Host {
+    #[command(flatten)]
+    paths: Paths,
+    #[command(flatten)]
+    place: Place,
     /// The number of the first node. Node 0 is the founder
     #[arg(long)]
     first: usize,
@@ -57,10 +80,10 @@ pub struct Host {
 impl Host {
     /// Runs the nodes until they end. Running it again is recorded as the end of a power cut.
     pub fn run(self) -> Result<()> {
-        let Self { binary, kit, out, data, ip, port: first_port, first, count } = self;
+        let Self { paths: Paths { binary, kit, out }, place, first, count } = self;
         let recorder = Recorder::open(&out)?;
         let is_back = out.join("logs").exists();
-        let site = Site { binary, data, out, ip, first_port, own_disks: false, faketime: None };
+        let site = place.site(binary, out, place.port);
         let mut fleet = Fleet::new(site, Arc::new(Kit::open(&kit)?), recorder.clone())?;
         (first..first + count).try_for_each(|index| fleet.add(index))?;
         if is_back {
@@ -77,15 +100,8 @@ impl Host {
 /// The load of a run on several machines.
 #[derive(Debug, clap::Args)]
 pub struct Clients {
-    /// The `sectionstore` binary, for the gateway
-    #[arg(long)]
-    binary: PathBuf,
-    /// The folder from `checker found`
-    #[arg(long)]
-    kit: PathBuf,
-    /// The folder for the record and the gateway's log
-    #[arg(long)]
-    out: PathBuf,
+    #[command(flatten)]
+    paths: Paths,
     /// Start once there are this many adults
     #[arg(long)]
     nodes: usize,
@@ -106,7 +122,8 @@ pub struct Clients {
 impl Clients {
     /// Loads the network and follows its history.
     pub fn run(self) -> Result<()> {
-        let (kit, recorder) = (Kit::open(&self.kit)?, Recorder::open(&self.out)?);
+        let Paths { binary, kit, out } = &self.paths;
+        let (kit, recorder) = (Kit::open(kit)?, Recorder::open(out)?);
         recorder.add(Event::Network { genesis: kit.ticket.genesis.clone(), must_reshape: false });
         Runtime::new()?.block_on(async {
             let client = Client::connect(&kit.ticket, None).await?;
@@ -118,7 +135,7 @@ impl Clients {
             for _ in 0..CLIENTS {
                 clients.push(Client::connect(&ticket, None).await?);
             }
-            let gateway = Gateway::start(&self.binary, &self.out, "map", &ticket, &kit.grant)?;
+            let gateway = Gateway::start(binary, out, "map", &ticket, &kit.grant)?;
             let load = Load::new(clients, gateway, kit.grant, recorder, self.seed);
             eprintln!("the load starts, on {} sections", observer.sections().len());
             load.start(self.rate, observer.clone());

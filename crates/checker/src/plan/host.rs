@@ -20,7 +20,7 @@ use super::script::{Kind as Doing, LAST_ZONE, Step};
 use super::usage::{self, Look, Meter};
 use super::{Share, until};
 use crate::disks::{self, Status};
-use crate::fleet::{Fleet, Node, Site};
+use crate::fleet::{Fleet, Node};
 use crate::kit::ZONES;
 use crate::load::{TRIES, prove};
 use crate::observer::Observer;
@@ -60,15 +60,8 @@ struct Host<'a> {
 
 pub fn play(share: &Share) -> Result<()> {
     let Share { plan, number, start, .. } = *share;
-    let site = Site {
-        binary: plan.binary.clone(),
-        data: plan.data.clone(),
-        out: share.out.clone(),
-        ip: plan.ip,
-        first_port: plan.first_port(number)?,
-        own_disks: false,
-        faketime: None,
-    };
+    let site =
+        plan.place.site(plan.paths.binary.clone(), share.out.clone(), plan.first_port(number)?);
     let ours = plan.moves().filter(|(_, host, _)| *host == number);
     let host = Host {
         share,
@@ -153,7 +146,7 @@ impl Host<'_> {
     fn refresh_ticket(&mut self) {
         let adults = self.shuffled().into_iter().filter_map(|index| {
             let (key, port) = peer(&self.fleet.nodes[&index])?;
-            let sockets = vec![SocketAddr::new(self.share.plan.ip, port)];
+            let sockets = vec![SocketAddr::new(self.share.plan.place.ip, port)];
             Some(Peer { key, reach: Arc::new(Reach { sockets, relay: None }) })
         });
         let mut peers = Vec::from_iter(adults.take(TICKET_PEERS));

@@ -12,7 +12,6 @@ mod script;
 mod usage;
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,32 +25,19 @@ use tokio::runtime::Runtime;
 pub use self::script::Phase;
 use crate::content::{self, PAGE_BYTES};
 use crate::kit::Kit;
+use crate::machine::{Paths, Place};
 use crate::record::{Event, Millis, Recorder, Span, now};
 
 /// What all machines do, and which part of it is this one's.
 #[derive(Debug, clap::Parser)]
 pub struct Plan {
-    /// The `sectionstore` binary to check
-    #[arg(long, default_value = "target/release/sectionstore")]
-    binary: PathBuf,
-    /// The folder from `checker found`, of a network with `--chunk-kib 16`
-    #[arg(long)]
-    kit: PathBuf,
-    /// The folder for the records and the logs
-    #[arg(long)]
-    out: PathBuf,
-    /// The folder for the nodes' disks
-    #[arg(long)]
-    data: PathBuf,
+    #[command(flatten)]
+    paths: Paths,
+    #[command(flatten)]
+    place: Place,
     /// This machine's share: first come the hosts, then the gateways [default: all of them]
     #[arg(long, requires = "start")]
     share: Option<usize>,
-    /// Where other machines reach this one
-    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
-    ip: IpAddr,
-    /// The first node's port
-    #[arg(long, default_value_t = 10_000)]
-    port: u16,
     /// When the first phase starts, in seconds since 1970 [default: now]
     #[arg(long)]
     start: Option<u64>,
@@ -99,7 +85,7 @@ struct Share<'a> {
 impl Plan {
     /// Plays this machine's shares to the end. Share N's record is `OUT/N/record`.
     pub fn play(&self) -> Result<()> {
-        let kit = Arc::new(Kit::open(&self.kit)?);
+        let kit = Arc::new(Kit::open(&self.paths.kit)?);
         let is_fit = kit.network.params().chunk_bytes() == PAGE_BYTES;
         ensure!(is_fit, "found the network with `--chunk-kib 16` among its parameters");
         let joins = self.joins();
@@ -108,7 +94,7 @@ impl Plan {
         ensure!(self.share.is_none_or(|share| all.contains(&share)), "the shares are {all:?}");
         let (start, runtime) = (self.start.map_or(now(), |start| start * 1000), Runtime::new()?);
         let play = |number: usize| {
-            let (_entered, out) = (runtime.enter(), self.out.join(number.to_string()));
+            let (_entered, out) = (runtime.enter(), self.paths.out.join(number.to_string()));
             ensure!(!out.join("record").exists(), "{out:?} has a record already");
             let (kit, recorder) = (kit.clone(), Recorder::open(&out)?);
             let share = Share { plan: self, kit, number, start, out, recorder };
@@ -131,7 +117,7 @@ impl Plan {
     /// Hosts that are played on one machine keep apart, with room for ports that are taken.
     fn first_port(&self, host: usize) -> Result<u16> {
         let apart = if self.share.is_some() { 0 } else { 2 * self.joins().div_ceil(self.hosts) };
-        u16::try_from(usize::from(self.port) + host * apart).context("give a lower --port")
+        u16::try_from(usize::from(self.place.port) + host * apart).context("give a lower --port")
     }
 
     /// The addresses that `host` fills.

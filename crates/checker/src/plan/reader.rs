@@ -101,7 +101,7 @@ impl Share<'_> {
     }
 
     fn gateway(&self, map: &str) -> Result<Gateway> {
-        Gateway::start(&self.plan.binary, &self.out, map, &self.kit.ticket, &self.kit.grant)
+        Gateway::start(&self.plan.paths.binary, &self.out, map, &self.kit.ticket, &self.kit.grant)
     }
 }
 
