@@ -80,12 +80,12 @@ pub struct Carried {
 }
 
 /// One direction of one node's link.
-struct Lane {
+struct Wire {
     mbit: f64,
     free: Instant,
 }
 
-impl Lane {
+impl Wire {
     /// When a packet that comes at `now` is through, unless the queue is full.
     fn carry(&mut self, now: Instant, bytes: usize) -> Option<Instant> {
         (self.free <= now + QUEUE).then(|| {
@@ -105,10 +105,10 @@ enum Next {
 /// A packet, with when it is next due and a number that keeps those due together in order.
 type UnderWay = (Instant, u64, Next, Vec<u8>);
 
-struct Wires<'a> {
+struct Links<'a> {
     homes: &'a Homes,
     /// Each node's uplink and downlink, by its port.
-    lanes: HashMap<u16, [Lane; 2]>,
+    wires: HashMap<u16, [Wire; 2]>,
     under_way: BinaryHeap<Reverse<UnderWay>>,
     carried: Carried,
 }
@@ -122,20 +122,20 @@ impl Homes {
         ensure!(Command::new("sh").args(["-c", DETOUR]).status()?.success(), "cannot set routes");
         let (network, packets) =
             (Network::attach(binary, self.dir.clone()), listen(device.clone()));
-        let (lanes, under_way, carried) = Default::default();
-        let mut wires = Wires { homes: self, lanes, under_way, carried };
+        let (wires, under_way, carried) = Default::default();
+        let mut links = Links { homes: self, wires, under_way, carried };
         let mut child = Command::new(&self.command[0]).args(&self.command[1..]).spawn()?;
         loop {
             if let Some(status) = child.try_wait()? {
                 ensure!(status.success(), "the command has failed");
-                return Ok(wires.carried);
+                return Ok(links.carried);
             }
-            wires.find_nodes(&network)?;
+            links.find_nodes(&network)?;
             let end = Instant::now() + LOOK_EVERY;
             while Instant::now() < end {
-                let next = wires.deliver(&device)?.map_or(end, |due| due.min(end));
+                let next = links.deliver(&device)?.map_or(end, |due| due.min(end));
                 match packets.recv_timeout(next.saturating_duration_since(Instant::now())) {
-                    Ok((at, packet)) => wires.send(at, packet),
+                    Ok((at, packet)) => links.send(at, packet),
                     Err(mpsc::RecvTimeoutError::Timeout) => {}
                     Err(error) => return Err(error).context("cannot read the device"),
                 }
@@ -144,7 +144,7 @@ impl Homes {
     }
 }
 
-impl Wires<'_> {
+impl Links<'_> {
     fn find_nodes(&mut self, network: &Network) -> Result<()> {
         #[derive(Deserialize)]
         struct Status {
@@ -156,8 +156,8 @@ impl Wires<'_> {
             let Ok(status) = fs::read(node.dir.join("status.json")) else { continue };
             let up = fifth_up.filter(|_| node.index % 5 == 0).unwrap_or(up);
             for socket in serde_json::from_slice::<Status>(&status)?.sockets {
-                let lanes = [up, down].map(|mbit| Lane { mbit, free: Instant::now() });
-                self.lanes.entry(socket.port()).or_insert(lanes);
+                let wires = [up, down].map(|mbit| Wire { mbit, free: Instant::now() });
+                self.wires.entry(socket.port()).or_insert(wires);
             }
         }
         Ok(())
@@ -166,12 +166,12 @@ impl Wires<'_> {
     fn send(&mut self, mut at: Instant, packet: Vec<u8>) {
         let Some([from, to]) = ports(&packet) else { return };
         self.carried.packets += 1;
-        if let Some([up, _]) = self.lanes.get_mut(&from) {
+        if let Some([up, _]) = self.wires.get_mut(&from) {
             let Some(through) = up.carry(at, packet.len()) else {
                 return self.carried.packets_dropped_by_full_queues += 1;
             };
             at = through;
-            *if self.lanes.contains_key(&to) {
+            *if self.wires.contains_key(&to) {
                 &mut self.carried.bytes_between_nodes
             } else {
                 &mut self.carried.bytes_to_clients
@@ -189,8 +189,8 @@ impl Wires<'_> {
         while self.under_way.peek().is_some_and(|first| first.0.0 <= now)
             && let Some(Reverse((at, number, next, packet))) = self.under_way.pop()
         {
-            let lanes = ports(&packet).and_then(|[_, to]| self.lanes.get_mut(&to));
-            if let (Next::Downlink, Some([_, down])) = (next, lanes) {
+            let wires = ports(&packet).and_then(|[_, to]| self.wires.get_mut(&to));
+            if let (Next::Downlink, Some([_, down])) = (next, wires) {
                 match down.carry(at, packet.len()) {
                     Some(at) => self.under_way.push(Reverse((at, number, Next::Delivery, packet))),
                     None => self.carried.packets_dropped_by_full_queues += 1,

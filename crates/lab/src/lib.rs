@@ -15,8 +15,8 @@ mod lease;
 pub mod load;
 pub mod map;
 pub mod network;
+mod process;
 pub mod s3;
-mod usage;
 pub mod wait;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -28,6 +28,7 @@ pub use gateway::{Failure, Gateway, Record, Routes};
 pub use load::{Load, Workload};
 pub use map::{Address, Map, Section};
 pub use network::{Network, Node};
+pub use process::Process;
 pub use wait::{sleep_until, wait_for, wait_until};
 
 /// One test's panic must not fail the others.

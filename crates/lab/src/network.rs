@@ -8,11 +8,13 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde::Deserialize;
 
 use crate::lease::Lease;
-use crate::{Address, Census, Content, Gateway, Map, Record, Routes, Section, lock, wait_for};
+use crate::{
+    Address, Census, Content, Gateway, Map, Process, Record, Routes, Section, lock, wait_for,
+};
 
 /// What `dev.json` says.
 #[derive(Clone, Debug, Deserialize)]
@@ -51,6 +53,24 @@ pub struct Node {
     pub address: Address,
     /// `failed` if it has ended by itself.
     pub state: String,
+}
+
+impl Node {
+    /// For its memory and CPU time.
+    pub fn process(&self) -> Process {
+        Process(self.pid)
+    }
+
+    /// What it says of itself in its `status.json`.
+    pub fn status(&self) -> Result<serde_json::Value> {
+        Ok(serde_json::from_slice(&fs::read(self.dir.join("status.json"))?)?)
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        self.process()
+            .signal(signal)
+            .with_context(|| format!("node {} has ended by itself", self.index))
+    }
 }
 
 /// A running network. If it was started here, dropping it ends its processes and deletes its
@@ -243,17 +263,17 @@ impl Network {
     /// Ends `node` without warning.
     pub fn kill(&self, node: &Node) -> Result<()> {
         ensure!(lock(&self.killed).insert((node.index, node.pid)), "{node:?} is dead already");
-        signal(node, Signal::KILL)
+        node.signal(Signal::KILL)
     }
 
     /// Freezes `node`: its connections stay open, and it answers nothing.
     pub fn pause(&self, node: &Node) -> Result<()> {
-        signal(node, Signal::STOP)
+        node.signal(Signal::STOP)
     }
 
     /// Lets a paused node go on.
     pub fn resume(&self, node: &Node) -> Result<()> {
-        signal(node, Signal::CONT)
+        node.signal(Signal::CONT)
     }
 
     /// Kills `nodes` if they run, and starts them again with their disks.
@@ -272,9 +292,4 @@ impl Network {
     pub fn add(&self, count: usize) -> Result<()> {
         self.run_dev(&format!("add {count}"))
     }
-}
-
-fn signal(node: &Node, signal: Signal) -> Result<()> {
-    let pid = Pid::from_raw(node.pid).context("a process id is never 0")?;
-    kill_process(pid, signal).with_context(|| format!("node {} has ended by itself", node.index))
 }

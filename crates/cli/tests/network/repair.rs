@@ -60,7 +60,7 @@ fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
     assert_eq!(network.evicted_since(&map).unwrap(), BTreeSet::new());
     assert_eq!(network.gateway().unwrap().check(&saved), []);
     for node in network.nodes().unwrap().iter().filter(|_| cfg!(target_os = "linux")) {
-        assert!(node.peak_rss_mib().unwrap() < 64.0, "{node:?}");
+        assert!(node.process().peak_rss_mib().unwrap() < 64.0, "{node:?}");
     }
     network.audit(&[]).unwrap();
 }

@@ -8,9 +8,9 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::{Value, json};
 
 use super::windows::Windows;
-use super::{each, seconds, spread};
+use super::{finish, peak_rss_mib, read_back, seconds, spread};
 use crate::map::{HOLDERS, SURVIVABLE};
-use crate::{Address, Load, Map, Network, Node, Record, Victims, Workload, sleep_until, wait_for};
+use crate::{Address, Load, Map, Network, Record, Victims, Workload, sleep_until, wait_for};
 
 /// Every record is one chunk, so that its copies can be counted.
 const WORKLOAD: &str = "--rate 50 --writes 0.1 --records 500 --unread 1500 --kib 16";
@@ -76,7 +76,7 @@ impl Churn {
             "windows_still_open": windows.open(),
             "chunks_kept": kept.len(),
             "holders_dead_in_the_window_of_each_lost_chunk": deaths_of_lost,
-            "peak_rss_mib": spread(each(network, Node::peak_rss_mib)?),
+            "peak_rss_mib": peak_rss_mib(network)?,
         });
         eprintln!("{figures:#}");
         ensure!(deaths_of_lost.iter().all(|deaths| *deaths > SURVIVABLE), "a chunk was lost");
@@ -84,8 +84,7 @@ impl Churn {
         ensure!(report.violations.keys().all(excused), "a read broke a promise");
 
         let merges = if self.any_elder { None } else { Some(shrink(network, victims, &kept)?) };
-        let failures = network.gateway()?.check(&kept);
-        ensure!(failures.is_empty(), "{} records are unreadable: {}", failures.len(), failures[0]);
+        read_back(&network.gateway()?, &kept)?;
         network.audit(&["--histories-only"])?;
         Ok(json!({ "churn": figures, "load": report, "shrinking": merges }))
     }
@@ -148,8 +147,5 @@ fn shrink(network: &Network, mut victims: Victims, kept: &[Record]) -> Result<Va
         steps.push(json!({ "nodes": map.adults().len(), "sections": map.sections.len() }));
         eprintln!("shrunk to {}", steps[steps.len() - 1]);
     }
-    let (report, _) = load.finish()?;
-    eprintln!("{report}");
-    ensure!(report.violations.is_empty(), "a read broke a promise");
-    Ok(json!({ "steps": steps, "load": report }))
+    Ok(json!({ "steps": steps, "load": finish(load)? }))
 }

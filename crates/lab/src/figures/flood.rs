@@ -22,7 +22,7 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use super::{rounded, spread};
-use crate::{Network, Node, Record, wait_for};
+use crate::{Network, Node, Process, Record, wait_for};
 
 /// More than the transport lets one connection have open.
 const CALLS_AT_ONCE: u64 = 200;
@@ -70,11 +70,11 @@ impl Flood {
         });
         let victim = victim.context("no elder has the chunk")?;
         let target = Arc::new(Target::new(network, &victim, chunk.to_string().parse()?)?);
-        let gateway = Node { pid: network.dev()?.gateways[0].pid, ..victim.clone() };
+        let gateway = Process(network.dev()?.gateways[0].pid);
         let strangers =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         self.unleash(&strangers, &target);
-        let reads = self.read(network, [&victim, &gateway], &target, &records);
+        let reads = self.read(network, [victim.process(), gateway], &target, &records);
         drop(strangers);
         let (mut figures, sent) = (reads?, target.sent.each_ref().map(|sent| sent.load(Relaxed)));
         eprintln!("during the flood: {figures}");
@@ -83,8 +83,9 @@ impl Flood {
         let evicted = network.evicted_since(&before)?;
         ensure!(evicted.is_empty() && network.map()? == before, "the section changed: {evicted:?}");
         network.audit(&[])?;
-        figures["sent"] = json!({ "connections": sent[0], "requests": sent[1], "proofs": sent[2], "http": sent[3], "lanes": sent[4] });
-        figures["node_peak_mib"] = rounded(victim.peak_rss_mib()?).into();
+        let kinds = ["connections", "requests", "proofs", "http", "lanes"];
+        figures["sent"] = kinds.into_iter().zip(sent).collect();
+        figures["node_peak_mib"] = rounded(victim.process().peak_rss_mib()?).into();
         figures["gateway_peak_mib"] = rounded(gateway.peak_rss_mib()?).into();
         Ok(figures)
     }
@@ -112,7 +113,7 @@ impl Flood {
     fn read(
         &self,
         network: &Network,
-        [victim, gateway]: [&Node; 2],
+        [victim, gateway]: [Process; 2],
         target: &Target,
         records: &[Record],
     ) -> Result<Value> {
@@ -134,9 +135,11 @@ impl Flood {
         }
         let (reads, mib) = (2 * direct.len(), victim.peak_rss_mib()?);
         ensure!(failed.is_empty(), "of {reads} reads, with the node at {mib:.0} MiB: {failed:?}");
-        Ok(
-            json!({ "node_read_s": spread(direct), "gateway_read_s": spread(through), "node_and_gateway_mib_every_10_s": memory }),
-        )
+        Ok(json!({
+            "node_read_s": spread(direct),
+            "gateway_read_s": spread(through),
+            "node_and_gateway_mib_every_10_s": memory,
+        }))
     }
 }
 

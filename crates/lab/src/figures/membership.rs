@@ -77,12 +77,13 @@ impl Idle {
     pub fn measure(&self, network: &Network) -> Result<Value> {
         let elders = network.settle()?.elders();
         sleep(CALM_DOWN);
-        let before = each(network, |node| Ok((node.clone(), node.cpu()?)))?;
+        let before = each(network, |node| Ok((node.clone(), node.process().cpu()?)))?;
         sleep(Duration::from_secs(self.seconds));
         let figures = |elder: bool| -> Result<Value> {
             let usage = |(node, cpu): &(Node, Duration)| {
-                let percent = (node.cpu()? - *cpu).as_secs_f64() / self.seconds as f64 * 100.0;
-                Ok((node.rss_mib()?, percent))
+                let percent =
+                    (node.process().cpu()? - *cpu).as_secs_f64() / self.seconds as f64 * 100.0;
+                Ok((node.process().rss_mib()?, percent))
             };
             let group = before.iter().filter(|(node, _)| elders.contains(&node.address) == elder);
             let (rss, cpu) = group.map(usage).collect::<Result<_>>()?;

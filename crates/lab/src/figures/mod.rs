@@ -14,12 +14,12 @@ mod windows;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 pub use flood::Flood;
 use serde_json::{Value, json};
 
-use crate::load::percentile;
-use crate::{Network, Node};
+use crate::load::{Report, percentile};
+use crate::{Gateway, Load, Network, Node, Record};
 
 /// One measurement.
 #[derive(clap::Subcommand)]
@@ -88,4 +88,23 @@ fn spread(mut values: Vec<f64>) -> Value {
 /// `read` for each node that has not been killed.
 fn each<T>(network: &Network, read: impl Fn(&Node) -> Result<T>) -> Result<Vec<T>> {
     network.nodes()?.iter().map(read).collect()
+}
+
+fn peak_rss_mib(network: &Network) -> Result<Value> {
+    each(network, |node| node.process().peak_rss_mib()).map(spread)
+}
+
+/// Ends `load`, shows its report, and fails if a promise was broken.
+fn finish(load: Load) -> Result<Report> {
+    let (report, _) = load.finish()?;
+    eprintln!("{report}");
+    ensure!(report.violations.is_empty(), "a read broke a promise");
+    Ok(report)
+}
+
+/// Fails unless every record can be read.
+fn read_back(gateway: &Gateway, records: &[Record]) -> Result<()> {
+    let failures = gateway.check(records);
+    ensure!(failures.is_empty(), "{} reads failed, such as: {}", failures.len(), failures[0]);
+    Ok(())
 }

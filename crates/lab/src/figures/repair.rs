@@ -94,7 +94,7 @@ impl Crowded {
             let stores = status["standing"] == "Adult" || status["standing"] == "Elder";
             Ok(status["pid"] == node.pid && stores)
         })?;
-        let (started, rss) = (start.elapsed(), node.rss_mib()?);
+        let (started, rss) = (start.elapsed(), node.process().rss_mib()?);
 
         let mut victims = Victims::new(network, 1);
         for _ in 0..SURVIVABLE {
@@ -104,7 +104,9 @@ impl Crowded {
         let census_after = network.census()?;
         let storm = each(network, |node| {
             let held = [&census, &census_after].map(|census| census.held_by(&node.address));
-            Ok(json!({ "chunks_before_and_after": held, "peak_rss_mib": node.peak_rss_mib()? }))
+            Ok(
+                json!({ "chunks_before_and_after": held, "peak_rss_mib": node.process().peak_rss_mib()? }),
+            )
         })?;
         Ok(json!({
             "chunks": census.held_by(&fullest),

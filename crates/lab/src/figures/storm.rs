@@ -10,9 +10,9 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
 use super::traffic::Traffic;
-use super::{each, rounded, seconds, spread};
+use super::{finish, peak_rss_mib, rounded, seconds};
 use crate::map::HOLDERS;
-use crate::{Address, Census, Load, Map, Network, Node, Victims, Workload, sleep_until};
+use crate::{Address, Census, Load, Map, Network, Victims, Workload, sleep_until};
 
 /// A home link in bytes a second: 20 Mbit/s up and 100 down.
 const UPLOAD: f64 = 2.5e6;
@@ -88,9 +88,7 @@ impl Storm {
         load.phase("refill");
         network.await_copies(&chunks, refilled)?;
         let refill = last_kill.elapsed();
-        let (report, _) = load.finish()?;
-        eprintln!("{report}");
-        ensure!(report.violations.is_empty(), "a read broke a promise");
+        let report = finish(load)?;
 
         let missing = chunks.iter().map(|chunk| census.lacking(&after, chunk, refilled).len());
         let (missing, moved) =
@@ -109,7 +107,7 @@ impl Storm {
             "healthy_nodes_removed": network.evicted_since(&map)?.len(),
             "bytes_missing": missing,
             "bytes_moved": moved,
-            "peak_rss_mib": spread(each(network, Node::peak_rss_mib)?),
+            "peak_rss_mib": peak_rss_mib(network)?,
             "load": report,
         });
         network.audit(&["--histories-only"])?;

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::nginx::Nginx;
 use super::subject::Subject;
 use super::{Loopback, rows, times, times_by_phase};
+use crate::figures::read_back;
 use crate::{Load, Record, Workload};
 
 const READERS: usize = 32;
@@ -54,7 +55,7 @@ impl Loopback {
         let nginx = Nginx::serve(&records)?;
         let measure = |subject: &Subject| {
             // A cache may admit only what is read twice.
-            (0..2).try_for_each(|_| check(subject, &records))?;
+            (0..2).try_for_each(|_| read_back(&subject.gateway, &records))?;
             self.closed_loop(subject, READERS, &records)
         };
         Ok(json!({ "gateway": measure(subject)?, "nginx": measure(&nginx.subject()?)? }))
@@ -62,7 +63,7 @@ impl Loopback {
 
     fn warm_records(&self, subject: &Subject, count: usize) -> Result<Vec<Record>> {
         let mut records = subject.save(count + WARM_UP_RECORDS)?;
-        check(subject, &records.split_off(count))?;
+        read_back(&subject.gateway, &records.split_off(count))?;
         Ok(records)
     }
 
@@ -87,10 +88,4 @@ impl Loopback {
         let turns = records.iter().cycle().take(reads).cloned().collect();
         Load::over(vec![subject.gateway.clone()], &workload, turns)
     }
-}
-
-pub(super) fn check(subject: &Subject, records: &[Record]) -> Result<()> {
-    let failures = subject.gateway.check(records);
-    ensure!(failures.is_empty(), "{} reads failed, such as: {}", failures.len(), failures[0]);
-    Ok(())
 }

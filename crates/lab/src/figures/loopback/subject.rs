@@ -4,14 +4,14 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::RECORD_BYTES;
 use crate::figures::rounded;
 use crate::map::HOLDERS;
-use crate::{Content, Gateway, Network, Record, usage};
+use crate::{Content, Gateway, Network, Process, Record};
 
 /// With the default spares.
 const COPIES: usize = HOLDERS + 2;
@@ -50,10 +50,7 @@ impl Subject<'_> {
 
     /// Signals the first `count` nodes.
     pub fn signal(&self, count: usize, signal: Signal) -> Result<()> {
-        self.node_pids.iter().take(count).try_for_each(|pid| {
-            let process = Pid::from_raw(*pid).context("a process id is never 0")?;
-            kill_process(process, signal).with_context(|| format!("process {pid} has ended"))
-        })
+        self.node_pids.iter().take(count).try_for_each(|pid| Process(*pid).signal(signal))
     }
 
     /// Starts to count time and CPU.
@@ -90,7 +87,7 @@ impl Meter {
 fn cpu(groups: &[Vec<i32>; 3]) -> Result<[f64; 3]> {
     let mut seconds = [0.0; 3];
     for (sum, pids) in seconds.iter_mut().zip(groups) {
-        *sum = pids.iter().map(|pid| usage::cpu(*pid)).sum::<Result<Duration>>()?.as_secs_f64();
+        *sum = pids.iter().map(|pid| Process(*pid).cpu()).sum::<Result<Duration>>()?.as_secs_f64();
     }
     Ok(seconds)
 }

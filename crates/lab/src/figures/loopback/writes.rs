@@ -9,10 +9,9 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::reads::check;
 use super::subject::Subject;
 use super::{Loopback, RECORD_BYTES, rows, times_by_phase};
-use crate::figures::{rounded, seconds};
+use crate::figures::{read_back, seconds};
 use crate::{Content, Load, Network, Workload};
 
 const WRITERS: usize = 16;
@@ -44,7 +43,7 @@ impl Loopback {
         });
         meter.add_to(&mut figures, rows.iter().map(|row| row.requests).sum::<usize>() - failed)?;
         figures["all_copies_after_s"] = json!(subject.await_copies()?.map(seconds));
-        check(subject, &saved)?;
+        read_back(&subject.gateway, &saved)?;
         Ok(figures)
     }
 
@@ -63,7 +62,7 @@ impl Loopback {
             sleep(self.length() * 3 / 2);
         }
         let (report, saved) = load.finish()?;
-        check(subject, &saved)?;
+        read_back(&subject.gateway, &saved)?;
         times_by_phase(&report)
     }
 
@@ -86,7 +85,7 @@ impl Loopback {
         }
         Ok(json!({
             "files_a_second": (self.files as f64 / first.as_secs_f64()).round(),
-            "again_with_more_s": rounded(again.as_secs_f64()),
+            "again_with_more_s": seconds(again),
         }))
     }
 }
