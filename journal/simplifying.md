@@ -92,3 +92,32 @@ Left alone:
   **Three requests list a node's chunks** (`List`, `ListShare`, `Has`). Fewer would do, but that changes the wire.
 - **Custody probes its neighbours apart from `liveness`**, with a measure of strain of its own. One detector would be simpler, and would change timing.
 - **The scenarios' two `surround`s and three `stocked`s** look alike and build different worlds. Merging them would change what is tested.
+
+## The transport, the lab and the checker
+
+| lines in `src`, tests apart | net | lab | checker |
+|---|---|---|---|
+| before (87b008f) | 4,083 | 3,537 | 5,403 |
+| after | 4,291 | 3,562 | 5,399 |
+
+**The transport grew by 5%**, mostly in the imports and introductions of eleven new files. We found no dead code in it.
+
+- **Net** (5911178). Nineteen files imported each other in a circle. The hub held all shared state, but also started the tasks and
+  owned `lock`, and parts such as `Link`, `Lookout` and the lanes took the whole hub in order to start a task. Now the parts are below
+  the hub and do not know it, the tasks are above it, and `lib.rs` lists the layers. `hub.rs` went from 299 lines to 86. Members,
+  strangers and the choice of whom to evict have one owner, `Peers`. Dialling was spread over three files and is in one.
+- **Its speed.** `cargo run -p sectionstore-net --example throughput -- 100 16`, three times each in turn on a busy machine, made
+  27,700 to 32,600 calls a second before and 30,100 to 34,200 after. With `1048576 8` it moved 741 to 751 MB/s before, and 704, 746 and
+  1,331 after. So no change shows, and one of a few percent would not.
+- **Lab.** Signalling a process, reading all records back and ending a load were each written twice. The flood made up a node in order
+  to measure the gateway; there is a `Process` now. The emulator's "lanes" were renamed, as the transport has that word.
+- **Checker.** `host`, `clients` and `fleet` declare their common arguments once, which gives the first two the third's default for
+  `--binary`. Its judging was not touched.
+
+Left alone:
+
+- **One circle, of `tasks/outbound.rs` and `tasks/dial.rs`.** A call may need a dial, and a dial is followed by a call that swaps lists of
+  relays. A queue between them would only hide that.
+- **All of the lab's commands and options.** We expected dead ones, but the documents describe every command. The few options that they never
+  use, such as `--away` and `--files`, are the sizes of an experiment, and a constant would be no shorter.
+- **The lab's own `Address` and map, and the checker's own census.** They repeat other code on purpose, so that one mistake cannot hide another.
