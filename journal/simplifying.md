@@ -100,7 +100,7 @@ Left alone:
 | before (87b008f) | 4,083 | 3,537 | 5,403 |
 | after | 4,291 | 3,562 | 5,399 |
 
-**The transport grew by 5%**, mostly in the imports and introductions of eleven new files. We found no dead code in it.
+**The transport grew by 5%**, mostly in imports and introductions, as it has ten more files. We found no dead code in it.
 
 - **Net** (5911178). Nineteen files imported each other in a circle. The hub held all shared state, but also started the tasks and
   owned `lock`, and parts such as `Link`, `Lookout` and the lanes took the whole hub in order to start a task. Now the parts are below
