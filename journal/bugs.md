@@ -1,8 +1,97 @@
-# Bugs that the simulator and the lab found
+# Bugs
 
-Each has its symptom, cause and fix, and the seed or test that showed it. A seed replays a failure only on the commit that
-had it, as any change to the protocol changes every trace. The seeds stay in `seeds_that_once_failed` all the same, and
-where the situation can be built by hand it has a named test too.
+Those that are [open](#open) come first. All the rest are fixed, and each has its symptom, cause and fix, and the seed or test that showed it.
+A seed replays a failure only on the commit that had it, as any change to the protocol changes every trace. The seeds stay in
+`seeds_that_once_failed` all the same, and where the situation can be built by hand it has a named test too.
+
+## Open
+
+The worst come first. [docs/promises.md](../docs/promises.md#where-they-end) says where the promises end by design.
+
+### Wrong answers and missed alarms
+
+**Four failures among a chunk's holders can end in a wrong "not found"**, if they fall within one repair window and one of them is unseen,
+as a liar's is. Promise 1 ends there too. See "Limits" in [not-found.md](not-found.md#limits).
+
+**Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
+
+**A line of a deny list whose path is not in its folder denies nothing.** The log says so every 30 s, but `deny_list_mistakes` does not
+count it, so a slip in the path of an old line lifts that line. Found by reading.
+
+**A mistyped name of a token's file becomes the token**, if it is a bare name with nothing of a path about it. Write `./name`.
+
+### A section stops, or does less than it should
+
+**A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
+does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
+
+**Liars can keep a holder that takes no writes from being demoted** (by reading): any receipt to an elder clears it, and one lying elder can
+promote it again at once. Two such holders block the writes of the chunks that they share. Nor is one demoted that takes members' writes
+and refuses only strangers' ([repair.md](repair.md#not-tuned-and-not-solved)).
+
+**A lying elder and a lying old adult together can still stop a split**, if the adult lists its strays to between one and f honest elders, and the
+lying elders report nothing (by reading). Handovers go on meanwhile.
+
+**Nothing removes an adult that keeps vacancies open.** In time its whole section is a blind spot, where a missing chunk is "unavailable", and the state
+then still grows by 32 bytes for each death, and by each open vacancy.
+
+**A range that has lost four holders for good never says "not found" again.** Without an index of saved chunks nobody can know better.
+
+**Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
+
+**A re-founding can still raise a needless alarm** in a map that had followed the old elders into a handover which it abandoned, and hears of the
+side's merge before it hears of the re-founding (by reading).
+
+**Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
+sweep gives that ticket only to a node that is alone, so a seed can fail for this.
+
+**An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. For a step, that now
+takes those who voted on it too. No promise depends
+on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
+
+**Two full holders can keep a leaver waiting** for as long as they stay full. See [not-found.md](not-found.md#limits).
+
+### Under load
+
+**Repair misses its 3 minutes after a large loss.** With the default of 2 spares and full-sized disks, that begins at about 30 of 25,000 nodes at
+once ([placement.md](placement.md)). After 5%, a tenth of the simulated sections missed it, and the slowest took 99 minutes ([scale.md](../docs/scale.md)).
+
+**Cutting off a fifth of the nodes can still starve a crowded fleet**, and a node whose machine is full is then removed. In a model it now takes
+under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md).
+
+**A client with thousands of connections and too little processor time once did not recover.** Its dials are bounded now, but the failure was
+never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clients-dials).
+
+**A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
+detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
+
+**Reads under faults miss their aim** of 1.25 times calm: by a little with steady faults, and at 1.5 to 1.6 in a storm. The latest changes
+to repair's pace showed no gain on real machines, where five holders took 101 s after a storm, and 44 before. That is one run each, on
+a disturbed machine. See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the cause: too few copies.
+
+**A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
+
+**Stalled readers can fill a gateway's buffers**, if they come faster than about 100 a second, and other reads from their address are then refused. See
+[overload.md](overload.md). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the other floods that are not defended.
+
+**Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
+connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
+
+**An uplink under 4 Mbit/s gives readers no priority** unless its node has a limit. See [uplinks.md](uplinks.md).
+
+**A far client's writes to a busy section take seconds**, as a confirmation takes three round trips. See [confirmation.md](confirmation.md#a-busy-section).
+
+### Small costs
+
+**A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
+That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
+
+**After fast growth, a few old nodes are everyone's leads** for some minutes: over 130 peers at 25,000 nodes, against a mean of
+10. See [scale.md](../docs/scale.md).
+
+**An elder that is alone in a height repeats itself** every 5 s (sweep seed 2007505). By our reading that ends with the next
+entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
+that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 ## In the protocol
 
@@ -13,7 +102,7 @@ still before the split. Test: `s04_a_child_that_hears_nothing_of_its_split_learn
 
 **Dead elders left one entry at a time** (scenario 36). Twenty nodes that died together took five entries. Verdicts on
 elders never waited for each other, and the proposer acted on the first to reach a quorum, milliseconds before the
-next. Now a verdict on an elder waits for those on other suspected elders.
+next. Now a verdict on an elder waits for those on other elders that are nearly due.
 
 **A handover let a flapping member back in** (scenario 17). It was admitted 16 times in a minute. The wait between
 admissions lived only in each elder's memory, and one new elder's word was enough. A new elder now starts from the
@@ -108,66 +197,6 @@ had made one elder propose the empty entry, and a power cut made the rest forget
 purpose (`one_liar_starts_no_height_and_fills_no_memory`). Calm now overlooks a vote for nothing and a prevote for the empty
 entry. Any other vote still counts.
 
-## Open
-
-**Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md).
-
-**A re-founding can still raise a needless alarm** in a map that had followed the old elders into a handover which it abandoned, and hears of the
-side's merge before it hears of the re-founding (by reading).
-
-**A lying elder and a lying old adult together can still stop a split**, if the adult lists its strays to between one and f honest elders, and the
-lying elders report nothing (by reading). Handovers go on meanwhile.
-
-**Nothing removes an adult that keeps vacancies open.** In time its whole section is a blind spot, where a missing chunk is "unavailable", and the state
-then still grows by 32 bytes for each death, and by each open vacancy.
-
-**Liars can keep a holder that takes no writes from being demoted** (by reading): any receipt to an elder clears it, and one lying elder can
-promote it again at once. Two such holders block the writes of the chunks that they share.
-
-**Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
-sweep gives that ticket only to a node that is alone, so a seed can fail for this.
-
-**Cutting off a fifth of the nodes can still starve a crowded fleet**, and a node whose machine is full is then removed. In a model it now takes
-under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md).
-
-**A client with thousands of connections and too little processor time once did not recover.** Its dials are bounded now, but the failure was
-never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clients-dials).
-
-**After fast growth, a few old nodes are everyone's leads** for some minutes: over 130 peers at 25,000 nodes, against a mean of
-10. See [scale.md](../docs/scale.md).
-
-**An elder that is alone in a height repeats itself** every 5 s (sweep seed 2007505). By our reading that ends with the next
-entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
-that return after a lost quorum, and a few small notes are not worth a risk to that.
-
-**A range that has lost four holders for good never says "not found" again.** Without an index of saved chunks nobody can know better.
-Four failures of which one is unseen can still end in a wrong one, and full holders can keep a leaver waiting. See "Limits" in [not-found.md](not-found.md).
-
-**A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
-does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
-
-**An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. For a step, that now
-takes those who voted on it too. No promise depends
-on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
-
-**A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
-detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
-
-**Reads under faults miss their aim** of 1.25 times calm: by a little with steady faults, and at 1.5 to 1.6 in a storm. The latest changes
-to repair's pace showed no gain on real machines, where five holders took 101 s after a storm, and 44 before. That is one run each, on
-a disturbed machine. See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the cause: too few copies.
-
-**An uplink under 4 Mbit/s gives readers no priority** unless its node has a limit. See [uplinks.md](uplinks.md).
-
-**A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
-That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
-
-**Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
-connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
-
-**A line of a deny list whose path is not in its folder denies nothing.** The log says so every 30 s, but `deny_list_mistakes` does not
-count it, so a slip in the path of an old line lifts that line. Found by reading.
-
 ## Forks and seats
 
 Each test failed before its fix.
@@ -217,6 +246,42 @@ well-placed liars can still keep four dead neighbours at once. A dead newcomer i
 **A newcomer whose disk stayed full fetched in vain**: 720 chunks in half an hour. It rightly stays a newcomer, as it would only
 displace a holder that works. Now it tries one chunk at a time, at pauses that grow to five minutes. Test:
 `a_newcomer_whose_disk_takes_nothing`.
+
+## Found in a first review
+
+A reviewer who wrote none of the code found these, two of them through new sweep seeds. Each test failed before its fix.
+
+**One elder could stop every handover.** Valid work from any elder started a height at once, and an elder with one
+accomplice can always make some up: a join, a leave, a join. Slots then lasted 150 ms, so the one-second tick that finds an
+elder "not ready" never came. A dead elder still had its seat 120 s and 600 entries later. Work that only another elder has
+now waits until the slot is 1.2 s old, unless it is that elder's turn to propose. Test:
+`s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers`. Such a liar can still add about an entry a
+second, and can undo a demotion, as the waits between admissions and promotions are policy and not validity.
+
+**A merged side took its history with it** (first seen in sweep seed 844). Its members left straight after the absorb, while
+the other side was still asking its own elders for the entries, so `audit` would have failed for ever. Now the absorbed
+members are asked first, and an elder takes no request to leave while it is filling a gap. It gives up after twelve failures
+in a row. Waiting for the history *before* the absorb was rejected without a trial: one lost entry would then stop a merge for
+good. Some holes remain: see "Open". Test:
+`the_history_of_an_absorbed_side_outlives_all_of_its_members`.
+
+**One adult could keep its new neighbours from ever being promoted.** It offered chunks that do not exist, and was "busy"
+whenever one was asked for, which no challenge catches. A newcomer waited for them, and so did every spare copy. Now nothing
+waits for a chunk that fewer than four claim, if none of them has delivered anything for a minute. Test:
+`chunks_that_do_not_exist_keep_no_newcomer_waiting_for_good`.
+
+**One adult could make its neighbours "full".** It claimed a chunk of 4 GB, which did not fit a node with less room than
+that. A claimed length now counts as one chunk at most. Test: `a_huge_chunk_that_does_not_exist_makes_nobody_full`.
+
+**One stale or lying node could hide a seal for good** (sweep seed 5265, where the absorb took 58 s). The absorber's elders
+asked the same lead each time, or whoever had last asked for a merge, and an old answer is as well signed as a new one. The
+sealed side took no writes meanwhile. Every other look now goes to one of that side's elders, each in turn. Test:
+`one_member_cannot_hide_a_seal_from_its_absorber`.
+
+**The last members of a side left with its chunks** (sweep seed 5241: "not found" for a saved chunk). All who remained were
+leaving, so each had nobody to wait for, and their requests were granted just after the merge that brought others. A merge
+now voids those requests, and the handing over starts again. Test:
+`a_side_that_leaves_at_once_merges_first`. That fix was too little, and [another](leaving.md) has replaced it.
 
 ## Found in a second review
 
@@ -322,42 +387,6 @@ after a handover that only they had. Now it is kept only for a seal. Test:
 **One lost entry failed `audit` for ever.** A missing entry of a side that has been absorbed is now a *gap*: the audit replays
 all that does not follow from it, and says `INCOMPLETE`. Any other missing entry still fails it. Test:
 `a_gap_in_an_absorbed_side_leaves_the_rest_to_be_replayed`, in the audit's own tests.
-
-## Found in review
-
-A reviewer who wrote none of the code found these, two of them through new sweep seeds. Each test failed before its fix.
-
-**One elder could stop every handover.** Valid work from any elder started a height at once, and an elder with one
-accomplice can always make some up: a join, a leave, a join. Slots then lasted 150 ms, so the one-second tick that finds an
-elder "not ready" never came. A dead elder still had its seat 120 s and 600 entries later. Work that only another elder has
-now waits until the slot is 1.2 s old, unless it is that elder's turn to propose. Test:
-`s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers`. Such a liar can still add about an entry a
-second, and can undo a demotion, as the waits between admissions and promotions are policy and not validity.
-
-**A merged side took its history with it** (first seen in sweep seed 844). Its members left straight after the absorb, while
-the other side was still asking its own elders for the entries, so `audit` would have failed for ever. Now the absorbed
-members are asked first, and an elder takes no request to leave while it is filling a gap. It gives up after twelve failures
-in a row. Waiting for the history *before* the absorb was rejected without a trial: one lost entry would then stop a merge for
-good. Some holes remain, as said above. Test:
-`the_history_of_an_absorbed_side_outlives_all_of_its_members`.
-
-**One adult could keep its new neighbours from ever being promoted.** It offered chunks that do not exist, and was "busy"
-whenever one was asked for, which no challenge catches. A newcomer waited for them, and so did every spare copy. Now nothing
-waits for a chunk that fewer than four claim, if none of them has delivered anything for a minute. Test:
-`chunks_that_do_not_exist_keep_no_newcomer_waiting_for_good`.
-
-**One adult could make its neighbours "full".** It claimed a chunk of 4 GB, which did not fit a node with less room than
-that. A claimed length now counts as one chunk at most. Test: `a_huge_chunk_that_does_not_exist_makes_nobody_full`.
-
-**One stale or lying node could hide a seal for good** (sweep seed 5265, where the absorb took 58 s). The absorber's elders
-asked the same lead each time, or whoever had last asked for a merge, and an old answer is as well signed as a new one. The
-sealed side took no writes meanwhile. Every other look now goes to one of that side's elders, each in turn. Test:
-`one_member_cannot_hide_a_seal_from_its_absorber`.
-
-**The last members of a side left with its chunks** (sweep seed 5241: "not found" for a saved chunk). All who remained were
-leaving, so each had nobody to wait for, and their requests were granted just after the merge that brought others. A merge
-now voids those requests, and the handing over starts again. Test:
-`a_side_that_leaves_at_once_merges_first`. That fix was too little, and [another](leaving.md) has replaced it.
 
 ## Found in a review of lanes, relays and the gateway
 
