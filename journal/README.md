@@ -4,7 +4,61 @@ One file for each key decision: the problem and how we knew, the options with th
 failed, and our wrong guesses.
 
 "Trials before the code" are throwaway programs and models that were run on one shared machine before this repository
-existed. Their CPU figures vary by about 25%, and they cannot be rerun from here. Every other figure names its command.
-Reasoning that was never measured says so.
+existed. Their CPU figures vary by about 25%, and they cannot be rerun from here. Every other figure is of the commit
+that is named with it, and not of today's code. Reasoning that was never measured says so.
 
-[simplifying.md](simplifying.md) says what was merged, removed or left alone once the features were done.
+| What went wrong, and how we look for it | |
+|---|---|
+| [bugs.md](bugs.md) | What is still open, and every bug that was fixed. |
+| [simulator.md](simulator.md) | How the simulator works, what it cannot see, and its sweeps. |
+| [checker.md](checker.md) | Judging real processes from outside, and every run. |
+| [planted-bugs.md](planted-bugs.md) | Whether the checks can fail, and which bugs got through. |
+| [changed-tests.md](changed-tests.md) | Each fault test that was changed, with a reviewer's verdict. |
+| [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
+| [load.md](load.md) | A load generator that hides nothing. |
+| [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
+| [v0.1.0.md](v0.1.0.md) | The first whole version, which later ones are measured against. |
+| [simplifying.md](simplifying.md) | What was merged, removed or left alone once the features were done. |
+
+| Sections and their history | |
+|---|---|
+| [history.md](history.md) | One log for each section, and what an entry holds. |
+| [agreement.md](agreement.md) | Deciding one entry with Malachite, and its traps. |
+| [elders.md](elders.md) | Why thirteen, who they are, and replacing the dead in time. |
+| [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
+| [merges.md](merges.md) | Merging without rollback. |
+| [missed-splits.md](missed-splits.md) | A child that never heard of its split. |
+| [forks.md](forks.md) | Telling a rival from an old entry. |
+| [refounding.md](refounding.md) | The last resort when a quorum is gone for good. |
+| [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
+| [starved.md](starved.md) | What happens when nodes share too little processor time. |
+| [maps.md](maps.md) | Finding any section, and proving it. |
+| [confirmation.md](confirmation.md) | Knowing without clocks that a generation is current. |
+
+| Chunks | |
+|---|---|
+| [placement.md](placement.md) | Why two spares, and where the three minutes end. |
+| [repair.md](repair.md) | Finding what is missing, the order of repair, and holders that lie. |
+| [not-found.md](not-found.md) | When a node may deny a chunk. |
+| [leaving.md](leaving.md) | When a node may leave. |
+| [store.md](store.md) | One file for each chunk, the journal, and a full disk. |
+| [files.md](files.md) | Links, manifests, folders and resuming. |
+| [ingest.md](ingest.md) | What limits writing. |
+
+| Between machines | |
+|---|---|
+| [transport.md](transport.md) | Why iroh, and what we had to mend around it. |
+| [relays.md](relays.md) | Reaching nodes behind home routers. |
+| [lanes.md](lanes.md) | Plain TCP between near machines. |
+| [congestion.md](congestion.md) | BBR3 against Cubic on home links. |
+| [striping.md](striping.md) | Reading one chunk from all of its copies. |
+| [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
+| [storms.md](storms.md) | Where reads wait while repair is at its busiest. |
+| [tails.md](tails.md) | What a lost last packet costs. |
+
+| The gateway and the commands | |
+|---|---|
+| [gateway.md](gateway.md) | The cache, and reserving memory. |
+| [overload.md](overload.md) | A gateway past its capacity. |
+| [page.md](page.md) | The network's page, and the deny list. |
+| [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |

@@ -57,7 +57,7 @@ would record such a vote again each time that it was resent.
 
 A timeout is safe at any moment, so the voter fires two early: for a proposer that the failure detector cannot reach, and
 once a quorum has precommitted nothing. These are milliseconds from work to the last elder's new head, in the tests' council
-(13 elders, 20 to 40 ms one way, 1 to 20 ms for a sync), as the median of 40 seeds in a loop that was not kept:
+(13 elders, 20 to 40 ms one way, 1 to 20 ms for a sync), as the median of 40 seeds in a loop that was not kept (recorded in 620e0cf):
 
 | the first proposers are dead | neither | only after nil precommits | only for the absent | both |
 |---|---|---|---|---|

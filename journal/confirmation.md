@@ -50,8 +50,8 @@ would make it one round trip, at about 5 KB from each of 13. We have not built t
 A read goes to one copy, chosen by measured time multiplied by the calls that we have there already. A spare must look three
 times faster than a holder, since it may not have a new chunk yet. A late read is hedged after the mean plus four
 deviations, as TCP times out, and the loser is cancelled and remembered as slow for 30 s. Five reads earn one hedge, so that
-hedges cannot feed an overload. These constants are reasoned, and not yet tuned under load. One estimate serves all sizes
-of read, which will have to change when chunks are striped.
+hedges cannot feed an overload. These constants are reasoned, and not yet tuned under load. [Stripes](striping.md) came later,
+and keep estimates of their own.
 
 Two mistakes that reading the code again found, each now with a test that fails without the fix:
 
@@ -62,5 +62,5 @@ Two mistakes that reading the code again found, each now with a test that fails 
 A third showed on real processes with uploads limited to 100 KB/s, where a chunk takes ten seconds. Four reads hedged to every
 copy in turn, all links carried the same four chunks, and reads timed out. Backing hedges off would have slowed every read
 that meets dead holders. Instead a hedge skips any node that is late with our other calls
-(`hedges_do_not_pile_onto_links_that_are_slow_already`). A lone read from such holders still asks all of them, as the client
-cannot see that bytes are flowing.
+(`hedges_do_not_pile_onto_links_that_are_slow_already`). A lone read from such holders still asked all of them, as the client
+could not see that bytes were flowing. Stripes have ended that for long reads.

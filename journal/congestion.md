@@ -1,6 +1,6 @@
 # Congestion control on home links
 
-Figures are from `crates/lab/home-links.sh`, with 16 stripes and 10 reads a second, one run each.
+Figures are from `crates/lab/home-links.sh`, with 16 stripes and 10 reads a second, one run each, and were recorded in df1a6c3.
 [docs/performance.md](../docs/performance.md) has the set-up, and [transport.md](transport.md) the earlier trials.
 
 ## BBR3 against Cubic, in a repair storm

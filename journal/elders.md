@@ -26,7 +26,8 @@ elders, and 2.0% when the rank was a hash of the address.
 
 The same argument shaped a detail of the code. An elder that has crashed also "does not vote" and a dead candidate is
 also "not ready". Ranking those last would bring seniority back, as every honest home machine crashes some day. So only
-an adult that *answers probes* while it holds the section up is found unfit.
+an adult that *answers probes* while it holds the section up is ranked last. (An elder that cannot reach an unready successor reports it as
+both unreachable and unfit, and removal goes first. [A liar](bugs.md#found-in-a-third-review) could otherwise answer half of the elders.)
 
 ## Ranking last must beat the zone cap
 
@@ -71,6 +72,6 @@ Never waiting gains little more, and a third of a section that dies at once then
 and with two in none. What is left is the 8 s that it takes to be sure of a death. We did not shorten that, as it is what keeps slow nodes from
 being removed.
 
-The table came from a loop around `seat_times` that we did not keep. This prints one seed of the rows for 4 and 6 s:
+The table came from a loop around `seat_times` that we did not keep, and is of 4bd3815. This prints one seed of the rows for 4 and 6 s:
 
     SIM_SEED=0 cargo test -p sectionstore-sim s10_a_dead_elder -- --nocapture

@@ -35,7 +35,7 @@ wait only for elders whose verdict is two probes off at most ([elders.md](elders
 The periods were 3 s and 1 s, each counted from the last answer, and an elder's tick had a phase of its own. So an idle elder
 woke nearly four times a second for its own timers, and took 0.29% of a core where an adult took 0.13%. Now the periods are
 4 s and 2 s, and probes and the tick keep to their multiples, so it wakes once a second for them. With
-`sim scale --nodes 1000 --minutes 3 --reads 20`, one seed, before and after:
+`sim scale --nodes 1000 --minutes 3 --reads 20`, one seed, before and after c36ce8d:
 
 | | 3 s and 1 s | 4 s and 2 s |
 |---|---|---|
@@ -45,3 +45,5 @@ woke nearly four times a second for its own timers, and took 0.29% of a core whe
 
 It costs so little because two watch each member, and nearly all of the wait is the probes that follow the first miss, which
 are still a second apart. On paper a death is noticed a third of a second later on average, and one second at worst.
+
+[starved.md](starved.md) has the later changes: an adult tells only two elders, and late answers slow the probes down.

@@ -1,7 +1,8 @@
 # Files, folders and links
 
 All timings are from release builds on loopback, on a shared 32-core machine whose load average was
-between 25 and 350. Memory figures can be trusted. Times are bearings at best.
+between 25 and 350. Memory figures can be trusted. Times are bearings at best. They were recorded in a4560e4,
+before reads were [striped](striping.md).
 
 ## A link holds up to four addresses
 
@@ -69,8 +70,8 @@ The limits would allow that `get` in 30 s. Here the holders are slow and not our
 one chunk uses one of them at a time. So a wider floor looked right, and it failed. The likely cause,
 from reading the code: a chunk takes 10 s, a read asks another holder every half second although bytes
 are flowing, and soon every holder has the same four chunks queued. The first round of the version that
-we kept runs the same risk, and so does a gateway. The cure is a hedge that sees progress, which is not
-built. With holders at 5 Mbit/s, the same `get` took 11.8 s, where the limits allow 4.8 s.
+we kept runs the same risk, and so does a gateway. The cure is a hedge that sees progress, which
+[stripes](striping.md) brought later. With holders at 5 Mbit/s, the same `get` took 11.8 s, where the limits allow 4.8 s.
 
 ## Figures
 

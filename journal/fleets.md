@@ -4,7 +4,7 @@ The results are in [scale.md](../docs/scale.md). This is how the runs came to be
 
 ## A plan instead of a conductor
 
-No remote shell or command server was to be part of it, so nothing can tell a machine what to do next. Every machine works out
+A run has no remote shell or command server, so nothing can tell a machine what to do next. Every machine works out
 the whole run from the same command line and seed, and does its own part by the clock. The price is that a phase cannot wait for
 the last to succeed: if growth is slower than planned, it runs on into what follows. The one feedback is local: a host holds
 joins back while too many of its own nodes are still joining.
@@ -48,7 +48,7 @@ An idle network of 130 went from 8.7 to 6.9 packets a second for each node, and 
   Joins already wait for those for a second. With enough processor time, splits were on time.
 - The first run of 5,400 used one client both to fill the network and to look up sections before each kill. On a full machine that
   client collapsed, and the kills stopped with it. They now have a client each, and the second run gave the nodes a lower priority than
-  the harness. That hides the collapse and does not cure it: see [bugs.md](bugs.md).
+  the harness. That hides the collapse and does not cure it: see [starved.md](starved.md#a-clients-dials).
 - That client's profile showed it listing all its connections for each new one, which only a node needs to do. That is gone (`e86e090`).
   Its gain was not measured apart.
 - The small fleet's test failed once in CI. When the first victim was an elder, the second kill was left out to save the quorum. Such a

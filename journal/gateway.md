@@ -1,6 +1,6 @@
 # The gateway
 
-Measured with release builds on loopback, on a shared and busy machine, once each.
+Measured with release builds on loopback, on a shared and busy machine, once each, and recorded in a4560e4.
 
 ## The cache: quick_cache
 
@@ -40,8 +40,8 @@ been stalled longest, if that is over 2 s.
 | a fixed 60 s timeout | 204 | 595 MiB |
 | **cut off when room is wanted** | 400 | 652 MiB |
 
-Still open: one party can open stalled readers faster than 100 a second. Connections are shared by
-source address (hostile-input.md), but buffers are not.
+Still open: one party can open stalled readers faster than 100 a second. Connections and the queue are shared by
+source address ([hostile-input.md](hostile-input.md)), but buffers are not.
 
 Uploads have a budget of their own. A 2 GiB upload peaked at 118 MiB of RSS. Of 256 uploads of 2 MiB,
 all were saved when sent 64 at a time; sent all at once, 77 got 503.

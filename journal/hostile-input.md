@@ -1,7 +1,7 @@
 # Hostile input
 
 Figures are from a 32-core machine under a load of 120 to 800 from other work, and the floods ran on development
-builds. Times are therefore only rough.
+builds. Times are therefore only rough. Where no commit is named, they were recorded between 5962f97 and 5822145.
 
 ## Fuzzing
 

@@ -2,6 +2,7 @@
 
 **The problem.** The project's number is the slowest 1% and 0.1% of reads while nodes fail. A generator can flatter that
 number in several ways, and must not itself be the limit at the 2 GB/s that we aim for on loopback.
+The figures below were recorded in bb35c31.
 
 ## What it refuses to hide
 

@@ -38,7 +38,7 @@ The worst that was seen for 32 nodes, at a load of 400 to 660, was 13.6 s.
 At first `dev` started every node as soon as the founder was up. With 1,000 nodes that took over three minutes on the busy
 machine: all 999 invites named only the founder, which refused 3,248 requests from strangers and grew to 135 MB. Then 64 to 256
 nodes joined at a time, each with a ticket that names up to 16 adults. The 200 nodes above then took 13.3 and 11.0 s, in a
-debug build at a load of about 210. That was still too many for 1,000 nodes on a busy machine (see bugs.md), and now it is 48:
+debug build at a load of about 210. That was still too many for 1,000 nodes on a busy machine ([bugs.md](bugs.md#on-real-processes)), and now it is 48:
 the 200 nodes took 12.9 s in a release build at a load of about 300.
 
 ## Stopping is not leaving

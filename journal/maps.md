@@ -15,7 +15,8 @@ loops and echoed payloads impossible instead of merely forbidden.
 
 ## Figures
 
-In the simulator, at 04248f0, with seed 0 only. Every second a node leaves, half of them killed, and three join.
+In the simulator, at 04248f0, with seed 0 only. Every second a node leaves, half of them killed, and three join. `sim scale` has since
+replaced this command.
 
     cargo run --profile sim --bin sim -- maps                                          # 25 minutes, 6 GB
     cargo run --profile sim --bin sim -- maps --elders 7 --split-at 12 --merge-at 9    # 5 minutes
@@ -79,7 +80,7 @@ also answers every read.
 Now each correction is checked on another thread first, and true signatures are remembered (`client/src/proofs.rs`). The machine is unchanged, and
 finds them known. Marking a correction as checked was rejected on paper: a late lookup is sent to more nodes, and each copy would be checked in full.
 
-Among 400 local nodes in 18 sections, a new gateway's first 200 reads in 2 s, four times each and in turn, with test builds on a busy machine. The
+Among 400 local nodes in 18 sections, a new gateway's first 200 reads in 2 s, four times each and in turn, with test builds on a busy machine (recorded in 91d4c69). The
 second row also has the page's [quiet start](page.md#asking-only-while-someone-looks), so the gain is of both:
 
 | | p90, ms | slowest, ms |

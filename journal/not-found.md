@@ -68,7 +68,7 @@ one liar stops the split for good, or the wait ends. It ends after eight minutes
 when it is removed for not answering.
 
 It costs each elder about ten small calls and one more report. Simulated seconds to grow from 7 nodes until calm, as means
-of 8 seeds, from a throwaway test:
+of 8 seeds, from a throwaway test, before and after 22cbe7c:
 
 | network | before | after |
 |---|---|---|

@@ -43,7 +43,7 @@ Stopping when nobody looks is not enough, as a real gateway is always scraped. S
 was only used for such a question or a lookup is closed after 4 s, before its first keep-alive. Sections are looked up in one place, and the
 picture is drawn again only after a look, or every 15 s for the fork alarm.
 
-Three gateways side by side among 400 local nodes in 18 sections, for 90 s, with test builds:
+Three gateways side by side among 400 local nodes in 18 sections, for 90 s, with test builds, before and after a21da10:
 
 | | % of a core | MiB resident |
 |---|---|---|

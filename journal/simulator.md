@@ -44,8 +44,8 @@ among all that it is about to merge with; if shrinking or merging would break th
 after the other faults stop. Without that rule most runs would end, rightly, in a lost quorum, and show nothing.
 
 **Calm is a demand of our own.** After the faults, the promise is repair within 180 s. The sweep also demands that within
-10 minutes every running node is an adult, nothing is due, and a new client can read everything and write. Every bug in
-the protocol so far was found by that, or by a scenario's own assertion; none by a safety checker.
+10 minutes every running node is an adult, nothing is due, and a new client can read everything and write. The first bugs in
+the protocol were all found by that, or by a scenario's own assertion, and none by a safety checker.
 
 **Near misses are counted.** A seed that needs 90 s of its 180 is commoner than one that fails, and can have the same
 cause. The sweep counts the waits by the minute, and two weaknesses were found by reading such traces. Seeds from a billion
@@ -119,7 +119,7 @@ All on a shared machine with a load average of 200 to 800, so only CPU times mea
 
 Each seed grows to 400 sections or a few more (7,300 nodes on average). Then for 10 minutes one node goes and three join
 each second, under 10 reads and writes a second. Half of those who go are killed, with no rule to spare elders. Sections
-are small to make 20 seeds affordable; the default sizes have been run only up to 64 sections.
+are small to make 20 seeds affordable; the default sizes had then been run only up to 64 sections.
 
 | over 20 seeds | |
 |---|---|

@@ -7,7 +7,7 @@ look like silence, and silence makes nodes dial others.
 `scenarios/starved.rs` is a model of that: a section of 90 restarts, a handshake takes 10 ms of a core and a message 0.1 ms, and
 all wait in one queue. It leaves out handshakes that time out and are wasted, so it is kinder than a real machine.
 `cargo test -p sectionstore-sim starved -- --nocapture` runs two of the cells. The others are the same function with other
-arguments. Each cell has the seconds until calm and the peers of a node, for two seeds.
+arguments. Each cell has the seconds until calm and the peers of a node, for two seeds. The last two columns were recorded in e388514.
 
 | share of a core | at 7d0b679 | with bounded doubts | and slow to suspect after a restart |
 |---|---|---|---|
@@ -62,10 +62,11 @@ there and passed at 3%. Now it passes at 1.7% and fails at 1.4%.
 
 **Our wrong guesses.** That the routes were all of it: pacing them took the first 15 s from 2.7% of a core to 1.7%, and did nothing for
 the collapse. And that a late timer, as in Lifeguard, shows starvation: the observer is often well, and it is the answers that are late.
-So a node now keeps its *lag*, the quicker of the last two members' answers. One liar cannot raise that. Several who answer late on purpose
-might stretch a watcher's probes, by five times at most. We have not tried it.
+So a node now keeps its *lag*, the quicker of the last two members' answers. One liar cannot raise that. Several who answered late on purpose
+[did](bugs.md#found-in-a-third-review), so now only the answers of those on the node's own rings count (0657eb5).
 
-**The price is a second.** The two elders probe before they tell the others. With `sim scale --nodes 2000 --minutes 5 --reads 100`, one seed:
+**The price is a second.** The two elders probe before they tell the others. With `sim scale --nodes 2000 --minutes 5 --reads 100`, one seed,
+before and after `ecc8bdf`:
 
 | | before | after |
 |---|---|---|

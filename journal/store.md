@@ -1,5 +1,7 @@
 # A node's folder
 
+The figures of whole nodes were recorded in 6c4aa74.
+
 ## One file for each chunk (trials before the code)
 
 Temporary file, fsync, rename, fsync of the folder. With 32 writers of 1 MiB chunks:

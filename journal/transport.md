@@ -1,7 +1,7 @@
 # The transport
 
 Figures are from loopback on a 32-core machine that was busy with other work (load 30 to 40 unless stated), so compare
-them only with their neighbours. `throughput` is
+them only with their neighbours. They were recorded in 6c4aa74. `throughput` is
 `cargo run --release -p sectionstore-net --example throughput -- BYTES CALLS_AT_ONCE`, with one thread at each end.
 
 ## iroh, with BBR3 (trials before the code)
@@ -30,7 +30,7 @@ Those trials found these traps:
 4. Packets stop at 1,472 bytes whatever the MTU. noq, iroh's QUIC crate, has no such limit when used alone.
 5. `iroh-relay` with `server` resolves at 1.4.1, not 1.6. It works over plain HTTP, but hole punching needs its QUIC address
    discovery and so a certificate; a self-signed one worked. Two port-preserving NATs went direct, and a port-randomising
-   one stayed relayed. Relays are not used yet.
+   one stayed relayed. [relays.md](relays.md) has how we use them.
 6. Every process rescans the interfaces when one changes, so make test namespaces before starting nodes.
 
 ## BBR3 throttled the reader's acknowledgments
@@ -48,7 +48,7 @@ requests, so its BBR paces it as if its uplink were tiny, and each request stall
 | `1048576 4`, MB/s | 130, 138 | 360, 315 | 328, 527 |
 | `150000 4` behind `tc tbf` at 20 Mbit/s: p50; p99 in ms | 259; 261-264 | 259; 261-262 | 254; 393-399 |
 
-Not measured: delay and loss, as that machine's kernel has no `netem`. So BBR3 still rests on the trials above.
+Not measured: delay and loss, as that machine's kernel has no `netem`. [congestion.md](congestion.md) has later runs with both.
 
 Small calls take 49 microseconds alone (`10 1`), and reach 69,000 a second (`10 32`). Bulk costs about 4 CPU seconds a
 GiB over both ends. That is already all that a whole read is meant to cost, so near peers now [go round QUIC](lanes.md).
@@ -76,7 +76,7 @@ caller keeps at most six chunks in flight to one peer, which also leaves a quart
 Members and strangers have separate room and separate queues. Judging by priority alone would not do, as a stranger can
 claim any priority.
 
-What was still weak then, and led to sharing by source (hostile-input.md):
+What was still weak then, and led to sharing by source ([hostile-input.md](hostile-input.md)):
 
 - A few strangers can hold all the *strangers'* room, and so get honest readers refused. Members are not affected.
 - Bytes sent out of order wait in QUIC, up to 2 MiB on each of 512 strangers' connections.

@@ -5,7 +5,7 @@
 
 "Emulator" is `crates/lab/home-links.sh`, on a machine that other work kept busy. "27 machines" is `crates/lab/home-fleet.sh` with
 one node on each, `MACHINES=27 RECORDS=135 RATE=5`. Each figure is one run. The traces came from print statements that were never
-committed. [docs/performance.md](../docs/performance.md) has the final figures.
+committed. [docs/performance.md](../docs/performance.md) has the final figures. Those here were recorded in 5d48b71 and 667d8fc.
 
 ## Why reads failed
 
@@ -57,8 +57,9 @@ data. We changed several things at once, so what each gave is not known:
    the samples. At 1.5 times, and 1 once a queue shows, it was off in 0.5%.
 
 **Jitter would have stopped repair.** We saw that only on reading the code again: delay that never goes away cut the rate to its
-least. In the unit test it used a fifth of the link. The rate now stays above half of the best ever delivered, and above 4 Mbit/s
+least. In the unit test it used a fifth of the link. The rate was then kept above half of the best ever delivered, and above 4 Mbit/s
 (34045b8). So a slower link is not protected without a limit, and a node that has only ever known jitter may stay at 4 Mbit/s.
+"Ever" was a bug of its own: see [storms.md](storms.md#reads-that-took-seconds).
 
 ## What it came to
 
