@@ -1,7 +1,7 @@
 //! The node processes of one machine.
 //!
-//! Node `i` has the kit's invite `i`, except that node 0 is the founder. Its disk is `DATA/i`, its
-//! folder `DATA/i/node`, and its log `OUT/logs/i.log`.
+//! Node `i` has the kit's invite `i`, except that node 0 is the founder. Under `--data`, its disk is
+//! `i` and its folder `i/node`. Under `--out`, its log is `logs/i.log`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

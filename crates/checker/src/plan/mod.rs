@@ -83,7 +83,7 @@ struct Share<'a> {
 }
 
 impl Plan {
-    /// Plays this machine's shares to the end. Share N's record is `OUT/N/record`.
+    /// Plays this machine's shares to the end. Share N's record is `N/record` under `--out`.
     pub fn play(&self) -> Result<()> {
         let kit = Arc::new(Kit::open(&self.paths.kit)?);
         let is_fit = kit.network.params().chunk_bytes() == PAGE_BYTES;
