@@ -25,12 +25,12 @@ count it, so a slip in the path of an old line lifts that line. Found by reading
 **A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
 does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
 
-**Liars can keep a holder that takes no writes from being demoted** (by reading): any receipt to an elder clears it, and one lying elder can
-promote it again at once. Two such holders block the writes of the chunks that they share. Nor is one demoted that takes members' writes
+**Two holders that refuse publishers but give members receipts are never demoted**, and block the writes of the chunks that they share. In the
+simulator such a write failed for all of the ten minutes that we tried. By reading, one lying elder can also undo any demotion at once. Nor is one demoted that takes members' writes
 and refuses only strangers' ([repair.md](repair.md#not-tuned-and-not-solved)).
 
 **A lying elder and a lying old adult together can still stop a split**, if the adult lists its strays to between one and f honest elders, and the
-lying elders report nothing (by reading). Handovers go on meanwhile.
+lying elders report nothing. With one elder's reports dropped too, `an_adult_that_lists_its_strays_to_only_half` waits 20 minutes in vain.
 
 **Nothing removes an adult that keeps vacancies open.** In time its whole section is a blind spot, where a missing chunk is "unavailable", and the state
 then still grows by 32 bytes for each death, and by each open vacancy.
@@ -40,7 +40,7 @@ then still grows by 32 bytes for each death, and by each open vacancy.
 **Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
 
 **A re-founding can still raise a needless alarm** in a map that had followed the old elders into a handover which it abandoned, and hears of the
-side's merge before it hears of the re-founding (by reading).
+side's merge before it hears of the re-founding. To see it, let the map in `a_re_founding_that_is_shown_after` follow such a handover first.
 
 **Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
 sweep gives that ticket only to a node that is alone, so a seed can fail for this.
