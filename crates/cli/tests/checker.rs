@@ -15,7 +15,7 @@ use sectionstore_checker::record::{
     self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
 };
 use sectionstore_checker::run::{Options, run};
-use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Header};
+use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Finding, Header};
 use sectionstore_protocol::{Address, Hash, Signature};
 
 type Doctor = fn(&mut Vec<Event>);
@@ -23,8 +23,7 @@ type Doctor = fn(&mut Vec<Event>);
 /// The check that must object, what it must say, and what is done to the record.
 const DOCTORED: &[(Check, &str, Doctor)] = &[
     (Check::Receipts, "only 3 holders", |events| {
-        let holders = &mut proof(events).holders;
-        *holders = holders.clone().into_iter().take(3).collect();
+        proof(events).holders.pop_last();
     }),
     (Check::Receipts, "only 0 holders", |events| proof(events).receipt.nonce = Hash([0; 32])),
     (Check::Durability, "signed while no sync", |events| {
@@ -77,7 +76,7 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         let founder = founders_entry(events).header();
         proof(events).head = (founder.hash(), founder.outcomes[0].prefix);
         let end = census(events).span.end;
-        first_write(events).span = Span { start: end, end };
+        last_write(events).span = Span { start: end, end };
     }),
     (Check::Authority, "not by the elders that were sitting", |events| {
         let seats = founders_entry(events).header().authority.seats.clone();
@@ -102,9 +101,11 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         ready.insert(successor, None);
     }),
     (Check::Placement, "copies, none on", |events| {
-        let disks = census(events).disks.values_mut();
-        let disk = disks.max_by_key(|disk| disk.sound.len()).unwrap();
-        disk.damaged = std::mem::take(&mut disk.sound);
+        // The fullest disk may be a newcomer's, which need hold nothing. A signer is an adult.
+        let holder = *proof(events).holders.keys().next().unwrap();
+        for disk in censuses(events).filter_map(|census| census.disks.get_mut(&holder)) {
+            disk.damaged = std::mem::take(&mut disk.sound);
+        }
     }),
     (Check::Deletion, "could have no proofs", |events| {
         let disks = &mut census(events).disks;
@@ -116,14 +117,16 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         census(events).disks.values_mut().next().unwrap().key.0 = [0; 32];
     }),
     (Check::Recovery, "no quorum", |events| {
-        let write = first_write(events);
+        let write = last_write(events);
         (write.due, write.outcome) = (true, Err("no quorum".into()));
     }),
     (Check::Conduct, "aborted", |events| {
         events.push(Event::Crashed { who: "node 1".into(), at: 0, how: "aborted".into() });
     }),
     (Check::Vacuity, "too late", |events| census(events).span.end += REPAIR_MS),
-    (Check::Vacuity, "faults", |events| events.retain(|event| !matches!(event, Event::Fault(_)))),
+    (Check::Vacuity, "no \"faults", |events| {
+        events.retain(|event| !matches!(event, Event::Fault(_)))
+    }),
     (Check::Vacuity, "writes", |events| events.retain(|event| !matches!(event, Event::Write(_)))),
     (Check::Vacuity, "entries under faults", |events| events.push(Event::Trials(0))),
     (Check::Vacuity, "did not end", |events| events.retain(|e| !matches!(e, Event::End(_)))),
@@ -171,7 +174,9 @@ fn a_small_fleet_keeps_the_promises_and_is_measured() {
     assert!(reads("count") - reads("misses") >= unanswered.max(1), "{stale}");
 
     let record = events.iter_mut().find_map(|event| match event {
-        Event::Read(read @ Read { answer: Answer::Bytes { .. }, .. }) => read.rest.last_mut(),
+        Event::Read(Read {
+            answer: Answer::Bytes { cut: false, .. }, range: None, rest, ..
+        }) => rest.last_mut(),
         _ => None,
     });
     *record.unwrap() += 1;
@@ -228,35 +233,40 @@ fn play(plan: &str) -> tempfile::TempDir {
     out
 }
 
-/// The write with a proof that was started first.
-fn first_write(events: &mut [Event]) -> &mut Written {
-    let writes = events.iter_mut().filter_map(|event| match event {
-        Event::Write(write @ Written { outcome: Ok(Acknowledgment::Proof(_)), .. }) => Some(write),
-        _ => None,
+/// The last write with just four receipts, so that each of them counts. It comes after the calm,
+/// when its section has four elders: the first writes may be confirmed by the founder alone.
+fn last_write(events: &mut [Event]) -> &mut Written {
+    let write = events.iter_mut().rev().find_map(|event| {
+        let Event::Write(write) = event else { return None };
+        matches!(&write.outcome, Ok(Acknowledgment::Proof(p)) if p.holders.len() == 4)
+            .then_some(write)
     });
-    writes.min_by_key(|write| write.span.start).unwrap()
+    write.unwrap()
 }
 
 fn proof(events: &mut [Event]) -> &mut Proof {
-    let Ok(Acknowledgment::Proof(proof)) = &mut first_write(events).outcome else { unreachable!() };
+    let Ok(Acknowledgment::Proof(proof)) = &mut last_write(events).outcome else { unreachable!() };
     proof
 }
 
 /// It is one of those that read the saved chunks back.
 fn last_read(events: &mut [Event]) -> &mut Read {
     let read = events.iter_mut().rev().find_map(|event| match event {
-        Event::Read(read) => Some(read),
+        Event::Read(read @ Read { answer: Answer::Bytes { .. }, .. }) => Some(read),
         _ => None,
     });
     read.unwrap()
 }
 
-fn census(events: &mut [Event]) -> &mut Census {
-    let census = events.iter_mut().find_map(|event| match event {
+fn censuses(events: &mut [Event]) -> impl Iterator<Item = &mut Census> {
+    events.iter_mut().filter_map(|event| match event {
         Event::Census(census) => Some(census),
         _ => None,
-    });
-    census.unwrap()
+    })
+}
+
+fn census(events: &mut [Event]) -> &mut Census {
+    censuses(events).next().unwrap()
 }
 
 fn entries(events: &mut [Event]) -> impl Iterator<Item = &mut Entry> {
@@ -277,8 +287,14 @@ fn entry(events: &mut [Event]) -> &mut Entry {
 }
 
 /// The statements in the first handover to four elders, or in the first split if the run had none,
-/// and an elder-to-be who had no seat before. Those who have one may be silent.
+/// and an elder-to-be who may not be silent: it had no seat before, and was never ranked last.
 fn readiness(events: &mut [Event]) -> (&mut BTreeMap<Address, Option<Signature>>, Address) {
+    let findings = Vec::from_iter(entries(events).flat_map(|entry| match &*entry.change {
+        Change::Batch(batch) => Vec::from_iter(batch.findings.iter().cloned()),
+        _ => Vec::new(),
+    }));
+    let is_fit =
+        |a| !findings.contains(&Finding::Unfit(a)) && !findings.contains(&Finding::Refuses(a));
     let changes = entries(events).filter_map(|Entry { certified, change, .. }| {
         let (is_split, ready) = match Arc::make_mut(change) {
             Change::Handover { ready } => (false, ready),
@@ -287,7 +303,8 @@ fn readiness(events: &mut [Event]) -> (&mut BTreeMap<Address, Option<Signature>>
         };
         let Header { authority, generation, .. } = &certified.header;
         let sits = |address| authority.seats.iter().any(|seat| seat.address == address);
-        let successor = ready.keys().copied().find(|address| !sits(*address))?;
+        let successor =
+            ready.keys().copied().find(|address| !sits(*address) && is_fit(*address))?;
         (ready.len() >= 4).then_some(((is_split, *generation), (ready, successor)))
     });
     changes.min_by_key(|(order, _)| *order).unwrap().1

@@ -225,3 +225,48 @@ impl Section {
         self.unreported(network, &batch.reports, &batch.findings).or(ban.map(|_| "a ban".into()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::Params;
+    use sectionstore_protocol::history::{self, Seat};
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    /// A run's record may have no handover that keeps an elder, so it cannot show this.
+    #[test]
+    fn only_f_successors_may_be_silent_who_sit_or_rank_last_and_none_in_a_split() {
+        let mut cast = Cast::new(Params::default());
+        let (entries, grown) = cast.grow(&history::Section::genesis(&cast.network), 1..4);
+        let network = &cast.network;
+        let after =
+            |section: &Section, change: &Change| section.after(network, change, None).remove(0);
+        let founded = entries.iter().fold(Section::genesis(network), |s, e| after(&s, &e.change));
+        let founded = Section { slot: grown.slot(), ..founded };
+        let seats = grown.due_handover(network.params()).unwrap();
+        let (kept, new): (Vec<Seat>, Vec<Seat>) =
+            seats.iter().partition(|seat| seat.address == network.founder());
+        let without = |silent: &[Seat]| {
+            let mut ready = cast.ready(&grown, &seats);
+            ready.extend(silent.iter().map(|seat| (seat.address, None)));
+            ready
+        };
+        let allows = |section: &Section, silent: &[Seat]| {
+            section.unproved(network, &Change::Handover { ready: without(silent) }).is_none()
+        };
+        assert!(allows(&founded, &kept) && !allows(&founded, &new[..1]));
+
+        let ranked = after(&founded, &cast.find(&grown, &[Finding::Unfit(new[0].address)]));
+        assert!(allows(&ranked, &new[..1]) && !allows(&ranked, &new[1..2]));
+        assert!(!allows(&ranked, &[new[0], kept[0]]));
+
+        let seated = after(&founded, &Change::Handover { ready: without(&[]) });
+        assert!(allows(&seated, &new[..1]) && !allows(&seated, &new[..2]));
+
+        let reports = cast.reports(&grown, &[Finding::Gathered]);
+        let split = |silent| Change::Split { ready: without(silent), reports: reports.clone() };
+        assert_eq!(founded.unproved(network, &split(&[])), None);
+        assert!(founded.unproved(network, &split(&kept)).is_some());
+    }
+}
