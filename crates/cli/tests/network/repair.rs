@@ -47,8 +47,14 @@ fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
     let network = start("--nodes 80 --split-at 80 --spares 0 --upload-limit 65536");
     let (saved, chunks) = network.fill(1000, 16 * 1024, HOLDERS).unwrap();
     let map = network.settle().unwrap();
-    let victims = nodes(&network, &thirty_victims(&map, &chunks));
-    victims.iter().for_each(|victim| network.kill(victim).unwrap());
+    let victims = thirty_victims(&map, &chunks);
+    let dead = |chunk| map.holders(chunk).iter().filter(|node| victims.contains(node)).count();
+    assert_eq!(
+        chunks.iter().map(dead).max(),
+        Some(SURVIVABLE),
+        "some must be left with two copies"
+    );
+    nodes(&network, &victims).iter().for_each(|victim| network.kill(victim).unwrap());
     wait_until("every chunk to have five copies", || {
         let census = network.census()?;
         Ok(chunks.iter().all(|chunk| census.copies(chunk).len() >= HOLDERS))

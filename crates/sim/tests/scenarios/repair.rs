@@ -95,6 +95,47 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
     assert!(sent.len() * 4 <= all);
 }
 
+#[test]
+fn s26_after_thirty_crowded_deaths_few_fifth_copies_take_a_link_from_last_ones() {
+    let (mut last, mut early) = (0, 0);
+    for seed in 26..30 {
+        let storm = Storm { nodes: 80, spares: 0, ..STORM };
+        let (mut world, chunks) = storm.world(seed, Detail::Nothing);
+        crowded_victims(&world, &chunks).into_iter().for_each(|node| world.kill(node));
+        let left_with = |world: &World, copies| {
+            Vec::from_iter(chunks.iter().copied().filter(|c| world.keepers(c).len() == copies))
+        };
+        last += left_with(&world, 2).len();
+        let (sent, deadline) =
+            (world.record(|e| copied_chunk(e).is_some()), world.now() + secs(180));
+        while !left_with(&world, 2).is_empty() {
+            assert!(world.now() < deadline, "some chunks still have two copies");
+            let common = left_with(&world, 4);
+            world.run_for(secs(1));
+            let pressed =
+                Vec::from_iter(left_with(&world, 2).iter().flat_map(|c| world.keepers(c)));
+            let sent = sent.take().into_iter().filter(|e| pressed.contains(&e.from));
+            early += sent.filter(|e| copied_chunk(e).is_some_and(|c| common.contains(&c))).count();
+        }
+    }
+    // Some are early: not everybody learns of a death at once.
+    println!("{early} fifth copies were sent by nodes that had some of the {last} last ones");
+    assert!(early * 7 < last);
+}
+
+/// Up to thirty adults without a seat, as close together as leaves each chunk two copies.
+fn crowded_victims(world: &World, chunks: &[Address]) -> Vec<HostId> {
+    let mut victims = Vec::new();
+    for node in neighbourhood(world, adults(world).len()) {
+        victims.push(node);
+        let dead = |chunk| world.keepers(chunk).iter().filter(|n| victims.contains(n)).count();
+        if victims.len() > 30 || chunks.iter().any(|chunk| dead(chunk) > 3) {
+            victims.pop();
+        }
+    }
+    victims
+}
+
 fn copied_chunk(envelope: &Envelope) -> Option<Address> {
     let Response::Custody(custody::Response::Chunk(chunk)) = envelope.message.response()? else {
         return None;
