@@ -88,6 +88,19 @@ Two plants get through the third, and through the simulator's test. If pullers i
 which a subset comes first: nearly the same order. And if a source ignores the need, the pullers' order is enough in these two
 layouts. So the source's rule has a unit test of its own.
 
+None of that checked the order after thirty deaths, so the simulator now does, where it can see who sends what. 30 of 80 nodes die, as
+crowded as promise 1 allows. We count the fifth copies sent by nodes that still have a chunk with two, for each 100 such chunks. In 12 seeds:
+
+| as built | sources ignore the need | pullers ignore the count | random order |
+|---|---|---|---|
+| 3 to 12 | 13 to 31 | 19 to 37 | 50 to 95 |
+
+The test takes four seeds together, and allows 14. They give 8, and 24 and 29 with the two plants that got through before.
+
+We also suspected that a crowded group of dead is noticed last, as one run on a very busy machine removed the thirty over 9 s. In those 12 seeds
+all went 14 to 17 s after their death, and the last of a row of dead at most 3 s after the first. A busy machine was not tried again.
+The order holds only among the deaths that a node knows of.
+
 By our reading, a puller whose *downlink* is the bottleneck shares it among all its sources, whatever they send. That was not measured.
 
 ## Holders that will not store
