@@ -57,7 +57,11 @@ on it, but `audit` then fails for good, unless it was an absorbed side's. [simul
 once ([placement.md](placement.md)). After 5%, a tenth of the simulated sections missed it, and the slowest took 99 minutes ([scale.md](../docs/scale.md)).
 
 **Cutting off a fifth of the nodes can still starve a crowded fleet**, and a node whose machine is full is then removed. In a model it now takes
-under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md).
+under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md). With 2.4% on average, 74 of 9,900 real nodes were removed,
+nearly all on the slowest machine ([scale.md](../docs/scale.md)).
+
+**Some waits among 9,900 processes are not traced.** In the fill, 1% of writes took over 23 s. And three of 30 clients needed 22 to 42 s to fetch the history
+that a cut had made, where the others needed at most 6 s. Two of them then missed the plan's end, as a `finish` phase leaves only a quarter of its time for the last fetch.
 
 **A client with thousands of connections and too little processor time once did not recover.** Its dials are bounded now, but the failure was
 never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clients-dials).

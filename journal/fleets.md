@@ -76,3 +76,16 @@ life. Receipts in the others' records give that sign even when its own record is
 lost, or a harness that crashed would pass: the user must say so.
 
 In a rehearsal with ten hosts and 200 nodes, we killed one host with all its nodes under churn. The judge placed its death within 2 s, and found no violation.
+
+## The second try: fewer nodes on more cores
+
+We chose the size by the sections and not by the nodes: 9,900 is about the least that makes 420 sections if each half needs 16 adults. Fewer elders would have
+allowed 7,500, but we kept the default 13. That gave 41 nodes for each core, against 61. The cut's read p99 fell from 5.9 s to 0.9 s. The build had [changed
+too](starved.md), so we cannot say how much of that is the slack. Each record was copied to two other machines as it grew. Together they were 463 MB, and 132 compressed.
+
+**Our wrong guesses** were both about time, which is the price of a plan that cannot wait.
+
+- We gave the fill 140 s, from the processor time that it had taken before. It took up to 214 s, on hosts that were 78% busy, because a few writes took
+  very long and each host has only 64 under way. Two hosts signed far more than their share of the slow ones. It ran through the minute that was to be the calm.
+- We left the last fetch of the history 10 s, as it had taken under one in rehearsals. 28 hosts needed at most 3 s, and two were not done when the others stopped
+  their nodes. No machine was lost this time, but fetching each slice twice is what saved the history. The new check refused those two records, as it should.

@@ -105,7 +105,7 @@ def one_machine():
 
 @plot
 def many_machines():
-    return fleet_run("many-machines", "Sections of about 29 in five sites (without one host's record)")
+    return fleet_run("many-machines", "Sections of about 23 in five sites")
 
 
 @plot
