@@ -121,12 +121,12 @@ Another reviewer, who wrote none of the code, compared every test function, the 
 | 48050bb | Scenario 26's storm on real processes no longer checks the order. Five nodes that lose copies evenly do. | The old check was wrong: a random order passed it 6 times in 8. The new one tells orders apart, but it was **not as strict**. Nothing checked the order after thirty deaths, and the storm no longer had to leave any last copies. The simulator now checks the first and the storm the second: see [repair.md](repair.md#testing-the-order). On real processes the order is still checked only without deaths. |
 | 4bd3815 | The judge lets up to f successors who sit already be silent. | It follows a deliberate change of the rule, and is no wider than that. But no test held the judge to "at most f" or to "none in a split". One does now. |
 | 89f1ec1, be2e2b2 | Three doctored records are doctored in another way. | Right: the old ones were not always violations. The same violations are demanded. |
-| 92bd20d | `judge --lost`. | Without the flag it is stricter, as a record without an end now fails. With it, only the named host's disks go unchecked, for 180 s, and no loss or denial is excused. It rests on the user's word and exits with 0, so quote such a verdict with its `NOT CHECKED` lines. |
+| 92bd20d | `judge --lost`. | Without the flag it is stricter, as a record without an end now fails. With it, only the named host's disks go unchecked, for 180 s, and no loss or denial is excused. It rests on the user's word and exits with 0, so quote such a verdict with its `NOT CHECKED` lines. The run of 9,900 used it for two hosts that hung and were not lost; [scale.md](../docs/scale.md) gives both verdicts. |
 | 3aaaad6, 55671f9 | Trials at the end of a run, and the small fleet's reads. | Stricter. The trials do not make up for an idle storm. |
 | c12a218 | The fuzzers' lying elder never sat alone. | One liar of one elder is outside the promises. The assertions are the same. |
 | 969c5d0 | A test no longer waits for a split while no copy can move. | The split must now wait, by design. The test demands it afterwards, with the bytes and a "not found". |
 | 9e78a31, a0abc3e | Repair gets its bytes through after 2.0 to 2.2 s, not 1.7 to 1.9 s. The gauge's model has a buffer. | Not fault tests. The first is a real cost of yielding to readers, in as narrow a window. The gauge's limits are the same. |
-| eb075ec, 511a748, b082f21 | A wish's new shape, shared set-up, and how plants are built. | No limit, seed or demand changes. |
+| eb075ec, 511a748, 553c68b, 462e9c9, b082f21 | A wish's new shape, shared set-up and arguments, and how plants are built. | No limit, seed or demand changes. |
 
 That reviewer changed these, so another must check them. The doctorings were found by reading: none had failed yet.
 
