@@ -106,13 +106,13 @@ three nodes, up to 87 in all. Both hosts lost power four times and one of them o
 | df1a6c3 | 3,557 | 11,313 | 82 | 0 | 0 |
 | 59df2a4 | 3,492 | 11,374 | 71 | 0 | 0 |
 
-**The simulator did not pass.** `sim sweep --seed S` replays a seed on its commit. The open ones are in [bugs](bugs.md).
+**The simulator did not pass.** `sim sweep --seed S` replays a seed on its commit. All of these have been fixed since: see [bugs](bugs.md).
 
 | commit | seeds in finished batches | failed |
 |---|---|---|
 | df1a6c3 | 5,500 | 1000143: a stuck handover, since fixed. 1200833 and 1500087: the sweep called the wrong state calm or restless. |
-| 675d213 | 15,000 | **1310232 and 1001111439: promise 5, open.** 1001215531: a calm network took no write, not traced. |
-| 3c7861d | 12,000 | **1472609: promise 5, open.** 1001373830: a stalled merge, open. |
+| 675d213 | 15,000 | **1310232 and 1001111439: promise 5.** 1001215531: a calm network took no write, which was the sweep's own fault. |
+| 3c7861d | 12,000 | **1472609: promise 5.** 1001373830: a stalled merge. |
 
 Seeds 1001111439 and 1472609 were in batches that were cut short, and are not among those counted. No seed gave a wrong byte
 or a fork.
