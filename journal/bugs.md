@@ -452,6 +452,11 @@ heard of was gone. Only a fresh ticket helps then, so the sweep now gives one to
 among seven. The equivocator had been made honest and no longer counted, but it abstained from the slot in which it had
 lied, as it must. A former liar now goes on counting.
 
+**...and so they were after a power cut had erased a handover** (sweep seed 1008800354, at 0e7aeed). One of four elders was dead. Another decided
+the handover that replaced it, and 4 ms later the whole section lost power, before any disk had the entry or anyone else had heard of it. The
+sweep went by the new elders, and killed a second of the old four for good. No promise gives calm after that. Now it spares such an elder, which
+it did once in the 400 seeds around that one. We first took the second death for a leaver that had gone too early; it was an ordinary fault.
+
 **A removal was judged too late** (sweep seed 22, on a later commit). A node was down, its removal was proposed and
 precommitted, and then the section was without a quorum for 50 s, in which the node came back. Locked elders must finish
 their entry. Health is now judged when an entry is first proposed, so later trouble is no excuse any more either.

@@ -186,7 +186,22 @@ impl Chaos {
     }
 
     fn can_bear_losing(&self, node: HostId) -> bool {
-        self.slack(self.world.section_of(node)) > 0 && self.has_nodes_to_spare()
+        self.slack(self.world.section_of(node)) > 0
+            && self.has_nodes_to_spare()
+            && !self.is_needed_to_decide_again(node)
+    }
+
+    /// A power cut can erase a decision before any disk has it. The true history has then moved on
+    /// to a new term, but the old elders must decide it again, and can spare only f as before.
+    fn is_needed_to_decide_again(&self, node: HostId) -> bool {
+        let section = self.world.section_of(node);
+        let stored = |node| Some(&self.world.disk(node).journal.head.as_ref()?.authority);
+        let mut terms = self.world.members(section).into_iter().filter_map(stored);
+        let is_erased = terms.all(|term| term.since < section.authority.since);
+        stored(node).is_some_and(|old| {
+            let spent = old.seats.iter().filter(|seat| self.spent.contains(&seat.key)).count();
+            is_erased && old.has(&self.world.key(node)) && spent >= old.tolerated()
+        })
     }
 
     fn strike(&mut self) {
