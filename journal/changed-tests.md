@@ -139,3 +139,16 @@ That reviewer changed these, so another must check them. The doctorings were fou
 | "unavailable", "not found, but saved", a fleet's wrong bytes | A read of a chunk that was lost within promise 1, or one that was cut short, may be no violation. They now take reads that gave bytes, and the fleet's one that gave all. |
 | "faults" | No luck, but the complaint about "entries under faults" also matched. It no longer does. |
 | Scenario 26 | The two checks named above. They only add. |
+
+## The sixth review
+
+Another reviewer, who wrote none of the code, checked those at 0e7aeed. **Neither commit loosens a test, and we found no luck that matters.**
+
+| commit | change | verdict |
+|---|---|---|
+| 971ae21 | The doctored records. | As strict, by reading each beside the judge. The same checks must object, in the same words or in more exact ones. The run, its seed and the verdict on its true record are untouched. They still need a proof with just four receipts, a successor who is new and fit, and a whole read. A write asks for confirmation at its fourth receipt, so nearly every proof will do; and a record without one of these fails the test. |
+| 971ae21 | The judge's rule for silent successors. | It only adds, and its keys are fixed. It failed with each of three plants: f+1 may be silent, one may be in a split, and anyone may be once somebody is ranked last. It does not check that a rank ends with its term. |
+| 433fb5a | The real storm must leave some chunk with two copies. | It only adds. The keys are new in each run, so we modelled the choice of victims: each of 31,782 random networks had thirty, and at least 95 such chunks. **It counts holders in the map, where the test before 48050bb counted files.** So it would not notice surplus copies that made the storm milder. |
+| 433fb5a | The order after thirty deaths, in the simulator. | It only adds, is deterministic, and fails if there are no last copies. We got the same figures: 345 early copies where 611 may be, and 1,011 if sources ignore the need. It asks for "up to thirty" deaths and does not count them; each of its four seeds has thirty. Its limit comes from measurement, and from no promise. |
+
+On real processes, the order after deaths is still unchecked.
