@@ -152,3 +152,20 @@ Another reviewer, who wrote none of the code, checked those at 0e7aeed. **Neithe
 | 433fb5a | The order after thirty deaths, in the simulator. | It only adds, is deterministic, and fails if there are no last copies. We got the same figures: 345 early copies where 611 may be, and 1,011 if sources ignore the need. It asks for "up to thirty" deaths and does not count them; each of its four seeds has thirty. Its limit comes from measurement, and from no promise. |
 
 On real processes, the order after deaths is still unchecked.
+
+## The sweep and an erased handover
+
+A reviewer who did not write it checked 5885bff against every message of seed 1008800354.
+
+**The old sweep was wrong, and the new one is as strict within the promises.** One of four elders died at 11.7 s. At 19.296 s one elder
+decided the handover, and at 19.300 s the whole section lost power. Every member came back a generation earlier, and no message shows the
+new one again. At 51.5 s the sweep killed a second of the old four for good. Two of four are no quorum, and promise 3 makes them refuse changes.
+The last of the three precommits had arrived only 4 ms before the cut, so syncing before announcing would not have saved the entry.
+
+The new run is the same up to that kill. The old elders then decide the same entry again, and the network calms and repairs. Of 300 seeds
+(0 to 149, and 1008800255 to 1008800404), only this one's story differs between the two sweeps. No check or deadline changed.
+
+- The rule is a little wider than its name: it also holds between a handover and its first sync, without a power cut. It changed none of the other 299.
+- It does not count an old elder that is still lying, so it errs towards a false alarm.
+- The seed passes because the test changed, so the limit remains, and [promises.md](../docs/promises.md#where-they-end) now states it. The three elders
+  were all up for 1.4 s before the kill, but a starting node waits up to 3 s for silent neighbours. That costs time, and none is promised.
