@@ -69,9 +69,9 @@ never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clien
 **A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
 detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
 
-**Reads under faults miss their aim** of 1.25 times calm: by a little with steady faults, and at 1.5 to 1.6 in a storm. The latest changes
-to repair's pace showed no gain on real machines, where five holders took 101 s after a storm, and 44 before. That is one run each, on
-a disturbed machine. See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the cause: too few copies.
+**Reads under faults miss their aim** of 1.25 times calm: at `0e7aeed`, 1.37 with steady faults and 1.30 in a storm. The latest changes
+to repair's pace showed no gain on real machines, and probably slow repair: five holders took 50 s after a storm, and 26 without them.
+See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the cause: too few copies.
 
 **A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
 

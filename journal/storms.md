@@ -92,8 +92,26 @@ had 40 nodes, 1,200 reads of two chunks and no repair:
 
 The third, 150 ms for any copy, is `fe5f6aa` above. It may be why that version did worse under `faults`.
 
+## Side by side on 60 machines
+
+On [60 real machines](../docs/performance.md) `cbca4de` had a p99 of 529 ms when calm, where `3f693fa` had had 361, and its repair took 101 s for 44. But
+the gateway's machine was then losing a third of its time to other guests. So `0e7aeed` and `3f693fa` ran there at the same time, as two networks with
+their own ports and links, and the same seeds. One's machines were numbered from the middle, so that the two newcomers of a round did not share a core.
+
+| 3,085 reads each | `0e7aeed` | `3f693fa` beside it | `3f693fa` earlier |
+|---|---|---|---|
+| `calm`: p99 ms | 354 | 353 | 361 and 390 |
+| `faults` | 484 | 379 | 466 |
+| `storm` | 462 | 502 | 591 |
+| seconds from the storm's last kill to five holders | 50 | 26 | 44 |
+
+- **Calm reads have not become slower.**
+- **Under faults one pair cannot tell.** A seed picks the victims' machines, but not their addresses. Under `faults` the new network came to lack up to
+  2,007 spares' copies and the old 1,369; in the storm it was 2,141 and 2,898. Each time the one that lacked more had the longer tail. That fits
+  "too few copies", but we did not trace it, and slower repair would also leave more lacking. Next time, give both one layout, or run several pairs.
+- **Repair is probably slower.** Both real comparisons say so, and the emulator's first table leans that way (26 and 35 s, against 19 and 30). We suspect the
+  lower gauge (38f2462) and readers' turns (9e78a31), and did not bisect. With the old gauge one hiccup made reads take seconds.
+
 ## Not solved
 
-On [60 real machines](../docs/performance.md) `cbca4de` showed no gain, and its repair took 101 s where it had taken 44. The emulator did not show that
-(26 and 35 s, against 19 and 30), but its third row shows how a low gauge does it. `ec7c616` has not run there. An uplink under 4 Mbit/s is still
-overfilled without a limit, and a link that always loses over 5% now repairs at about that speed (by our reading).
+An uplink under 4 Mbit/s is still overfilled without a limit, and a link that always loses over 5% now repairs at about that speed (by our reading).

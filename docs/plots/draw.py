@@ -112,7 +112,7 @@ def many_machines():
 def home_links():
     figure, (tails, storm) = plt.subplots(1, 2, figsize=(8, 2.8))
     runs = {(run["figure"], run["version"]): run for run in json_lines("home-links.jsonl")}
-    for version, colour in [("3f693fa", GREEN), ("cbca4de", BLUE), ("v0.1.0", GREY)]:
+    for version, colour in [("0e7aeed", BLUE), ("3f693fa, beside it", GREEN), ("v0.1.0", GREY)]:
         for name, style in [("calm", "-"), ("faults", "--")]:
             times = sorted(runs[name, version]["ms"], reverse=True)
             shares = [100 * (rank + 1) / len(times) for rank in range(len(times))]
@@ -120,8 +120,8 @@ def home_links():
     tails.set(title="Reads that took longer: calm, and with faults (dashed)", xlabel="ms", xscale="log", xlim=(150, 12000), yscale="log")
     tails.set_xticks([200, 500, 1000, 2000, 5000], ["200", "500", "1,000", "2,000", "5,000"])
     tails.set_yticks([0.1, 1, 10, 100], ["0.1%", "1%", "10%", "100%"])
-    tails.minorticks_off(), tails.legend()
-    run, starts = runs["storm", "cbca4de"], range(0, 315, 15)
+    tails.minorticks_off(), tails.legend(loc="upper right")
+    run, starts = runs["storm", "0e7aeed"], range(0, 315, 15)
     spans = [sorted(ms for due, ms in zip(run["due_s"], run["ms"]) if 0 <= due - start < 15) for start in starts]
     middles = [start + 7.5 for start in starts]
     storm.plot(middles, [span[-1] for span in spans], color=BLUE, label="slowest read")
