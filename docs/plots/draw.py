@@ -159,7 +159,7 @@ LOOPBACK_READS = [
 @plot
 def loopback_versions():
     writes = [("Ingest of 200 MB/s: MB/s taken", "ingest", "mb_s"), ("Small files a second", "files", "files_a_second")]
-    return loopback("loopback-versions", {"now": BLUE, "v0.1.0": GREY}, LOOPBACK_READS + writes)
+    return loopback("loopback-versions", {"0e7aeed": BLUE, "v0.1.0": GREY}, LOOPBACK_READS + writes)
 
 
 @plot
