@@ -106,6 +106,28 @@ run, three plants also got **Vacuity**: their storms decided nothing. In the two
 | `unproved-deletion` | **Deletion** | 79 | 94 |
 | `unverified-read` | **Bytes** | 396 | 73 |
 
+## All plants again, at 0e7aeed
+
+The patches of `unproved-deletion` and `unverified-read` had moved with their code (9e51a98, 1ac32c6), and had not been run since. So someone who
+wrote none of the code ran `plants/run` once, in 27 minutes on a very busy machine. **All 11 plants were caught, by all 18 commands**: 11 of
+`cargo test` and 7 of the checker.
+
+| plant | check | violations |
+|---|---|---|
+| `three-receipts` | **Receipts** | 462 |
+| `no-confirmation` | **Currency** | 605 |
+| `unsynced-chunk` | **Durability** | 97 |
+| `unsynced-vote` | **Durability** | 11 |
+| `majority-quorum` | **Quorum** | 3; and 653 of **Currency** |
+| `unproved-deletion` | **Deletion** | 9, of 256 deletions |
+| `unverified-read` | **Bytes** | 21 |
+
+`majority-quorum` and `unverified-read` also got **Vacuity**, as their storms decided nothing.
+
+The two moved plants gave far fewer violations than before: 9 against 65 to 94, and 21 against 73 to 396. Their patches make the same changes as
+they did, and the judge of deletions is unchanged. Both counts depend on which chunks the few liars hold, and the keys are new in every run. That is
+our guess at the cause, and was not tested. The checker might miss these two in an unlucky run; the simulator's tests of them have fixed seeds.
+
 ## Liars as real processes
 
 `liar <kind> node --dir D` runs the real node with one of the simulator's liars between it and the transport. The seam is
