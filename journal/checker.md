@@ -172,3 +172,47 @@ to 81 s one was cut off. In the last second before each cut, 27 to 45 writes wer
 |---|---|---|---|---|---|
 | 3f693fa | as shipped | 4,181 | 13,435 | 65 | 0 |
 | 3f693fa | no fsync of a chunk | 4,043 | 13,257 | 77 | 2,919 **Survival**, 6,649 **Denial**, 6,824 **Deletion** |
+
+## The check after simplifying
+
+It was done at 0e7aeed, after the last change to the program, by someone who wrote none of the code. Every run that was started is here,
+and none was repeated. The last four rows are from shortly before that commit.
+
+`checker run --isolate --seed S --rounds R --file-rate 10 --leavers-stay-away`, on 210 to 368 nodes. *Liars* is now all ten kinds, and
+*defaults* is `--nodes 260 --parameters '--elders 13 --split-at 45 --merge-at 20'`. Four runs shared one machine of 32 cores with other
+work, at a load of mostly 100 to 200. *Repair* is the longest time from a round's last fault to a census with every copy in place.
+
+| seed | rounds, and other flags | seconds | faults | writes | reads | splits | merges | handovers | leavers wiped | repair, s | violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9201 | 4 | 822 | 311 | 17,594 | 68,279 | 17 | 16 | 192 | 20 | 38 | 0 |
+| 9202 | 4, liars | 831 | 303 | 17,639 | 68,259 | 19 | 17 | 279 | 15 | 39 | 0 |
+| 9203 | 4, liars, defaults | 875 | 265 | 17,674 | 66,613 | 11 | 8 | 112 | 52 | 43 | 0 |
+| 9204 | 4, no spares, `--gap 4 --faults leave,join,full-disk,kill,empty-disk,partition` | 703 | 140 | 17,793 | 68,526 | 27 | 26 | 198 | 55 | 36 | 0 |
+| 9205 | 4, liars, 13 elders | 873 | 280 | 17,693 | 67,638 | 17 | 15 | 175 | 27 | 58 | 0 |
+| 9206 | 4, no spares | 797 | 298 | 17,745 | 68,545 | 19 | 17 | 203 | 14 | 39 | 0 |
+| 9207 | 4, `--gap 1.5` | 865 | 434 | 17,675 | 67,118 | 22 | 17 | 282 | 17 | 41 | 0 |
+| 9208 | 4, liars, `--parameters '--elders 10 --split-at 16 --merge-at 13 --spares 3'` | 866 | 282 | 17,619 | 67,469 | 12 | 11 | 188 | 35 | 50 | 0 |
+| 9209 | 3, liars, `--gap 1.5` | 625 | 330 | 13,165 | 49,108 | 14 | 11 | 180 | 16 | 32 | 0 |
+| 9210 | 3, 13 elders | 605 | 242 | 13,383 | 49,544 | 11 | 7 | 160 | 17 | 31 | 0 |
+| 9211 | 3, liars, no spares | 615 | 222 | 13,216 | 50,055 | 20 | 18 | 156 | 18 | 33 | 0 |
+| 9212 | 3, defaults | 650 | 199 | 13,277 | 49,807 | 7 | 6 | 81 | 23 | 43 | 0 |
+| **all** | **at 0e7aeed** | 9,127 | 3,306 | 194,473 | 740,961 | 196 | 169 | 2,206 | 309 | 58 | 0 |
+| 9101 | 2, at 5911178 | 414 | 173 | 8,822 | 32,071 | 11 | 10 | 152 | 8 | 29 | 0 |
+| 9102 | 2, liars, at 5911178 | 432 | 163 | 9,007 | 30,142 | 11 | 10 | 107 | 1 | 39 | 0 |
+| 9103 | 3, liars, no spares, `--storm 120`, at 0657eb5 | 539 | 185 | 10,600 | 40,216 | 14 | 13 | 142 | 10 | 36 | 0 |
+| 9104 | 3, defaults, `--storm 120`, at 0657eb5 | 511 | 163 | 10,604 | 38,413 | 5 | 4 | 100 | 121 | 36 | 0 |
+
+No check of any promise was violated, and no loss was excused. Over storms and calms together, 95% of the writes were saved (91% in the worst run),
+and 4.6% of the reads ended in an error or were cut short. Faults include each section's part in the two trials, and waves of joins.
+With seed 9209, two entries were decided with more than f liars seated. That is outside the assumptions, and excused nothing.
+The seconds are a sum over runs of 10 to 15 minutes, so they show nothing that takes longer to go wrong.
+
+**Power cuts** were done once, with the machines and the plan of the section above, and `clients --seed 9200`.
+
+| commit | binary | saved writes | reads | entries under faults | violations |
+|---|---|---|---|---|---|
+| 0e7aeed | as shipped | 4,120 | 13,436 | 64 | 0 |
+| 0e7aeed | no fsync of a chunk | 4,119 | 13,436 | 68 | 2,972 **Survival**, 6,665 **Denial**, 7,423 **Deletion** |
+
+The partition and the delay came from outside and are not in the record. So there the judge looks for forks and counts signatures, but
+does not ask on which side the signers were.
