@@ -102,6 +102,10 @@ that return after a lost quorum, and a few small notes are not worth a risk to t
 
 ## In the protocol
 
+**One stale lead kept a leaver waiting for good** (sweep seed 1009900876, at 5885bff). It had chunks of another section, and each lookup of that
+went to a banned node, which still gave its last state. Three of that state's five holders had left. The other two showed a later generation in every
+reply, and the next lookup must now reach it. No chunk was at risk. Only the seed holds this one; it has no test built by hand.
+
 **One child of a split never came to be** (sweep seed 22). A merge waited for ever for a section that did not know that
 it existed. A power cut had kept every member of that child from hearing of the split, and the other child answered
 their questions with leads back to themselves. Now a node gives the other child's first state to a member of it who is

@@ -280,8 +280,8 @@ impl Custody {
     }
 
     /// An address outside the node's section whose section custody needs: it has chunks that
-    /// belong there. Answer with [`Self::handle_located`].
-    pub fn poll_lookup(&mut self) -> Option<Address> {
+    /// belong there. With it comes the least generation that will do. Answer with [`Self::handle_located`].
+    pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
         self.repair.as_mut()?.deleter.poll_lookup()
     }
 

@@ -20,8 +20,8 @@ impl Node {
                 self.located(now, address, result.is_ok());
                 continue;
             }
-            if let Some(address) = self.custody.poll_lookup() {
-                self.chain.locate(now, &self.routes, address, 0, None);
+            if let Some((address, at_least)) = self.custody.poll_lookup() {
+                self.chain.locate(now, &self.routes, address, at_least, None);
                 continue;
             }
             self.finish_starting(now);

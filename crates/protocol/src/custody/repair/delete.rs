@@ -15,7 +15,7 @@ use crate::crypto::Nonces;
 use crate::custody::catalog::Known;
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::shelf::{Purpose, Shelf, Work};
-use crate::history::{Mark, Section};
+use crate::history::{Generation, Mark, Section};
 use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
 use crate::wire::custody::{Request, Response};
@@ -64,6 +64,9 @@ pub struct Deleter {
     /// The other sections that this pass has looked up, and how to reach their members.
     abroad: Vec<(Section, BTreeMap<PublicKey, Peer>)>,
     lookup: Lookup,
+    /// A holder there has shown this later generation. The next lookup must reach it, or one stale
+    /// lead could name the same departed holders for ever.
+    shown: Option<Mark>,
     /// Passes since one deleted something, and chances skipped since the last.
     fruitless: u32,
     skipped: u32,
@@ -144,10 +147,12 @@ impl Deleter {
         Some((section.mark(), peers.collect()))
     }
 
-    pub fn poll_lookup(&mut self) -> Option<Address> {
+    /// An address to look up, and the least generation that will do.
+    pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
         let Lookup::Wanted(address) = self.lookup else { return None };
         self.lookup = Lookup::Asked(address);
-        Some(address)
+        let shown = self.shown.take_if(|mark| mark.prefix.covers(&address));
+        Some((address, shown.map_or(0, |mark| mark.generation)))
     }
 
     pub fn handle_located(
@@ -186,6 +191,9 @@ impl Deleter {
         let case = self.cases.get_mut(&address).expect("a case lasts as long as its calls");
         case.calls -= 1;
         let (mark, response) = result.map(|Reply { mark, response }| (mark, response)).ok().unzip();
+        if !cx.section.prefix().covers(&address) {
+            self.shown = mark.filter(|mark| mark.is_ahead_of(case.mark)).or(self.shown);
+        }
         match (errand, response) {
             (Errand::Prove(_, range), Some(wire::Response::Custody(Response::Proof(slice))))
                 if slice.verify(address, &range).is_ok() =>
