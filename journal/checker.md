@@ -175,7 +175,7 @@ to 81 s one was cut off. In the last second before each cut, 27 to 45 writes wer
 
 ## The check after simplifying
 
-It was done at 0e7aeed, after the last change to the program, by someone who wrote none of the code. Every run that was started is here,
+It was done at 0e7aeed, before one last fix, by someone who wrote none of the code. Every run that was started is here,
 and none was repeated. The last four rows are from shortly before that commit.
 
 `checker run --isolate --seed S --rounds R --file-rate 10 --leavers-stay-away`, on 210 to 368 nodes. *Liars* is now all ten kinds, and
@@ -216,3 +216,27 @@ The seconds are a sum over runs of 10 to 15 minutes, so they show nothing that t
 
 The partition and the delay came from outside and are not in the record. So there the judge looks for forks and counts signatures, but
 does not ask on which side the signers were.
+
+## The check after the last fix
+
+One fix followed, 5adfa01, so the check was repeated on it with new seeds, by someone else who wrote none of the code. The commands are
+those above. Three runs shared the machine, on 210 to 264 nodes, and none was repeated.
+
+| seed | rounds, and other flags | seconds | faults | writes | reads | splits | merges | handovers | leavers wiped | repair, s | violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9301 | 2 | 430 | 193 | 9,000 | 32,038 | 15 | 13 | 172 | 11 | 38 | 0 |
+| 9302 | 2, liars | 405 | 161 | 8,868 | 32,035 | 12 | 11 | 86 | 12 | 16 | 0 |
+| 9303 | 2, liars | 412 | 167 | 8,798 | 32,064 | 11 | 11 | 124 | 9 | 24 | 0 |
+| **all** | **at 5adfa01** | 1,247 | 521 | 26,666 | 96,137 | 38 | 35 | 382 | 32 | 38 | 0 |
+
+**Power cuts,** once, with the same plan and `clients --seed 9300`: 4,077 saved writes, 13,435 reads, 67 entries under faults and no violation.
+Only the shipped binary ran, so no plant shared the machines.
+
+**The fix believes an unsigned mark, and none of the checker's liars inflates one.** So that was only read, not run.
+
+- It cannot lose a chunk or give a wrong answer. The mark only says when a lookup is content, and a deletion still takes five proofs in a verified generation.
+- It cannot stall for good. A mark is used for one lookup, which ends after three stale trails or 20 s, and others who share that lookup are answered by their own demands.
+- It can cost time. The failed lookup drops all other sections' chunks from that pass, and a leaver cannot look for their heirs until a later one.
+  A lying holder can so spoil every second pass, and passes are up to 140 s apart.
+- It can undo the fix. Only the last mark is kept, so a liar that answers last can replace an honest mark with one whose prefix covers none of the chunks.
+  Together with a lead that stays stale, the leaver then waits as it did before.
