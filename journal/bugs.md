@@ -75,8 +75,8 @@ See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the
 
 **A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
 
-**An overloaded gateway can refuse popular records too**: from none to half of their reads, in six runs of `0e7aeed`. And on four cores that
-commit served 18% less in an overload than `cc8356c`. Neither is traced. See [performance.md](../docs/performance.md#past-a-gateways-capacity).
+**An overloaded gateway can refuse popular records too**: from none to half of their reads, in ten runs of `0e7aeed`. That is not traced.
+See [performance.md](../docs/performance.md#past-a-gateways-capacity).
 
 **Stalled readers can fill a gateway's buffers**, if they come faster than about 100 a second, and other reads from their address are then refused. See
 [overload.md](overload.md). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the other floods that are not defended.

@@ -38,6 +38,8 @@ processes of 5,000,000 inputs with one corpus. At c12a218, just before the secon
 | `client` | 10,000,000 | 3,201; 7,427 | none |
 | `node` | 10,000,000 | 10,658; 17,253 | none |
 
+At 0e7aeed each had 10,000,000 again, `node` as 11,700,000 over four processes, and there was no finding.
+
 At 3f693fa, `proofs` had said "a lie was accepted" after 5,894,366 inputs. That alarm was false too: the liar had once been a term's only elder,
 which is more than f. The stage excluded only the founder from lying, and now excludes everyone who sat alone (c12a218).
 
