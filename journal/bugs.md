@@ -49,7 +49,7 @@ sweep gives that ticket only to a node that is alone, so a seed can fail for thi
 takes those who voted on it too. No promise depends
 on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
 
-**Two full holders can keep a leaver waiting** for as long as they stay full. See [not-found.md](not-found.md#limits).
+**Two full holders can keep a leaver waiting** for as long as they stay full. By reading, so can two silent liars that hold a chunk of another section which it has too. See [not-found.md](not-found.md#limits).
 
 ### Under load
 
@@ -101,6 +101,10 @@ entry or roll call, after about ten minutes at most, and holds nothing up. We le
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 ## In the protocol
+
+**Two liars in another section kept a leaver waiting for good** (sweep seed 11101035, at 5adfa01). They held a chunk of that section which it had too. One sent
+wrong proofs and the other none, and only a node's own neighbours are ever caught lying. Now a wrong proof makes way for the next adult, as a refusal already
+did, so a liar gains nothing by it. Only the seed holds this one. By reading, two holders there that stay silent would still keep it waiting.
 
 **One stale lead kept a leaver waiting for good** (sweep seed 1009900876, at 5885bff). It had chunks of another section, and each lookup of that
 went to a banned node, which still gave its last state. Three of that state's five holders had left. The other two showed a later generation in every

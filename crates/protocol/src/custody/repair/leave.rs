@@ -44,7 +44,7 @@ struct Case {
     len: u32,
     /// Those who have not been asked yet, the first to ask last.
     heirs: Vec<Peer>,
-    /// How many more of them are next holders. One that turns out to be leaving makes way.
+    /// How many more of them are next holders. One that turns out to leave or lie makes way.
     seats: usize,
     /// Proofs that are still needed, and how many of those have been asked for.
     lacking: usize,
@@ -230,7 +230,10 @@ impl Bequest {
                     self.heirs.insert(heir);
                 }
             }
-            Ok(wire::Response::Refused(Refusal::NotResponsible)) => case.seats += 1,
+            Ok(
+                wire::Response::Custody(Response::Proof(_))
+                | wire::Response::Refused(Refusal::NotResponsible),
+            ) => case.seats += 1,
             _ => {}
         }
         self.pursue(cx, chunk, case, nonces);
