@@ -49,6 +49,9 @@ sweep gives that ticket only to a node that is alone, so a seed can fail for thi
 takes those who voted on it too. No promise depends
 on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
 
+**A lying holder in another section can delay a leaver** that has chunks of that section, by showing a generation that does not exist. With a lead that
+stays stale as well, it can keep it waiting. Found by reading: see [checker.md](checker.md).
+
 **Two full holders can keep a leaver waiting** for as long as they stay full. By reading, so can two silent liars that hold a chunk of another section which it has too. See [not-found.md](not-found.md#limits).
 
 ### Under load

@@ -168,6 +168,18 @@ failed, and two more in batches that were cut short. None forked or gave a wrong
 From 95a39b2 on, a parting elder waits for successors that are fetching. The last two lost entries were not traced. The sweep found none of
 that review's wrong answers, nor could it: it excuses "not found" once every copy has been away, and its liars tell no doubts.
 
+**On version 0.2.0.** No failure lost data or gave a wrong answer; [bugs.md](bugs.md) has each. `sim exodus` also passed 500 seeds from 8800000 at 0e7aeed.
+
+| commit | S | N | failed | entries on no running node |
+|---|---|---|---|---|
+| 0e7aeed | 8800000 | 2,000 | 0 | 1 |
+| 0e7aeed | 1008800000 | 1,000 | 1008800354: the sweep passed f | 1 |
+| 5885bff | 9900000 | 1,500 | 0 | 3 |
+| 5885bff | 1009900000 | 1,500 | 1009900876: a leaver waited, fixed | 0 |
+| 5adfa01 | 1009900000, again | 1,500 | 0 | 0 |
+| 5adfa01 | 11100000 | 1,500 | 11101035: a leaver waited, fixed | 0 |
+| e1aa2b0 | 0 | 300 | 0 | 0 |
+
 **An earlier sweep**, at about 07e264e: `sim sweep --seeds 400` broke no promise in 13 simulated hours, with 809 splits, 231
 merges, 7,780 handovers, 62 bans and 1,145 entries that needed a second round. Only 7 demotions and 9 members ranked last
 were reached, so those paths rest on their scenarios. (`fault: OldDisk` also counts the times when it only took backups.)
