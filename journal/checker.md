@@ -240,3 +240,19 @@ Only the shipped binary ran, so no plant shared the machines.
   A lying holder can so spoil every second pass, and passes are up to 140 s apart.
 - It can undo the fix. Only the last mark is kept, so a liar that answers last can replace an honest mark with one whose prefix covers none of the chunks.
   Together with a lead that stays stale, the leaver then waits as it did before.
+
+## And after one more
+
+e1aa2b0 lets a holder that sends a leaver a wrong proof make way for the next. A third person who wrote none of the code checked it with two runs,
+side by side, on 210 to 240 nodes. Neither was repeated, and power cuts were not done again.
+
+| seed | rounds, and other flags | seconds | faults | writes | reads | splits | merges | handovers | leavers wiped | repair, s | violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9401 | 1, liars | 235 | 116 | 4,383 | 14,026 | 3 | 3 | 56 | 1 | 23 | 0 |
+| 9402 | 1, liars | 248 | 106 | 4,538 | 13,868 | 5 | 4 | 57 | 5 | 44 | 0 |
+
+Only six leavers took their disks, and the record does not show whether any leaver got a wrong proof. So the fix itself was mainly read.
+
+- A leaver needs as many verified proofs as before, from different adults. A wrong one only lets it ask one more, which a liar could already get by refusing.
+- We found no new way to a false "not found". Heirs may be any adults already, and the leaver's place stays a vacancy until the holders have its chunks.
+- "Four of the next five holders" in the documents means five that neither leave nor lie. An heir can be further off.
