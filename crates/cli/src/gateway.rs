@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sectionstore_client::{Client, Link};
-use sectionstore_gateway::{Config, DenyList, Uploads};
+use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
 
 use crate::access::Access;
 use crate::console::{Console, note};
@@ -46,6 +46,14 @@ pub struct Args {
     /// The folder that the gateway's page invites readers to open
     #[arg(long, value_name = "LINK", env = "SECTIONSTORE_COLLECTION")]
     collection: Option<Link>,
+    /// Believe the X-Forwarded-For header of the reverse proxy at this address, or in this network
+    #[arg(
+        long,
+        value_name = "IP[/BITS]",
+        env = "SECTIONSTORE_TRUSTED_PROXY",
+        value_delimiter = ','
+    )]
+    trusted_proxy: Vec<TrustedProxy>,
 }
 
 impl Args {
@@ -53,7 +61,8 @@ impl Args {
         let Self { cache_mib, buffer_mib, .. } = self;
         let deny = self.deny_list.clone().map(DenyList::open).transpose()?.unwrap_or_default();
         let (uploads, collection) = (self.uploads()?, self.collection.clone());
-        let config = Config { cache_mib, buffer_mib, uploads, deny: deny.into(), collection };
+        let (deny, trusted_proxies) = (deny.into(), self.trusted_proxy.clone());
+        let config = Config { cache_mib, buffer_mib, uploads, deny, collection, trusted_proxies };
         allow_many_connections();
         sectionstore_node::keep_some_free();
         std::thread::spawn(keep_giving_back);

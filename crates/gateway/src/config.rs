@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sectionstore_client::{Grant, Link};
 
 use crate::deny::DenyList;
+use crate::proxy::TrustedProxy;
 
 /// How a gateway runs.
 #[derive(Clone)]
@@ -19,6 +20,8 @@ pub struct Config {
     pub deny: Arc<DenyList>,
     /// The folder that its page invites readers to open.
     pub collection: Option<Link>,
+    /// Requests from these count under the address that they give in `X-Forwarded-For`.
+    pub trusted_proxies: Vec<TrustedProxy>,
 }
 
 impl Default for Config {
@@ -29,6 +32,7 @@ impl Default for Config {
             uploads: None,
             deny: Arc::default(),
             collection: None,
+            trusted_proxies: Vec::new(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::budget::Budget;
+use crate::proxy::{self, TrustedProxy};
 use crate::socket::{STALL, Socket};
 
 /// A further one takes the place of one from a source that has more, or else is closed.
@@ -32,16 +34,17 @@ const LINGER: Duration = Duration::from_secs(2);
 /// Accepting fails when the process has no more files, and a connection must end first.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
-/// The open connections, by source and then by age.
+/// The open connections, by source and then by age. A trusted proxy's have no source, as each may
+/// carry any reader.
 #[derive(Default)]
 struct Crowd {
-    by_source: BTreeMap<Source, BTreeMap<u64, AbortHandle>>,
-    places: HashMap<Id, (Source, u64)>,
+    by_source: BTreeMap<Option<Source>, BTreeMap<u64, AbortHandle>>,
+    places: HashMap<Id, (Option<Source>, u64)>,
     accepted: u64,
 }
 
 impl Crowd {
-    fn insert(&mut self, source: Source, task: AbortHandle) {
+    fn insert(&mut self, source: Option<Source>, task: AbortHandle) {
         self.accepted += 1;
         self.places.insert(task.id(), (source, self.accepted));
         self.by_source.entry(source).or_default().insert(self.accepted, task);
@@ -58,12 +61,14 @@ impl Crowd {
     }
 
     /// Whether `source` may have one more. The greediest source may lose its oldest for that.
-    fn make_way(&mut self, source: Source) -> bool {
+    /// A trusted proxy loses none: its readers would all suffer for a stranger who goes round it.
+    fn make_way(&mut self, source: Option<Source>) -> bool {
         if self.places.len() < MAX_CONNECTIONS {
             return true;
         }
         let own = self.by_source.get(&source).map_or(0, BTreeMap::len);
-        let greedy = self.by_source.values().filter(|tasks| tasks.len() > own + 1);
+        let strangers = self.by_source.iter().filter_map(|(source, tasks)| source.and(Some(tasks)));
+        let greedy = strangers.filter(|tasks| source.is_none() || tasks.len() > own + 1);
         let oldest = greedy.max_by_key(|tasks| tasks.len()).and_then(|tasks| tasks.values().next());
         oldest
             .map(AbortHandle::id)
@@ -77,6 +82,7 @@ pub(crate) async fn accept(
     listener: TcpListener,
     router: Router,
     budget: Arc<Budget>,
+    proxies: Arc<[TrustedProxy]>,
 ) -> Infallible {
     let (mut connections, mut crowd) = (JoinSet::<io::Result<()>>::new(), Crowd::default());
     loop {
@@ -91,9 +97,11 @@ pub(crate) async fn accept(
             },
             accepted = listener.accept() => match accepted {
                 Ok((stream, from)) => {
-                    let source = Source::of(Some(from.ip()));
+                    let peer = from.ip();
+                    let source = (!proxy::is_trusted(&proxies, peer)).then(|| Source::of(Some(peer)));
                     if crowd.make_way(source) {
-                        let conversation = converse(stream, source, router.clone(), budget.clone());
+                        let conversation =
+                            converse(stream, peer, proxies.clone(), router.clone(), budget.clone());
                         crowd.insert(source, connections.spawn(conversation));
                     }
                 }
@@ -108,7 +116,8 @@ pub(crate) async fn accept(
 
 async fn converse(
     stream: TcpStream,
-    source: Source,
+    peer: IpAddr,
+    proxies: Arc<[TrustedProxy]>,
     router: Router,
     budget: Arc<Budget>,
 ) -> io::Result<()> {
@@ -116,7 +125,8 @@ async fn converse(
     let mut socket = Socket::new(stream, budget);
     let (routes, is_unframed) = (TowerToHyperService::new(router), socket.is_unframed.clone());
     let service = service_fn(|mut request: Request<Incoming>| {
-        request.extensions_mut().insert(source);
+        let reader = proxy::reader(&proxies, peer, request.headers());
+        request.extensions_mut().insert(Source::of(Some(reader)));
         is_unframed.fetch_or(request.version() < Version::HTTP_11, Relaxed);
         routes.call(request)
     });

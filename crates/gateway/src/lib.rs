@@ -21,6 +21,7 @@ mod monitor;
 mod pages;
 mod place;
 mod problem;
+mod proxy;
 mod routes;
 mod shared;
 mod socket;
@@ -40,6 +41,7 @@ use tracing::warn;
 
 pub use crate::config::{Config, Uploads};
 pub use crate::deny::DenyList;
+pub use crate::proxy::TrustedProxy;
 use crate::shared::Shared;
 use crate::upload::Uploader;
 
@@ -65,8 +67,9 @@ pub async fn serve(
     };
     let shared = Shared::new(Arc::new(client.clone()), client.clone(), &config);
     let router = routes::router(&shared, uploader, config.collection);
+    let proxies = config.trusted_proxies.into();
     tokio::select! {
-        never = connections::accept(listener, router, shared.budget.clone()) => Ok(never),
+        never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
         never = shared.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
         closed = shared.monitor.run() => closed,

@@ -69,7 +69,8 @@ impl Site {
     async fn send(&self, request: &[u8]) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        tokio::spawn(connections::accept(listener, self.router.clone(), self.budget.clone()));
+        let (router, budget) = (self.router.clone(), self.budget.clone());
+        tokio::spawn(connections::accept(listener, router, budget, Arc::new([])));
         socket.write_all(request).await.unwrap();
         socket
     }
@@ -343,4 +344,32 @@ async fn one_source_that_holds_every_connection_shuts_nobody_out() {
     tokio::time::timeout(socket::STALL / 2, answered).await.unwrap().unwrap();
     assert!(answer.ends_with("ok\n"), "{answer}");
     assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0, "the oldest has made way");
+}
+
+#[tokio::test]
+async fn readers_behind_a_trusted_proxy_are_told_apart_and_it_loses_no_connection() {
+    use sectionstore_protocol::io::Source;
+
+    let echo = async |axum::Extension(source): axum::Extension<Source>| format!("{source:?}");
+    let (router, budget) = (Router::new().fallback(echo), Arc::new(Budget::new(1)));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (gateway, proxies) = (listener.local_addr().unwrap(), ["127.0.0.2".parse().unwrap()]);
+    tokio::spawn(connections::accept(listener, router, budget, Arc::new(proxies)));
+    let connect = async |host| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        socket.connect(gateway).await.unwrap()
+    };
+    let counts_as = async |mut socket: TcpStream, address: [u8; 4]| {
+        socket.write_all(b"GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.7\r\n\r\n").await.unwrap();
+        rest(socket).await.ends_with(format!("{:?}", Source::of(Some(address.into()))).as_bytes())
+    };
+    assert!(counts_as(connect(1).await, [127, 0, 0, 1]).await);
+    // The proxy has the most connections, and strangers who go round it ask for more than are left.
+    let mut open = Vec::new();
+    for host in [2; 50].into_iter().chain(3..40) {
+        open.push(connect(host).await);
+    }
+    assert!(counts_as(connect(2).await, [192, 0, 2, 7]).await);
+    assert!(counts_as(open.remove(0), [192, 0, 2, 7]).await);
 }
