@@ -169,3 +169,13 @@ The new run is the same up to that kill. The old elders then decide the same ent
 - It does not count an old elder that is still lying, so it errs towards a false alarm.
 - The seed passes because the test changed, so the limit remains, and [promises.md](../docs/promises.md#where-they-end) now states it. The three elders
   were all up for 1.4 s before the kill, but a starting node waits up to 3 s for silent neighbours. That costs time, and none is promised.
+
+## The removal of TCP lanes
+
+Not yet checked by a reviewer. These checked only the lanes, and went with them:
+
+- Five of the six tests in `net/tests/transport/lanes.rs`. The sixth, in which calls get their own bytes while others are cancelled,
+  is now in `calls.rs` with the same workload, less the wait for a lane before each round.
+- In `lab flood`, the strangers who filled or sat on a node's TCP port. A node no longer has one.
+- The checker's partitions and loss drop only UDP, and no longer TCP to a port of the same number.
+- The fuzzer's decoder of a lane's name. Those bytes are now a malformed header.

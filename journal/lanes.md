@@ -1,5 +1,8 @@
 # Reading fast on one machine
 
+Version 0.2.0 sent chunk bytes over plain TCP connections, "lanes", between machines on one local network. We removed them, because
+homes never used them and they made every local test take another path than users do. Reads on loopback are slower for it.
+
 **The problem.** On loopback 32 readers got 921 MB/s at 10 CPU seconds a GiB, against aims of 2,000 and 4
 ([v0.1.0.md](v0.1.0.md)). A gateway that serves home links needs the processor too: 500 MB/s at the planned peak.
 

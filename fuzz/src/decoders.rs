@@ -27,7 +27,7 @@ use crate::{Entry, FileLink, Link, manifest::Manifest, pick};
 /// Gives none for input that it refuses.
 type Decoder = fn(&[u8]) -> Option<()>;
 
-const DECODERS: [Decoder; 14] = [
+const DECODERS: [Decoder; 13] = [
     framed::<Call>,
     reply,
     framed::<Note>,
@@ -39,7 +39,6 @@ const DECODERS: [Decoder; 14] = [
     chunk_file,
     slice,
     http_range,
-    lane_name,
     relay_list,
     deny_list,
 ];
@@ -173,14 +172,6 @@ fn http_range(input: &[u8]) -> Option<()> {
     let (bytes, header) = postcard::take_from_bytes(input).ok()?;
     let range = range::select(str::from_utf8(header).ok()?, bytes).ok()??;
     assert!(range.start < range.end && range.end <= bytes);
-    Some(())
-}
-
-/// No call's first bytes are both a lane's name and a header.
-fn lane_name(input: &[u8]) -> Option<()> {
-    let first = *input.first_chunk()?;
-    assert_eq!(frame::naming(frame::named(first)?), first);
-    assert!(Header::decode(&first, usize::MAX).is_err());
     Some(())
 }
 

@@ -1,4 +1,4 @@
-//! A second load, of full chunks: they are large enough to travel on TCP lanes.
+//! A second load, of files that are made of full chunks.
 //!
 //! Files of several chunks are uploaded and read, whole and in part, through a gateway whose cache
 //! holds only some of them. The library reads their chunks, and saves others.

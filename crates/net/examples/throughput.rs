@@ -1,5 +1,4 @@
 //! Reads over loopback for five seconds, with one thread at each end, and prints the rate.
-//! Replies of 64 KiB or more go over TCP.
 //!
 //!     time cargo run --release -p sectionstore-net --example throughput -- BYTES CALLS_AT_ONCE
 

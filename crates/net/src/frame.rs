@@ -3,9 +3,6 @@
 //! A frame is a [`Header`], the encoded message, and the chunk bytes that were taken out of the
 //! message. Those are sent from the buffer that they are in, and received into the one that
 //! they stay in. The stream ends with the frame.
-//!
-//! A call that has a [lane](crate::lane) names it before its header. The chunk bytes of both of its
-//! frames then go over the lane, in place of the stream.
 
 use bytes::Bytes;
 use sectionstore_protocol::codec;
@@ -20,20 +17,6 @@ use crate::fault::Fault;
 /// Frames up to this long are probes, votes and questions. They overtake chunks of their own
 /// priority, and are bounded by their number and not by their bytes.
 pub const SMALL_BYTES: usize = 1024;
-
-/// In the place of a header's priority, it says that the other eight bytes are a lane's name.
-const LANE_MARK: u8 = 0xff;
-
-/// What a call that has the lane `name` begins with.
-pub fn naming(name: u64) -> Vec<u8> {
-    [&[LANE_MARK][..], &name.to_le_bytes()].concat()
-}
-
-/// The lane that a call's first bytes name, unless they are its header.
-pub fn named(first: [u8; Header::BYTES]) -> Option<u64> {
-    let [mark, name @ ..] = first;
-    (mark == LANE_MARK).then(|| u64::from_le_bytes(name))
-}
 
 /// What travels in a frame.
 pub trait Message: Serialize + DeserializeOwned {

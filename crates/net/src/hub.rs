@@ -6,7 +6,6 @@ use sectionstore_protocol::{PublicKey, wire};
 use tokio_util::task::TaskTracker;
 
 use crate::config::Config;
-use crate::lane::Offered;
 use crate::pacer::Pacer;
 use crate::peers::dialler::Dialler;
 use crate::peers::{Peers, Queues};
@@ -26,7 +25,6 @@ pub struct Hub {
     pub socket: Socket,
     pub peers: Peers,
     pub dialler: Dialler,
-    pub lanes: Offered,
     pub upload: Pacer,
     /// The same, for replies that leave the house.
     pub uplink: Pacer,
@@ -54,7 +52,6 @@ impl Hub {
             socket,
             peers,
             dialler: Dialler::new(config.role),
-            lanes: Offered::default(),
             uplink: upload.clone().yielding(gauge),
             upload,
             download: Pacer::new(config.download),
@@ -67,10 +64,6 @@ impl Hub {
             config,
         };
         Ok((hub.into(), queues))
-    }
-
-    pub fn has_lanes(&self) -> bool {
-        self.config.upload.or(self.config.download).is_none()
     }
 
     pub fn stats(&self) -> Stats {

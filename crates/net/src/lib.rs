@@ -8,7 +8,6 @@
 //!   versions fail the handshake.
 //! - A call is one bidirectional stream and a note one unidirectional stream. Two parties share
 //!   one connection, whoever dialled it.
-//! - Within one machine or local network, chunk bytes go over TCP.
 //! - A message whose connection turns out to be dead is sent again on a new one, so it may
 //!   arrive twice.
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
@@ -28,7 +27,7 @@
 //! | `tasks` | All that runs: dialling and listening, calls out and in, and staying at a relay. |
 //! | `hub` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
-//! | `stream`, `lane`, `pacer` | Moving one frame: over QUIC, with its chunk over TCP, under limits. |
+//! | `stream`, `pacer` | Moving one frame over one QUIC stream, under limits. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
 //! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
@@ -41,7 +40,6 @@ mod config;
 mod fault;
 mod frame;
 mod hub;
-mod lane;
 mod pacer;
 mod peers;
 mod quic;

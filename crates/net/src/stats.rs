@@ -4,12 +4,10 @@ use iroh::endpoint::Connection;
 use sectionstore_protocol::wire::Priority;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Header;
-
 /// What a transport has done since it was bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
-    /// In UDP payloads, with handshakes, acknowledgments and keep-alives; and chunk bytes over TCP.
+    /// In UDP payloads, with handshakes, acknowledgments and keep-alives.
     pub bytes_sent: u64,
     /// Counted in the same way.
     pub bytes_received: u64,
@@ -27,8 +25,6 @@ pub struct Stats {
     pub dials: u64,
     /// Calls made.
     pub calls: u64,
-    /// Calls made or answered whose chunk bytes went over TCP.
-    pub lane_calls: u64,
     /// Notes sent, or tried.
     pub notes: u64,
     /// Requests given to the machine.
@@ -63,12 +59,6 @@ impl Tally {
 }
 
 impl Stats {
-    pub(crate) fn add_lane_call(&mut self, sent: Header, received: Header) {
-        self.lane_calls += 1;
-        self.bytes_sent += sent.payload_len as u64;
-        self.bytes_received += received.payload_len as u64;
-    }
-
     pub(crate) fn add_traffic(&mut self, connection: &Connection) {
         let stats = connection.stats();
         self.bytes_sent += stats.udp_tx.bytes;

@@ -7,7 +7,6 @@ use tokio::time::{Instant, timeout};
 
 use crate::fault::{ABANDONED, Fault};
 use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
-use crate::lane::{Lane, Offered};
 use crate::pacer::Pacer;
 
 /// How long a peer may still keep one frame waiting. Time spent under our own limits is not
@@ -50,34 +49,16 @@ impl Sender {
         self.has_arrived = true;
     }
 
-    /// Begins a call that has `lane`.
-    pub async fn name(&mut self, lane: &Lane) -> Result<(), Fault> {
-        Ok(self.stream.write_all(&frame::naming(lane.name)).await?)
-    }
-
     /// Hands over the whole frame, as fast as `pacer` allows.
-    pub async fn send(
-        &mut self,
-        frame: &Frame,
-        lane: Option<&Lane>,
-        pacer: &Pacer,
-    ) -> Result<(), Fault> {
+    pub async fn send(&mut self, frame: &Frame, pacer: &Pacer) -> Result<(), Fault> {
         let Header { priority, .. } = frame.header;
         let rank = -2 * priority as i32 + i32::from(frame.header.len() <= SMALL_BYTES);
         self.stream.set_priority(rank).map_err(|_| Fault::Abandoned)?;
         let mut transfer = pacer.transfer(priority, Header::BYTES + frame.header.len());
-        for (mut part, lane) in frame.parts.clone().into_iter().zip([None, lane]) {
+        for mut part in frame.parts.clone() {
             while !part.is_empty() {
                 let piece = part.split_to(transfer.piece(part.len()).await);
-                match lane {
-                    None => self.stream.write_chunk(piece).await?,
-                    // A peer that refuses the frame says so on the stream, and leaves the lane.
-                    Some(lane) => tokio::select! {
-                        biased;
-                        sent = lane.send(&piece) => sent?,
-                        ended = self.ended() => ended.and(Err(Fault::Lost))?,
-                    },
-                }
+                self.stream.write_chunk(piece).await?;
             }
         }
         self.stream.finish().map_err(|_| Fault::Abandoned)
@@ -123,40 +104,23 @@ impl Receiver {
 
     /// Reads the header of a frame that may be `max_bytes` long.
     pub async fn header(&mut self, max_bytes: usize) -> Result<Header, Fault> {
-        Header::decode(&self.header_bytes().await?, max_bytes)
-    }
-
-    /// The same for a call, which may first name one of `lanes`.
-    pub async fn call_header(
-        &mut self,
-        max_bytes: usize,
-        lanes: &Offered,
-    ) -> Result<(Header, Option<Lane>), Fault> {
-        let first = self.header_bytes().await?;
-        match frame::named(first).map(|name| lanes.get(name)).transpose()? {
-            Some(lane) => Ok((self.header(max_bytes).await?, Some(lane))),
-            None => Ok((Header::decode(&first, max_bytes)?, None)),
-        }
+        let mut bytes = Vec::with_capacity(Header::BYTES);
+        self.append(&mut bytes, Header::BYTES).await?;
+        Header::decode(&bytes, max_bytes)
     }
 
     /// Reads the rest of the stream, as fast as `pacer` allows.
-    pub async fn message<M: Message>(
-        &mut self,
-        header: Header,
-        lane: Option<&Lane>,
-        pacer: &Pacer,
-    ) -> Result<M, Fault> {
+    pub async fn message<M: Message>(&mut self, header: Header, pacer: &Pacer) -> Result<M, Fault> {
         let mut transfer = pacer.transfer(header.priority, header.len());
         let mut parts = [Vec::new(), Vec::new()];
-        let sources = [(header.message_len, None), (header.payload_len, lane)];
-        for (part, (len, lane)) in parts.iter_mut().zip(sources) {
+        for (part, len) in parts.iter_mut().zip([header.message_len, header.payload_len]) {
             part.reserve_exact(len);
             while part.len() < len {
                 let piece = transfer.piece(len - part.len()).await;
-                self.append(part, piece, lane).await?;
+                self.append(part, piece).await?;
             }
         }
-        if self.read(&mut Vec::new(), 1, None).await? != 0 {
+        if self.read(&mut Vec::new(), 1).await? != 0 {
             return Err(Fault::Malformed);
         }
         frame::assemble(parts)
@@ -168,20 +132,9 @@ impl Receiver {
         self.stream.stop(code).ok();
     }
 
-    async fn header_bytes(&mut self) -> Result<[u8; Header::BYTES], Fault> {
-        let mut bytes = Vec::with_capacity(Header::BYTES);
-        self.append(&mut bytes, Header::BYTES, None).await?;
-        Ok(bytes.as_chunks().0[0])
-    }
-
-    async fn append(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        mut count: usize,
-        lane: Option<&Lane>,
-    ) -> Result<(), Fault> {
+    async fn append(&mut self, buffer: &mut Vec<u8>, mut count: usize) -> Result<(), Fault> {
         while count > 0 {
-            match self.read(buffer, count, lane).await? {
+            match self.read(buffer, count).await? {
                 0 => return Err(Fault::Malformed),
                 read => count -= read,
             }
@@ -190,20 +143,8 @@ impl Receiver {
     }
 
     /// Appends what has arrived, up to `max` bytes. Gives 0 at the end of the stream.
-    async fn read(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        max: usize,
-        lane: Option<&Lane>,
-    ) -> Result<usize, Fault> {
+    async fn read(&mut self, buffer: &mut Vec<u8>, max: usize) -> Result<usize, Fault> {
         let next = async {
-            if let Some(lane) = lane {
-                return tokio::select! {
-                    biased;
-                    read = lane.receive(buffer, max) => read,
-                    Some(fault) = broken(&mut self.stream) => Err(fault),
-                };
-            }
             let bytes = self.stream.read_chunk(max).await?.unwrap_or_default();
             buffer.extend_from_slice(&bytes);
             Ok(bytes.len())
@@ -212,13 +153,5 @@ impl Receiver {
             Some(patience) => patience.wait(next).await?.inspect(|read| patience.earn(*read)),
             None => next.await,
         }
-    }
-}
-
-/// Ends with none when `stream` does, as it should. noq's `received_reset` would leak its waker.
-async fn broken(stream: &mut RecvStream) -> Option<Fault> {
-    match stream.read_chunk(1).await {
-        Ok(surplus) => surplus.map(|_| Fault::Malformed),
-        Err(error) => Some(error.into()),
     }
 }

@@ -76,7 +76,7 @@ impl Transport {
 
     /// The port that was bound.
     pub fn port(&self) -> u16 {
-        self.hub.socket.address().port()
+        self.hub.socket.port()
     }
 
     /// Where this machine's interfaces can be dialled at the moment, if anywhere.

@@ -25,9 +25,6 @@ const DETOUR: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const DELAY_MS: std::ops::Range<u64> = 60..400;
 /// One delayed packet in this many comes a second time, up to five seconds later.
 const REPLAYED: u32 = 20;
-/// Chunk bytes may go over TCP, to the number of a node's UDP port. That is dropped even within one
-/// side, so callers must do without it. Their calls are on UDP, and are delayed.
-const BOTH: &str = "meta l4proto { tcp, udp }";
 
 pub type Ports = BTreeSet<u16>;
 
@@ -64,14 +61,14 @@ impl Wire {
         for rule in self.rules.values().flatten() {
             match rule {
                 Rule::Mute(ports) => {
-                    writeln!(drops, "{BOTH} th sport {0} th dport != {0} drop", list(ports))?;
+                    writeln!(drops, "udp sport {0} udp dport != {0} drop", list(ports))?;
                 }
                 Rule::Deaf(ports) => {
-                    writeln!(drops, "{BOTH} th dport {0} th sport != {0} drop", list(ports))?;
+                    writeln!(drops, "udp dport {0} udp sport != {0} drop", list(ports))?;
                 }
                 Rule::Lossy(ports, percent) => {
                     let lose = format!("{} numgen random mod 100 < {percent} drop", list(ports));
-                    writeln!(drops, "{BOTH} th sport {lose}\n{BOTH} th dport {lose}")?;
+                    writeln!(drops, "udp sport {lose}\nudp dport {lose}")?;
                 }
                 Rule::Late(ports) => {
                     ports.iter().try_for_each(|port| self.detours.open(*port).map(drop))?;

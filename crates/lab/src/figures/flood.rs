@@ -40,11 +40,11 @@ pub struct Flood {
     /// How long the flood lasts
     #[arg(long, default_value_t = 90)]
     pub seconds: u64,
-    /// Strangers of each kind: with new connections, requests, proofs, lanes and junk for the gateway
+    /// Strangers of each kind: with new connections, requests, proofs and junk for the gateway
     #[arg(long, default_value_t = 32)]
     pub strangers: usize,
-    /// Connections to the gateway that never finish their request. A quarter as many sit on the
-    /// node's lanes, and a sixteenth ask for links that do not exist
+    /// Connections to the gateway that never finish their request. A sixteenth as many ask
+    /// for links that do not exist
     #[arg(long, default_value_t = 9000)]
     pub slow: usize,
 }
@@ -55,8 +55,8 @@ struct Target {
     node: Peer,
     gateway: SocketAddr,
     chunk: Address,
-    /// Connections, requests, proofs, and TCP connections to the gateway and to the node.
-    sent: [AtomicU64; 5],
+    /// Connections, requests, proofs, and TCP connections to the gateway.
+    sent: [AtomicU64; 4],
 }
 
 impl Flood {
@@ -83,7 +83,7 @@ impl Flood {
         let evicted = network.evicted_since(&before)?;
         ensure!(evicted.is_empty() && network.map()? == before, "the section changed: {evicted:?}");
         network.audit(&[])?;
-        let kinds = ["connections", "requests", "proofs", "http", "lanes"];
+        let kinds = ["connections", "requests", "proofs", "http"];
         figures["sent"] = kinds.into_iter().zip(sent).collect();
         figures["node_peak_mib"] = rounded(victim.process().peak_rss_mib()?).into();
         figures["gateway_peak_mib"] = rounded(gateway.peak_rss_mib()?).into();
@@ -91,9 +91,8 @@ impl Flood {
     }
 
     fn unleash(&self, runtime: &Runtime, target: &Arc<Target>) {
-        let kinds = [Kind::Connections, Kind::Requests, Kind::Proofs, Kind::Junk, Kind::Lanes];
-        let slow = std::iter::repeat_n(Kind::Slow, self.slow)
-            .chain(std::iter::repeat_n(Kind::IdleLanes, self.slow / 4));
+        let kinds = [Kind::Connections, Kind::Requests, Kind::Proofs, Kind::Junk];
+        let slow = std::iter::repeat_n(Kind::Slow, self.slow);
         let links = std::iter::repeat_n(Kind::Links, self.slow / 16);
         for kind in kinds.repeat(self.strangers).into_iter().chain(slow).chain(links) {
             let target = target.clone();
@@ -101,8 +100,7 @@ impl Flood {
                 loop {
                     // A stranger expects to be turned away.
                     target.attack(kind).await.ok();
-                    let is_slow = matches!(kind, Kind::Slow | Kind::IdleLanes);
-                    sleep(if is_slow { PATIENCE } else { PAUSE }).await;
+                    sleep(if kind == Kind::Slow { PATIENCE } else { PAUSE }).await;
                 }
             });
         }
@@ -150,8 +148,6 @@ enum Kind {
     Proofs,
     Junk,
     Slow,
-    Lanes,
-    IdleLanes,
     Links,
 }
 
@@ -205,8 +201,6 @@ impl Target {
                 let request = format!("GET /a/{link} HTTP/1.0\r\n\r\n");
                 self.send_http(from, request.as_bytes()).await
             }
-            Kind::Lanes => self.fill_lane(from, PAUSE).await,
-            Kind::IdleLanes => self.fill_lane(from, PATIENCE).await,
         }
     }
 
@@ -253,17 +247,6 @@ impl Target {
         self.sent[3].fetch_add(1, Relaxed);
         stream.write_all(bytes).await?;
         Ok(stream.read_to_end(&mut Vec::new()).await.map(drop)?)
-    }
-
-    /// Sends what no call asks for, until the node's buffers are full, and stays for `hold`.
-    async fn fill_lane(&self, from: Ipv4Addr, hold: Duration) -> Result<()> {
-        let mut lane = connect(from, self.node.reach.sockets[0]).await?;
-        lane.set_zero_linger()?;
-        self.sent[4].fetch_add(1, Relaxed);
-        timeout(PATIENCE, lane.read_u64()).await??;
-        Ok(timeout(hold, tokio::io::copy(&mut tokio::io::repeat(0xff), &mut lane))
-            .await?
-            .map(drop)?)
     }
 
     /// With a new key.

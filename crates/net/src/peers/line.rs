@@ -14,7 +14,6 @@ use sectionstore_protocol::io::Origin;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::lane::{self, Pool};
 use crate::quic::endpoint::NODE_WINDOW;
 use crate::quic::tail::Tail;
 use crate::relays;
@@ -40,7 +39,6 @@ pub struct Line {
     pub origin: Origin,
     /// Shared by all lines of its source.
     pub turn: Arc<Turn>,
-    pub lanes: Arc<Pool>,
     pub tail: Tail,
     /// Its endpoint's.
     retired: CancellationToken,
@@ -86,7 +84,6 @@ impl Line {
             relay,
             origin,
             turn,
-            lanes: Pool::new(),
             tail: Tail::default(),
             retired,
             wide,
@@ -101,12 +98,6 @@ impl Line {
         if !self.wide.swap(true, Relaxed) {
             self.connection.set_receive_window(NODE_WINDOW.into());
         }
-    }
-
-    /// Where its lanes go, if it is to have any.
-    pub fn near(&self) -> Option<SocketAddr> {
-        let rtt = self.rtt();
-        self.remote.filter(|remote| lane::is_near(*remote, rtt))
     }
 
     pub fn count_failed_call(&self) {

@@ -65,9 +65,9 @@ impl Socket {
         Ok(Self { spoiled: Notify::new(), bound, config, relays, gauge })
     }
 
-    /// Where it is bound.
-    pub fn address(&self) -> SocketAddr {
-        self.config.listen
+    /// The port that it is bound to.
+    pub fn port(&self) -> u16 {
+        self.config.listen.port()
     }
 
     /// None during a replacement.

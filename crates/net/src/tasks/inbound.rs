@@ -13,7 +13,6 @@ use tracing::debug;
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
 use crate::hub::Hub;
-use crate::lane::Lane;
 use crate::peers::crowd::{Crowd, Delivery};
 use crate::peers::line::{InUse, Line};
 use crate::peers::link::Link;
@@ -94,7 +93,7 @@ impl Caller {
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
-            let (note, room) = self.receive(&mut from, header, None).await?;
+            let (note, room) = self.receive(&mut from, header).await?;
             self.deliver(room, |room| (Delivery::Note(self.link.key, note, room), ())).await
         };
         if let Err(fault) =
@@ -107,18 +106,14 @@ impl Caller {
     async fn call(self, mut to: Sender, mut from: Receiver, _task: Claim) {
         let ended = to.ended();
         let answered = async {
-            let (header, lane) =
-                from.call_header(self.hub.max_message_bytes, &self.hub.lanes).await?;
-            let frame = self.request(&mut from, header, lane.as_ref()).await?;
+            let header = from.header(self.hub.max_message_bytes).await?;
+            let frame = self.request(&mut from, header).await?;
             let _room = self.claim_bytes(frame.header)?;
             let sent = async {
-                let is_near = lane.is_some() || self.line.rtt() < NEAR;
+                let is_near = self.line.rtt() < NEAR;
                 let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
-                to.send(&frame, lane.as_ref(), pacer).await?;
+                to.send(&frame, pacer).await?;
                 self.line.tail.expect(frame.header.priority, self.line.rtt());
-                if lane.is_some() {
-                    lock(&self.hub.counted).add_lane_call(frame.header, header);
-                }
                 // QUIC holds the bytes until the caller has them.
                 to.ended().await
             };
@@ -136,13 +131,8 @@ impl Caller {
     }
 
     /// Reads a request, and gives the machine's reply.
-    async fn request(
-        &self,
-        from: &mut Receiver,
-        header: Header,
-        lane: Option<&Lane>,
-    ) -> Result<Frame, Fault> {
-        let (call, room) = self.receive::<Call>(from, header, lane).await?;
+    async fn request(&self, from: &mut Receiver, header: Header) -> Result<Frame, Fault> {
+        let (call, room) = self.receive::<Call>(from, header).await?;
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
         }
@@ -170,13 +160,12 @@ impl Caller {
         &self,
         from: &mut Receiver,
         header: Header,
-        lane: Option<&Lane>,
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.hub.peers.widen(&self.line)?;
         }
-        Ok((from.message(header, lane, &self.hub.download).await?, room))
+        Ok((from.message(header, &self.hub.download).await?, room))
     }
 
     /// Queues what `wrap` makes for the machine. Only one message of a source waits for the queue

@@ -18,14 +18,10 @@ mod serve;
 
 use std::sync::Arc;
 
-use crate::config::Role;
 use crate::hub::Hub;
 
 /// Starts those that run for as long as the transport does.
 pub fn start(hub: &Arc<Hub>) {
     hub.scope.spawn(listen::listen(hub.clone()));
     hub.scope.spawn(home::keep(hub.clone()));
-    if hub.config.role == Role::Node && hub.has_lanes() {
-        hub.lanes.offer(&hub.scope, hub.socket.address());
-    }
 }

@@ -1,7 +1,6 @@
 //! Our own calls and notes. Dropping one of these futures stops its transfer at both ends.
 
 use std::future::pending;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,9 +15,8 @@ use tracing::debug;
 
 use super::dial;
 use crate::fault::Fault;
-use crate::frame::{Frame, Message, SMALL_BYTES};
+use crate::frame::{Frame, SMALL_BYTES};
 use crate::hub::Hub;
-use crate::lane::Lane;
 use crate::peers::crowd::Delivery;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
@@ -57,7 +55,6 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
 }
 
 async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault> {
-    let bulk = hub.has_lanes() && moves_chunk(&call.request);
     let glances = is_glance(&call.request);
     let frame = &Frame::new(call.request.priority(), call);
     let (link, priority, len) = (hub.peers.link(to.key), frame.header.priority, frame.header.len());
@@ -69,13 +66,7 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
         }
         turns.push(link.streams.acquire().await);
     }
-    exchange(hub, &link, to, |line| async move {
-        match bulk.then(|| line.near()).flatten() {
-            Some(node) => converse_near(hub, &line, node, frame).await,
-            None => converse(hub, &line, None, frame).await,
-        }
-    })
-    .await
+    exchange(hub, &link, to, |line| async move { converse(hub, &line, frame).await }).await
 }
 
 fn is_glance(request: &Request) -> bool {
@@ -85,59 +76,16 @@ fn is_glance(request: &Request) -> bool {
     )
 }
 
-fn moves_chunk(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Read { .. }
-            | Request::Write { chunk: Some(_), .. }
-            | Request::Custody(custody::Request::Fetch { .. })
-    )
-}
-
-/// Uses a lane, if one is free and works.
-async fn converse_near(
-    hub: &Hub,
-    line: &Line,
-    node: SocketAddr,
-    frame: &Frame,
-) -> Result<Reply, Fault> {
-    let mut dialled = line.lanes.take();
-    let lane = dialled.as_ref().map(|dialled| &dialled.lane);
-    let mut outcome = converse(hub, line, lane, frame).await;
-    if matches!(outcome, Err(Fault::Lost | Fault::Abandoned)) && dialled.take().is_some() {
-        line.lanes.fail();
-        outcome = converse(hub, line, None, frame).await;
-    }
-    let mut reply = outcome?;
-    let received = reply.payload().map_or(0, |bytes| bytes.len());
-    line.lanes.keep_one_spare(&hub.scope, node, frame.header.payload_len + received);
-    if let Some(dialled) = dialled {
-        line.lanes.give_back(dialled);
-    }
-    Ok(reply)
-}
-
-async fn converse(
-    hub: &Hub,
-    line: &Line,
-    lane: Option<&Lane>,
-    frame: &Frame,
-) -> Result<Reply, Fault> {
+async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault> {
     let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
-    if let Some(lane) = lane {
-        to.name(lane).await?;
-    }
-    to.send(frame, lane, &hub.upload).await?;
+    to.send(frame, &hub.upload).await?;
     line.tail.expect(frame.header.priority, line.rtt());
     let header = from.header(hub.max_message_bytes).await?;
     if header.priority != frame.header.priority {
         return Err(Fault::Malformed);
     }
-    let reply = from.message(header, lane, &hub.download).await?;
-    if lane.is_some() {
-        lock(&hub.counted).add_lane_call(frame.header, header);
-    }
+    let reply = from.message(header, &hub.download).await?;
     // A peer may answer a long call that it never reads, and we would keep its bytes.
     if frame.header.len() <= SMALL_BYTES {
         to.answered();
@@ -182,7 +130,7 @@ async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) ->
     let frame = &Frame::new(Priority::Agreement, note);
     exchange(hub, link, to, |line| async move {
         let mut to = Sender::new(line.connection.open_uni().await.map_err(|_| Fault::Lost)?);
-        to.send(frame, None, &hub.upload).await?;
+        to.send(frame, &hub.upload).await?;
         to.ended().await
     })
     .await

@@ -1,5 +1,6 @@
 //! Calls and notes between honest parties.
 
+use std::collections::HashMap;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -33,6 +34,25 @@ async fn a_client_with_more_calls_than_streams_gets_every_reply() {
     }
     assert_eq!(client.transport.stats().dials, 1);
     assert!(client.transport.stats().bytes_received > 500 * 20_000);
+}
+
+#[tokio::test]
+async fn calls_get_their_own_bytes_while_others_are_cancelled() {
+    let node = Party::node(1).await.serve();
+    let mut client = Party::client(&node).await;
+    for round in 0..20 {
+        let lens = (0..8).map(|call| MIB - 8 * round - call);
+        let mut calls: HashMap<_, _> = lens.map(|l| (client.begin(&node, read(l)), l)).collect();
+        let mut cancels = 3;
+        while !calls.is_empty() {
+            let (id, result) = client.result().await;
+            let Some(len) = calls.remove(&id) else { continue };
+            assert!(result.unwrap().response == Response::Whole(bytes(len)));
+            for (id, _) in calls.extract_if(|_, _| true).take(std::mem::take(&mut cancels)) {
+                client.transport.execute(NetOp::Cancel(id));
+            }
+        }
+    }
 }
 
 #[tokio::test]

@@ -7,7 +7,6 @@ mod connections;
 #[cfg(target_os = "linux")]
 mod floods;
 mod hostile;
-mod lanes;
 mod limits;
 mod party;
 mod relays;
