@@ -78,6 +78,11 @@ impl Disk {
                     c.put(address, &chunk).map(|()| Done::Durable)
                 });
             }
+            // It may wait for thousands of seeks, and readers should not wait behind it.
+            DiskOp::Stat(chunks) => self.on_chunks(id, &self.writers, move |c| {
+                Ok(Done::Lengths(chunks.into_iter().map(|address| c.length(address)).collect()))
+            }),
+            DiskOp::Free => self.on_chunks(id, &self.readers, |c| c.free().map(Done::Free)),
             DiskOp::Delete(address) => {
                 self.on_chunks(id, &self.writers, move |c| {
                     c.delete(address).map(|()| Done::Durable)

@@ -70,6 +70,10 @@ pub enum DiskOp {
     Get(Address),
     /// Reads and checks a range of a chunk. Gives [`Done::Slice`].
     GetSlice { address: Address, range: Range<u32> },
+    /// Looks for the files of these chunks, without reading them. Gives [`Done::Lengths`].
+    Stat(Vec<Address>),
+    /// Gives [`Done::Free`].
+    Free,
     /// Deletes a chunk, if it is there, and gives [`Done::Durable`].
     Delete(Address),
 }
@@ -83,6 +87,10 @@ pub enum Done {
     Entries(Vec<Entry>),
     Chunk(Chunk),
     Slice(Slice),
+    /// For each chunk in turn, its length as its file's size gives it. None if there is no file.
+    Lengths(Vec<Option<u32>>),
+    /// The bytes of chunks that the disk could still take, whatever the node's capacity.
+    Free(u64),
 }
 
 /// Why the disk could not.

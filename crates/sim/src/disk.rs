@@ -90,6 +90,11 @@ impl Disk {
             DiskOp::Put { address, chunk } => self.put(address, chunk)?,
             DiskOp::Get(address) => return self.get(&address).cloned().map(Done::Chunk),
             DiskOp::GetSlice { address, range } => return self.slice(address, &range),
+            DiskOp::Stat(chunks) => {
+                let len = |address| Some(self.files.get(address)?.chunk.bytes.len() as u32);
+                return Ok(Done::Lengths(chunks.iter().map(len).collect()));
+            }
+            DiskOp::Free => return Ok(Done::Free(self.room_bytes.saturating_sub(self.used_bytes))),
             DiskOp::Delete(address) => self.delete(&address),
         }
         Ok(Done::Durable)

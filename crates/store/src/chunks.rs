@@ -61,13 +61,23 @@ impl Chunks {
     /// Stores a chunk that has been verified, in place of any file of that name.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
-        let (free, total) = files::space(&self.dir).map_err(fail(&path))?;
-        if free < HEADROOM_BYTES.min(total / 16) + chunk.bytes.len() as u64 {
+        if self.free()? < chunk.bytes.len().max(1) as u64 {
             return Err(DiskError::Full);
         }
         let temporary = self.tmp.join(self.puts.fetch_add(1, Ordering::Relaxed).to_string());
         let tail = chunk_file::tail(address, chunk);
         files::replace(&temporary, &path, &[&chunk.bytes, &tail]).map_err(fail(&path))
+    }
+
+    /// The bytes of chunks that the disk could still take.
+    pub fn free(&self) -> Result<u64, DiskError> {
+        let (free, total) = files::space(&self.dir).map_err(fail(&self.dir))?;
+        Ok(free.saturating_sub(HEADROOM_BYTES.min(total / 16)))
+    }
+
+    /// The length of a chunk, as its file's size gives it. None if it has no file that can be seen.
+    pub fn length(&self, address: Address) -> Option<u32> {
+        self.chunk_len(fs::metadata(self.path(address)).ok()?.len())
     }
 
     /// Reads a chunk, and checks all of its file.

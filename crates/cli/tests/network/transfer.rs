@@ -106,6 +106,33 @@ fn a_large_folder_that_is_put_again_mends_what_is_lost() -> Result<()> {
 }
 
 #[test]
+fn a_large_folder_that_is_put_again_is_saved_although_nobody_has_noticed_the_loss() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let (shell, scans) = (Shell::of(&network), Content::series(3, 1000, 100));
+    fs::create_dir(shell.path("scans"))?;
+    scans.iter().enumerate().for_each(|(n, scan)| shell.write(&format!("scans/{n}"), scan.bytes()));
+    let link = shell.run("put scans")?;
+    network.await_copies(&network.census()?.chunks(), 7)?;
+    let lost: BTreeSet<_> = scans[..20].iter().map(Content::address).collect();
+    destroy(&network, &lost)?;
+    let files = |chunk: Address| -> Result<Vec<_>> {
+        let nodes = network.nodes()?.into_iter();
+        Ok(nodes.map(|node| node.dir.join("chunks").join(chunk.to_string())).collect())
+    };
+    let cut = files(scans[20].address())?;
+    let whole = fs::metadata(&cut[0])?.len();
+    cut.iter()
+        .try_for_each(|file| fs::File::options().write(true).open(file)?.set_len(whole - 1))?;
+
+    assert_eq!(shell.run("put scans")?, link);
+    let census = network.census()?;
+    assert!(lost.iter().all(|chunk| census.copies(chunk).len() >= 4));
+    let mended = cut.iter().filter(|file| fs::metadata(file).is_ok_and(|m| m.len() == whole));
+    assert!(mended.count() >= 4);
+    Ok(())
+}
+
+#[test]
 fn a_put_and_a_get_that_were_killed_resume() -> Result<()> {
     const CHUNK: usize = 64 * 1024;
     // The limits make each transfer take seconds, so that it can be caught half way.

@@ -161,7 +161,7 @@ impl Write {
                 self.holders.insert(key, Holder::Signed(signature));
                 self.full.remove(&key);
             }
-            Ok(Response::Absent { .. }) if before == Some(Holder::Offered) => {
+            Ok(Response::Lacks { .. }) if before == Some(Holder::Offered) => {
                 self.is_new = true;
                 self.send(cx, key, Holder::Sending);
             }

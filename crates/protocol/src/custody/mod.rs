@@ -17,6 +17,7 @@
 //! | part | |
 //! |---|---|
 //! | `serve` | answers reads, writes, proofs and fetches. `denial` argues when it may say "not found". |
+//! | `inventory` | the part of serving that says in bulk which chunks are on the disk. |
 //! | `repair` | does all that a member does unasked: it surveys, fetches, deletes and leaves. |
 //! | `findings` | does what only an elder does: it tests what it is to report. |
 //! | `catalog` | knows which chunks the node has or has heard of, and who claims them. |
@@ -28,6 +29,7 @@
 mod catalog;
 mod denial;
 mod findings;
+mod inventory;
 mod neighbours;
 mod repair;
 mod serve;
@@ -37,6 +39,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use findings::{Refusers, Strays, Vacancies};
+use inventory::Inventory;
 use repair::{Repair, Report};
 use serve::Server;
 use shelf::{Ask, Purpose, Question, Shelf, Work};
@@ -69,6 +72,7 @@ pub struct Custody {
     nonces: Nonces,
     shelf: Shelf,
     server: Server,
+    inventory: Inventory,
     /// While the node is a member.
     repair: Option<Box<Repair>>,
     refusers: Refusers,
@@ -89,6 +93,7 @@ impl Custody {
             nonces,
             shelf: Shelf::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
+            inventory: Inventory::default(),
             repair: None,
             refusers: Refusers::default(),
             strays: Strays::default(),
@@ -147,6 +152,9 @@ impl Custody {
                 (address, Ask::Proof(range))
             }
             wire::Request::Custody(Request::Fetch { address, need }) => (address, Ask::Copy(need)),
+            wire::Request::Custody(Request::Has { chunks }) if chunks.len() <= PAGE => {
+                return self.inventory.ask(cx, id, from, chunks);
+            }
             other => {
                 let response = self.respond(cx, from.key, other);
                 cx.out.reply(id, response.map_or_else(wire::Response::Refused, Into::into));
@@ -179,9 +187,6 @@ impl Custody {
                 let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();
                 return Ok(Response::Digests { parts, full, leaving: self.leaving });
-            }
-            Request::Has { chunks } if chunks.len() <= PAGE => {
-                return Ok(Response::Held(chunks.iter().map(|c| catalog.holds(c)).collect()));
             }
             Request::Offer { chunks, fresh } => {
                 let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
@@ -238,11 +243,14 @@ impl Custody {
 
     /// Whether this work on the disk is custody's.
     pub fn awaits_disk(&self, id: DiskId) -> bool {
-        self.shelf.awaits(id)
+        self.shelf.awaits(id) || self.inventory.awaits(id)
     }
 
     /// Work on the disk has ended.
     pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
+        if self.inventory.awaits(id) {
+            return self.inventory.finish(cx, &mut self.shelf, id, result);
+        }
         let damaged = self.shelf.damaged;
         let Some((job, result)) = self.shelf.finish(cx, id, result) else { return };
         if let (Purpose::Fetch, Work::Store(chunk), Ok(_)) = (&job.purpose, &job.work, &result) {
@@ -256,7 +264,7 @@ impl Custody {
             }
         }
         if let Purpose::Answer(question) = &job.purpose {
-            serve::answer(cx, question, result);
+            serve::answer(cx, &self.shelf, question, result);
         }
         self.drive(cx);
     }

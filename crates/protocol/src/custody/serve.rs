@@ -61,7 +61,7 @@ impl Server {
             Ok(None) => {
                 let denies =
                     place.is_some_and(|p| denies(cx, &shelf.catalog, p, &question.address));
-                cx.out.reply(question.id, absent(&question.asks, denies));
+                cx.out.reply(question.id, absent(shelf, &question.asks, denies));
             }
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
         }
@@ -80,10 +80,12 @@ impl Server {
             let place = place.ok_or(Refusal::Starting)?;
             ensure(place.is_keeper(address), Refusal::NotResponsible)?;
         }
-        let brings = matches!(asks, Ask::Receipt { chunk: Some(_), .. });
-        if !brings && !shelf.expects(address) {
+        let (writes, expected) = (matches!(asks, Ask::Receipt { .. }), shelf.expects(address));
+        if !writes && !expected {
             return Ok(None);
         }
+        // A writer that asks first hears "busy" before it has sent the bytes in vain.
+        let brings = !expected || matches!(asks, Ask::Receipt { chunk: Some(_), .. });
         ensure(has_time(cx, shelf, from, brings), Refusal::Busy)?;
         Ok(Some(match asks {
             Ask::Read(None) => Work::Load,
@@ -92,10 +94,12 @@ impl Server {
                 Work::Cut(range.clone())
             }
             Ask::Read(_) | Ask::Proof(_) => return Err(Refusal::Nonsense),
-            Ask::Receipt { chunk: None, .. } => Work::Check,
+            Ask::Receipt { chunk: None, .. } if expected => Work::Check,
+            Ask::Receipt { chunk: None, .. } => Work::Measure,
             Ask::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
-                if !shelf.fits(address, chunk) {
+                let fits = chunk.bytes.len() as u64 <= shelf.room_for_publishers();
+                if !fits && !shelf.catalog.holds(address) {
                     shelf.turned_away();
                     return Err(Refusal::Full);
                 }
@@ -136,7 +140,7 @@ impl Promises {
 }
 
 /// Answers a question from what the disk has done for it.
-pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
+pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: DiskResult) {
     let response = match (&question.asks, result) {
         (Ask::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
         (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
@@ -145,7 +149,10 @@ pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
         (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
-        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(asks, false),
+        (Ask::Receipt { .. }, Ok(Done::Free(free))) => {
+            Response::Lacks { room: shelf.room_for_publishers().min(free) }
+        }
+        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(shelf, asks, false),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
@@ -153,9 +160,10 @@ pub fn answer(cx: &mut Context, question: &Question, result: DiskResult) {
     cx.out.reply(question.id, response);
 }
 
-fn absent(asks: &Ask, denies: bool) -> Response {
+fn absent(shelf: &Shelf, asks: &Ask, denies: bool) -> Response {
     match asks {
-        Ask::Read(_) | Ask::Receipt { .. } => Response::Absent { denies },
+        Ask::Read(_) => Response::Absent { denies },
+        Ask::Receipt { .. } => Response::Lacks { room: shelf.room_for_publishers() },
         Ask::Proof(_) | Ask::Copy(_) => custody::Response::Missing.into(),
     }
 }

@@ -26,6 +26,8 @@ pub enum Work {
     /// Reads it whole, and checks its stamp too.
     Check,
     Cut(Range<u32>),
+    /// Finds out how much the disk could still take. The chunk need not be there.
+    Measure,
     /// The caller has verified the chunk, and asked [`Shelf::fits`].
     Store(Chunk),
     /// Frees this many bytes, which have already left the catalog.
@@ -118,6 +120,12 @@ impl Shelf {
             .saturating_sub(self.catalog.usage().1 + moving.sum::<u64>() + self.leaked + headroom)
     }
 
+    /// The bytes that publishers may still bring. This alone decides what they are told, and
+    /// which of their writes are refused.
+    pub fn room_for_publishers(&self) -> u64 {
+        self.room(false)
+    }
+
     /// Whether storing this chunk keeps to the capacity.
     pub fn fits(&self, address: &Address, chunk: &Chunk) -> bool {
         chunk.bytes.len() as u64 <= self.room(false) || self.catalog.holds(address)
@@ -164,7 +172,7 @@ impl Shelf {
         {
             result = Err(DiskError::Corrupt);
         }
-        if !job.work.changes() && result.is_ok() && !self.catalog.holds(&address) {
+        if matches!(result, Ok(Done::Chunk(_) | Done::Slice(_))) && !self.catalog.holds(&address) {
             // It is about to be deleted, or a failed store has left a file that may not be durable.
             result = Err(DiskError::Missing);
         }
@@ -201,6 +209,7 @@ impl Shelf {
             let op = match &job.work {
                 Work::Load | Work::Check => DiskOp::Get(address),
                 Work::Cut(range) => DiskOp::GetSlice { address, range: range.clone() },
+                Work::Measure => DiskOp::Free,
                 Work::Store(chunk) => DiskOp::Put { address, chunk: chunk.clone() },
                 Work::Delete(_) => DiskOp::Delete(address),
             };

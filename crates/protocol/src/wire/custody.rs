@@ -42,7 +42,8 @@ pub enum Request {
     Complain { holder: Address, chunk: Address },
     /// Is the node full? Gives [`Response::Noted`].
     Room,
-    /// Which of these chunks, up to [`PAGE`], does the node have? Gives [`Response::Held`].
+    /// Which of these chunks, up to [`PAGE`], does the node have? It looks for each one's file
+    /// and checks its length, but reads none. Gives [`Response::Held`].
     Has { chunks: Vec<Address> },
     /// What does the node have, and lack? Gives [`Response::Stock`].
     Stock,

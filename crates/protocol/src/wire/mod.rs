@@ -27,7 +27,7 @@ use crate::relays::Relays;
 use crate::{Address, Contact, Hash, Params, Signature, Zone, consensus};
 
 /// Parties with different versions refuse each other.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// The largest encoded message that carries no chunk.
 pub const MAX_CONTROL_BYTES: usize = 512 * 1024;
@@ -109,7 +109,8 @@ pub enum Request {
     /// Gives [`Response::Whole`], [`Response::Slice`] or [`Response::Absent`].
     Read { address: Address, range: Option<Range<u32>> },
     /// Stores a chunk durably, and gives [`Response::Receipt`]. Without the chunk, it asks for a
-    /// receipt for a sound copy that is there already, and may give [`Response::Absent`].
+    /// receipt for a sound copy that is there already, and gives [`Response::Lacks`] if there is
+    /// none. It is a publisher's write whoever sends it.
     Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
     /// Repair, and counting copies. Gives [`Response::Custody`].
     Custody(custody::Request),
@@ -168,6 +169,11 @@ pub enum Response {
     },
     /// The node's signature on a [`Receipt`].
     Receipt(Signature),
+    /// The node can give no receipt without being sent the chunk.
+    Lacks {
+        /// The bytes that it would take from publishers now. Nothing is reserved.
+        room: u64,
+    },
     Custody(custody::Response),
     Refused(Refusal),
     Relays(Option<Relays>),

@@ -204,7 +204,7 @@ fn s28_a_torn_file_is_never_acknowledged_or_served_and_is_replaced() {
     assert!(matches!(served, Response::Absent { .. } | Response::Refused(_)), "{served:?}");
     let offer = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
     let receipt = world.ask(holders[1], offer).unwrap().response;
-    assert!(matches!(receipt, Response::Absent { .. } | Response::Refused(_)), "{receipt:?}");
+    assert!(matches!(receipt, Response::Lacks { .. } | Response::Refused(_)), "{receipt:?}");
 
     let client = world.add_client();
     let retry = world.begin_rewrite(client, chunk.clone());

@@ -148,7 +148,7 @@ impl Refusers {
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
-        use wire::Response::{Absent, Custody, Refused};
+        use wire::Response::{Custody, Lacks, Refused};
         let Some((holder, mut inquiry)) = self.accused(id).and_then(|a| self.open.remove_entry(&a))
         else {
             if let Some(census) = &mut self.census {
@@ -174,13 +174,13 @@ impl Refusers {
                 return;
             }
             (Stage::Fetch(_), _) => return self.fetch(cx, holder, inquiry),
-            (&Stage::Ask(_, nonce), Ok(Absent { .. })) if inquiry.chunk.is_some() => {
+            (&Stage::Ask(_, nonce), Ok(Lacks { .. })) if inquiry.chunk.is_some() => {
                 let write = wire::Request::Write { address, nonce, chunk: inquiry.chunk.clone() };
                 inquiry.stage = Stage::Write(cx.call(key, write, TIMEOUT), nonce);
                 self.open.insert(holder, inquiry);
                 return;
             }
-            (Stage::Ask(..), Ok(Absent { .. })) => {
+            (Stage::Ask(..), Ok(Lacks { .. })) => {
                 return self.fetch(cx, holder, inquiry);
             }
             (_, Ok(Refused(Refusal::Full))) => match self.others_have_room(cx) {

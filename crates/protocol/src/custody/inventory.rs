@@ -1,0 +1,57 @@
+//! Answers "which of these chunks do you have?" from the disk.
+//!
+//! A publisher skips the chunks that four holders say they have, and then reports them as saved.
+//! The catalog alone is not good enough for that: it goes on listing a file that someone has
+//! deleted under the running node. So each file must be there, with the right length.
+
+use std::collections::BTreeMap;
+
+use super::shelf::{Purpose, Shelf, Work};
+use crate::Address;
+use crate::disk::{DiskOp, DiskResult, Done};
+use crate::io::{Context, DiskId, Origin, RequestId};
+use crate::wire::custody::Response;
+use crate::wire::{self, Refusal};
+
+/// Questions that wait for the disk. Each is up to 64 KiB, and 2,048 looks at a file.
+const MAX_OPEN: usize = 64;
+/// How many of those one source may have.
+const MAX_OPEN_FOR_A_SOURCE: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct Inventory {
+    open: BTreeMap<DiskId, (RequestId, Origin, Vec<Address>)>,
+}
+
+impl Inventory {
+    pub fn ask(&mut self, cx: &mut Context, id: RequestId, from: Origin, chunks: Vec<Address>) {
+        let theirs = self.open.values().filter(|(_, asker, _)| asker.source() == from.source());
+        if self.open.len() >= MAX_OPEN || theirs.count() >= MAX_OPEN_FOR_A_SOURCE {
+            return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
+        }
+        self.open.insert(cx.out.disk(DiskOp::Stat(chunks.clone())), (id, from, chunks));
+    }
+
+    pub fn awaits(&self, id: DiskId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    pub fn finish(&mut self, cx: &mut Context, shelf: &mut Shelf, id: DiskId, result: DiskResult) {
+        let Some((request, _, chunks)) = self.open.remove(&id) else { return };
+        let Ok(Done::Lengths(lengths)) = result else {
+            return cx.out.reply(request, wire::Response::Refused(Refusal::DiskFailed));
+        };
+        let (mut held, mut suspect) = (Vec::new(), None);
+        for (chunk, found) in chunks.into_iter().zip(lengths) {
+            // A file that is not in the catalog may not be durable yet, or may be on its way out.
+            let listed = shelf.catalog.copy(&chunk).map(|known| known.len);
+            held.push(listed.is_some() && listed == found);
+            suspect = suspect.or((listed.is_some() && listed != found).then_some(chunk));
+        }
+        cx.out.reply(request, Response::Held(held).into());
+        // One bad copy is enough to start the scrub, which finds the rest.
+        if let Some(chunk) = suspect {
+            shelf.submit(cx, chunk, Work::Check, Purpose::Nobody);
+        }
+    }
+}
