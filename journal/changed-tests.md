@@ -179,3 +179,14 @@ Not yet checked by a reviewer. These checked only the lanes, and went with them:
 - In `lab flood`, the strangers who filled or sat on a node's TCP port. A node no longer has one.
 - The checker's partitions and loss drop only UDP, and no longer TCP to a port of the same number.
 - The fuzzer's decoder of a lane's name. Those bytes are now a malformed header.
+
+## Waits for repair hold promise 5
+
+Not yet checked by a reviewer. No workload or seed has changed, and no limit is looser.
+
+| test | before | now |
+|---|---|---|
+| Every test that calls `Network::await_copies` | It waited 360 s, and again after each bit of progress. A wait for no chunk passed. | 180 s from the last kill, pause or start, whatever the test did in between; without churn, from the call. A success that is first seen later fails. So does a wait for no chunk. |
+| The other waits for copies, in `network/{audit,dev,repair}.rs` and `system/{alerts,staff}.rs` | 360 s from the call | 180 s |
+| `s26_chunks_with_two_copies_go_before_those_with_four` | If repair was over at its first look, it counted no early copy and passed. | It checks the damage first, watches the disks during the restart too, and fails unless it saw the last quarter of the repair. It then waits for all five copies. |
+| `s33_a_section_without_quorum_stays_readable_and_copies_again` | Nothing showed that the victims held anything. | It fails unless their deaths leave chunks short. |

@@ -29,7 +29,7 @@ pub use load::{Load, Workload};
 pub use map::{Address, Map, Section};
 pub use network::{Network, Node};
 pub use process::Process;
-pub use wait::{sleep_until, wait_for, wait_until};
+pub use wait::{sleep_until, wait_for, wait_for_repair, wait_until};
 
 /// One test's panic must not fail the others.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

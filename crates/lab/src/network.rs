@@ -14,6 +14,7 @@ use serde::Deserialize;
 use crate::lease::Lease;
 use crate::{
     Address, Census, Content, Gateway, Map, Process, Record, Routes, Section, lock, wait_for,
+    wait_for_repair,
 };
 
 /// What `dev.json` says.
@@ -82,6 +83,8 @@ pub struct Network {
     killed: Mutex<BTreeSet<(usize, i32)>>,
     /// Every section that `status` has shown.
     seen: Mutex<BTreeSet<Section>>,
+    /// When a node was last killed, paused, resumed or started, until the repair has been seen.
+    churned: Mutex<Option<Instant>>,
     owned: Option<Lease>,
 }
 
@@ -100,8 +103,8 @@ impl Network {
 
     /// The network that someone else runs in `dir`.
     pub fn attach(binary: impl Into<PathBuf>, dir: PathBuf) -> Self {
-        let (killed, seen) = Default::default();
-        Self { binary: binary.into(), dir, killed, seen, owned: None }
+        let (killed, seen, churned) = Default::default();
+        Self { binary: binary.into(), dir, killed, seen, churned, owned: None }
     }
 
     /// Keeps the folder when the network ends.
@@ -222,26 +225,46 @@ impl Network {
         let saved = self.gateway()?.save_all(&contents)?;
         eprintln!("saved {count} chunks in {:?}", start.elapsed());
         let chunks = contents.iter().map(Content::address).collect();
-        self.await_copies(&chunks, copies)?;
+        self.follow_copies(&chunks, copies)?;
         eprintln!("each has {copies} copies after {:?}", start.elapsed());
         Ok((saved, chunks))
     }
 
-    /// Waits until each of `chunks` is on the disks of its `count` closest adults that still run.
-    /// It gives up only when repair stands still.
+    /// Waits for a repair, which has promise 5's three minutes from the last churn. Whatever the
+    /// caller has done since counts against them. Without churn, they start now.
+    pub fn await_repair<T>(&self, what: &str, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let since = lock(&self.churned).take().unwrap_or_else(Instant::now);
+        wait_for_repair(what, since, attempt)
+    }
+
+    /// Waits until each of `chunks` is on the disks of its `count` closest adults that still run,
+    /// for as long as [`Self::await_repair`] does.
     pub fn await_copies(&self, chunks: &BTreeSet<Address>, count: usize) -> Result<()> {
+        ensure!(!chunks.is_empty(), "a wait for the copies of no chunk shows nothing");
+        self.await_repair("every copy", || self.fewer_short(chunks, count, 1).map(drop))
+    }
+
+    /// The same for set-ups and measurements: it gives up only when the copying stands still.
+    pub fn follow_copies(&self, chunks: &BTreeSet<Address>, count: usize) -> Result<()> {
         let mut fewest = usize::MAX;
         while fewest > 0 {
-            fewest = wait_for("more copies", || {
-                let (map, census) = (self.map()?.only(&self.addresses()?), self.census()?);
-                let short = census.short(&map, chunks, count);
-                let example =
-                    short.first().map(|chunk| (chunk, census.lacking(&map, chunk, count)));
-                ensure!(short.len() < fewest, "{} chunks lack some: {example:?}", short.len());
-                Ok(short.len())
-            })?;
+            fewest = wait_for("more copies", || self.fewer_short(chunks, count, fewest))?;
         }
         Ok(())
+    }
+
+    /// How many of `chunks` lack some of their `count` copies, if they are fewer than `limit`.
+    fn fewer_short(&self, chunks: &BTreeSet<Address>, count: usize, limit: usize) -> Result<usize> {
+        let (map, census) = (self.map()?.only(&self.addresses()?), self.census()?);
+        let short = census.short(&map, chunks, count);
+        let example = short.first().map(|chunk| (chunk, census.lacking(&map, chunk, count)));
+        ensure!(short.len() < limit, "{} chunks lack some: {example:?}", short.len());
+        Ok(short.len())
+    }
+
+    /// Starts promise 5's clock. It comes before a change, so the time that this takes counts.
+    fn churn(&self) {
+        *lock(&self.churned) = Some(Instant::now());
     }
 
     /// The nodes that still run and were adults in `map`, but were not in some later map.
@@ -263,33 +286,39 @@ impl Network {
     /// Ends `node` without warning.
     pub fn kill(&self, node: &Node) -> Result<()> {
         ensure!(lock(&self.killed).insert((node.index, node.pid)), "{node:?} is dead already");
+        self.churn();
         node.signal(Signal::KILL)
     }
 
     /// Freezes `node`: its connections stay open, and it answers nothing.
     pub fn pause(&self, node: &Node) -> Result<()> {
+        self.churn();
         node.signal(Signal::STOP)
     }
 
     /// Lets a paused node go on.
     pub fn resume(&self, node: &Node) -> Result<()> {
+        self.churn();
         node.signal(Signal::CONT)
     }
 
     /// Kills `nodes` if they run, and starts them again with their disks.
     pub fn restart(&self, nodes: &[Node]) -> Result<()> {
         let indexes: String = nodes.iter().map(|node| format!(" {}", node.index)).collect();
+        self.churn();
         self.run_dev(&format!("restart{indexes}"))
     }
 
     /// Stops every process, and brings the network back with these further `options` of `dev`.
     pub fn relaunch(&self, options: &str) -> Result<()> {
         self.run_dev("down")?;
+        self.churn();
         self.run_dev(&format!("--detach {options}"))
     }
 
     /// Starts `count` new nodes.
     pub fn add(&self, count: usize) -> Result<()> {
+        self.churn();
         self.run_dev(&format!("add {count}"))
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sectionstore_client::Link;
-use sectionstore_lab::{Address, wait_for};
+use sectionstore_lab::Address;
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
@@ -34,7 +34,7 @@ fn audit_fails_while_a_holder_is_without_its_copy() -> Result<()> {
     let shell = Shell::of(&network);
     shell.write("scan", "five copies");
     let (link, chunk) = (shell.run("put scan")?, Address::of(b"five copies"));
-    wait_for("the fifth copy", || shell.run(&format!("audit {link}")))?;
+    network.await_repair("the fifth copy", || shell.run(&format!("audit {link}")))?;
 
     // With four nodes, repair cannot make up for it.
     let elders = network.map()?.elders();
@@ -53,7 +53,7 @@ fn audit_fails_while_a_holder_is_without_its_copy() -> Result<()> {
     shell.run("audit --histories-only")?;
 
     network.restart(&[victim])?;
-    wait_for("the holder to be back", || shell.run("audit")).map(drop)
+    network.await_repair("the holder to be back", || shell.run("audit")).map(drop)
 }
 
 #[test]
@@ -66,7 +66,8 @@ fn the_fixity_report_names_each_damaged_file_and_its_checksums_match_the_origina
     }
     shell.write("box/scan", random(40_000));
     let link = shell.run("put box")?;
-    let report = wait_for("every copy", || shell.run(&format!("audit {link} --sha256 sums")))?;
+    let report =
+        network.await_repair("every copy", || shell.run(&format!("audit {link} --sha256 sums")))?;
     assert!(report.contains("Fixity: 4 of 4 files sound"), "{report}");
     let sums = std::fs::read_to_string(shell.path("sums"))?;
     let gone = "283bb9deef02e6843abfb538efa1eca70801bd8a701c3f98191e123496339247  gone\n";
@@ -84,7 +85,7 @@ fn the_fixity_report_names_each_damaged_file_and_its_checksums_match_the_origina
 
     // As the failure advises.
     shell.run("put box")?;
-    wait_for("the files to be back", || shell.run(&format!("audit {link}"))).map(drop)
+    network.await_repair("the files to be back", || shell.run(&format!("audit {link}"))).map(drop)
 }
 
 #[test]

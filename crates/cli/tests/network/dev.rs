@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
+use std::time::Instant;
 use std::{fs, thread};
 
 use anyhow::Result;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use sectionstore_lab::{Network, wait_until};
+use sectionstore_lab::{Network, wait_for_repair, wait_until};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
 use crate::shell::{Shell, is_private};
@@ -95,8 +96,9 @@ fn new_and_wiped_nodes_join_after_all_the_first_ones_have_gone() -> Result<()> {
     let link = shell.run("put scan")?;
     shell.run(&dev(&network, "add 5 --wait"))?;
     for node in &first {
+        let churn_ended = Instant::now();
         network.settle()?;
-        wait_until("repair", || shell.run("audit").map(|_| true))?;
+        wait_for_repair("repair", churn_ended, || shell.run("audit"))?;
         shell.run(&format!("node leave --dir {}", node.dir.display()))?;
         wait_until("the node's end", || Ok(!network.addresses()?.contains(&node.address)))?;
     }

@@ -1,11 +1,13 @@
 //! Scenarios of writes and repair, on real processes, with copies counted from the files on disk.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::time::Instant;
+use std::{fs, thread};
 
+use anyhow::{Result, ensure};
 use sectionstore_lab::map::{HOLDERS, SURVIVABLE};
 use sectionstore_lab::{
-    Address, Census, Content, Failure, Gateway, Map, Network, Node, Routes, wait_until,
+    Address, Census, Content, Failure, Gateway, Map, Network, Node, Routes, wait_for_repair,
 };
 
 use crate::start;
@@ -55,9 +57,10 @@ fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
         "some must be left with two copies"
     );
     nodes(&network, &victims).iter().for_each(|victim| network.kill(victim).unwrap());
-    wait_until("every chunk to have five copies", || {
+    wait_for_repair("every chunk to have five copies", Instant::now(), || {
         let census = network.census()?;
-        Ok(chunks.iter().all(|chunk| census.copies(chunk).len() >= HOLDERS))
+        ensure!(chunks.iter().all(|chunk| census.copies(chunk).len() >= HOLDERS), "some have not");
+        Ok(())
     })
     .unwrap();
 
@@ -87,22 +90,32 @@ fn s26_chunks_with_two_copies_go_before_those_with_four() {
             }
         }
     }
-    network.restart(&nodes).unwrap();
-
-    // Fifth copies that were made while some chunk still had only two.
-    let mut early = 0;
-    wait_until("every chunk to have three copies", || {
+    // The chunks that have no third copy yet, and the fifth copies that have been made.
+    let look = || -> Result<(usize, usize)> {
         let census = Census::take(&nodes)?;
-        let waiting = rare.clone().any(|chunk| census.copies(chunk).len() == 2);
-        if waiting {
-            early = common.clone().filter(|chunk| census.copies(chunk).len() == HOLDERS).count();
-        }
-        Ok(!waiting)
-    })
-    .unwrap();
+        let waiting = rare.clone().filter(|chunk| census.copies(chunk).len() < 3).count();
+        Ok((waiting, common.clone().filter(|chunk| census.copies(chunk).len() == HOLDERS).count()))
+    };
+    let mut last = look().unwrap();
+    assert_eq!(last, (rare.len(), 0));
+
+    // Repair begins before `restart` returns, so the disks are watched meanwhile.
+    thread::scope(|scope| {
+        scope.spawn(|| network.restart(&nodes).unwrap());
+        wait_for_repair("every chunk to have three copies", Instant::now(), || {
+            let now @ (waiting, _) = look()?;
+            last = if waiting > 0 { now } else { last };
+            ensure!(waiting == 0, "{waiting} have two");
+            Ok(())
+        })
+        .unwrap();
+    });
+    let (waiting, early) = last;
+    println!("{early} of {} were early, when {waiting} still waited", common.len());
+    assert!(waiting * 4 <= rare.len(), "the repair was not seen, so neither was its order");
     // A node that has not yet heard all the others cannot count copies, so some may be early.
-    println!("{early} of {} were early", common.len());
     assert!(early * 4 <= common.len());
+    network.await_copies(&chunks, HOLDERS).unwrap();
 }
 
 #[test]
@@ -165,6 +178,9 @@ fn s33_a_section_without_quorum_stays_readable_and_copies_again() {
 
     // Eight deaths in all, which would take every copy of some chunks if no new ones were made.
     let victims = Vec::from_iter(elders.chain(others.into_iter().take(6)));
+    let survivors = map.clone().only(&(&map.adults() - &victims.iter().copied().collect()));
+    let short = network.census().unwrap().short(&survivors, &chunks, HOLDERS);
+    assert!(!short.is_empty(), "the deaths must leave something to repair");
     for pair in victims.chunks(2) {
         nodes(&network, pair).iter().for_each(|node| network.kill(node).unwrap());
         assert_eq!(gateway.check(&saved), []);

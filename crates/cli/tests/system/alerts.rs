@@ -36,7 +36,7 @@ fn a_gateway_reports_a_lost_quorum_and_missing_copies() -> Result<()> {
     let scan = sectionstore_lab::Address::of(&std::fs::read(shell.path("scan"))?);
     network.kill(&network.node(&section.closest(&scan)[0])?)?;
     wait_until("a shortage", || Ok(!metrics()?.contains("\nsectionstore_short_copies 0\n")))?;
-    shows("sectionstore_short_copies 0")?;
+    network.await_repair("no shortage", || shows("sectionstore_short_copies 0"))?;
     for elder in network.settle()?.sections[0].elders.iter().take(2) {
         network.kill(&network.node(elder)?)?;
     }

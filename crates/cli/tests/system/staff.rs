@@ -1,8 +1,10 @@
 //! The archive's staff follow `docs/staff.md`, each command on the machine that it names.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result};
 use rustix::process::Signal;
-use sectionstore_lab::{wait_for, wait_until};
+use sectionstore_lab::{wait_for, wait_for_repair, wait_until};
 use serde_json::Value;
 
 use crate::guide::Guide;
@@ -64,9 +66,10 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     assert!(office.run(&refound).is_err(), "it has a quorum");
     kill_three_elders(&office, &mut nodes)?;
     wait_for("the adults' consent", || office.run(&refound))?;
+    let refounded = Instant::now();
     office.run("date > scans/new")?;
     wait_for("writes to resume", || office.run(&put))?;
-    wait_for("every copy", || office.run(&audit))?;
+    wait_for_repair("every copy", refounded, || office.run(&audit))?;
     guide.finish();
     Ok(())
 }

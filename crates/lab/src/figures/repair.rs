@@ -100,7 +100,7 @@ impl Crowded {
         for _ in 0..SURVIVABLE {
             victims.kill(&map, |node| *node != fullest && !map.elders().contains(node))?;
         }
-        network.await_copies(&chunks, HOLDERS)?;
+        network.follow_copies(&chunks, HOLDERS)?;
         let census_after = network.census()?;
         let storm = each(network, |node| {
             let held = [&census, &census_after].map(|census| census.held_by(&node.address));

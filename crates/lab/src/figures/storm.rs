@@ -65,7 +65,7 @@ impl Storm {
         let [up, down] = [UPLOAD, DOWNLOAD].map(|link| (link / self.scale) as u64);
         let limits = format!("--upload-limit {up} --download-limit {down}");
         network.relaunch(&limits)?;
-        network.await_copies(&chunks, copies)?;
+        network.follow_copies(&chunks, copies)?;
         let (map, census, traffic) = (network.settle()?, network.census()?, Traffic::now(network)?);
 
         let reads = format!("--rate {} --writes 0 --first-reads 0.9", chunks_for(READS));
@@ -81,12 +81,12 @@ impl Storm {
         let removed = last_kill.elapsed();
         let lost = chunks.difference(&network.census()?.chunks()).count();
         ensure!(lost == 0, "{lost} chunks are lost");
-        network.await_copies(&chunks, HOLDERS)?;
+        network.follow_copies(&chunks, HOLDERS)?;
         let repaired = last_kill.elapsed();
         eprintln!("the holders have every chunk, {repaired:?} after the last kill");
         let refilled = if self.no_refill { HOLDERS } else { copies };
         load.phase("refill");
-        network.await_copies(&chunks, refilled)?;
+        network.follow_copies(&chunks, refilled)?;
         let refill = last_kill.elapsed();
         let report = finish(load)?;
 

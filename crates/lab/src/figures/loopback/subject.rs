@@ -44,7 +44,7 @@ impl Subject<'_> {
             return Ok(None);
         };
         let start = Instant::now();
-        network.await_copies(&network.census()?.chunks(), COPIES)?;
+        network.follow_copies(&network.census()?.chunks(), COPIES)?;
         Ok(Some(start.elapsed()))
     }
 
