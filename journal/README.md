@@ -60,5 +60,6 @@ that is named with it, and not of today's code. Reasoning that was never measure
 |---|---|
 | [gateway.md](gateway.md) | The cache, and reserving memory. |
 | [overload.md](overload.md) | A gateway past its capacity. |
-| [page.md](page.md) | The network's page, and the deny list. |
+| [page.md](page.md) | The network's page. |
+| [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |

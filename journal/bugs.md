@@ -15,8 +15,8 @@ as a liar's is. Promise 1 ends there too. See "Limits" in [not-found.md](not-fou
 
 **Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
 
-**A line of a deny list whose path is not in its folder denies nothing.** The log says so every 30 s, but `deny_list_mistakes` does not
-count it, so a slip in the path of an old line lifts that line. Found by reading.
+**A gateway forgets what its deny list covered when it restarts.** Paths are refused at once, but a denied folder's files are served by their own
+links until its manifests have been read again. See [takedowns.md](takedowns.md#limits).
 
 **A mistyped name of a token's file becomes the token**, if it is a bare name with nothing of a path about it. Write `./name`.
 
@@ -574,6 +574,12 @@ gateway's reads waited for seconds behind its proofs** ([maps.md](maps.md#a-cold
 
 **A denied link got 503 and not 451 while its folder could not be read**, as the list was consulted only afterwards. Test:
 `what_is_denied_is_refused_while_the_network_is_out_of_reach`.
+
+## Found by trials of the gateway and the commands
+
+**The deny list refused too much and too little.** One denied bag took `bagit.txt` from all others, and a stranger's folder that listed the collection took
+it down. A listing gave out a denied link, a denied file with a byte added was served, and a wrong path denied nothing and lifted the line that it replaced.
+[takedowns.md](takedowns.md) has the fix and the tests.
 
 ## Under attack
 

@@ -34,7 +34,8 @@ policy names the script by its hash: `'self'` would have let in every stored fil
 The first sketch compared links. But a file in a denied folder has a link of its own, which the listing has given out, and
 every chunk of a large file is a small file. So a line is followed down to its chunks, and whatever starts with one of them is
 refused. Refusing the chunks themselves, wherever they are read, was rejected: a scan with one blank megabyte in common with a
-denied one would be cut off in the middle, with no status to say why.
+denied one would be cut off in the middle, with no status to say why. That proved wrong in both directions:
+[takedowns.md](takedowns.md) has what replaced it.
 
 ## Asking only while someone looks
 

@@ -189,7 +189,7 @@ fn deny_list(input: &[u8]) -> Option<()> {
     let text = str::from_utf8(input).ok()?.replace('@', &link);
     let check = |line: Place| {
         let served = Place::pasted(&line.url()).unwrap();
-        assert!(served == line && line.covers(&served));
+        assert!(served == line);
     };
     Place::listed(&text).filter_map(|(line, _)| line.ok()).map(check).reduce(|(), ()| ())
 }

@@ -43,7 +43,7 @@ pub struct Args {
     /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
     #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
     deny_list: Option<PathBuf>,
-    /// The folder that the gateway's page invites readers to open
+    /// The folder that the gateway's page invites readers to open, and that the deny list spares
     #[arg(long, value_name = "LINK", env = "SECTIONSTORE_COLLECTION")]
     collection: Option<Link>,
     /// Believe the X-Forwarded-For header of the reverse proxy at this address, or in this network
@@ -59,7 +59,8 @@ pub struct Args {
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { cache_mib, buffer_mib, .. } = self;
-        let deny = self.deny_list.clone().map(DenyList::open).transpose()?.unwrap_or_default();
+        let open = |file| DenyList::open(file, self.collection.clone());
+        let deny = self.deny_list.clone().map(open).transpose()?.unwrap_or_default();
         let (uploads, collection) = (self.uploads()?, self.collection.clone());
         let (deny, trusted_proxies) = (deny.into(), self.trusted_proxy.clone());
         let config = Config { cache_mib, buffer_mib, uploads, deny, collection, trusted_proxies };

@@ -22,6 +22,8 @@ pub enum Error {
     /// The chunk may well exist.
     #[error("unavailable: no node that has chunk {0} can be reached; try again later")]
     Unavailable(Address),
+    #[error("chunk {0} belongs to a record that has been taken down")]
+    TakenDown(Address),
     #[error("not found: there is no {0:?} under this link; check the path")]
     NoSuchPath(String),
     #[error("not found: this link is for a network with another chunk size; check the ticket")]

@@ -32,7 +32,7 @@ pub(crate) struct Span {
     pub offset: u64,
     pub bytes: u64,
     /// The rows below it.
-    height: u32,
+    pub height: u32,
 }
 
 impl Span {

@@ -43,6 +43,7 @@
 
 pub mod audit;
 mod client;
+pub mod cover;
 mod driver;
 mod endpoints;
 mod error;
@@ -61,6 +62,7 @@ mod scan;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod tree;
 mod window;
 
 pub use client::{Client, Survey};

@@ -13,6 +13,7 @@ use sectionstore_protocol::Address;
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
+use crate::tree::{Below, Branch, Seen};
 use crate::window::Window;
 use crate::{Entry, Error, FileLink, Flaw, FolderLink, Link};
 
@@ -56,6 +57,15 @@ impl Reader {
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
         Self { window_bytes, ..self }
+    }
+
+    /// Makes it fail with the error of `check` where it would read a chunk that does not pass.
+    #[must_use]
+    pub fn with_filter(
+        self,
+        check: impl Fn(Address) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Self {
+        Self { source: Arc::new(Filtered(self.source, check)), ..self }
     }
 
     /// The bytes of `file` that lie in `range`, in order. Only those and the manifests above them
@@ -132,55 +142,49 @@ impl Reader {
 
     /// The address of every chunk under `link`, manifests too. Only the manifests are fetched.
     pub async fn chunks(&self, link: &Link) -> Result<BTreeSet<Address>, Error> {
-        self.explore(link, usize::MAX, &Err).await
+        self.explore(link, usize::MAX).await
     }
 
-    /// The same, but stops at `most`, and `failed` says whether to go on without what lies under a
-    /// manifest that cannot be read.
-    pub async fn explore(
-        &self,
-        link: &Link,
-        most: usize,
-        failed: &(impl Fn(Error) -> Result<(), Error> + Sync),
-    ) -> Result<BTreeSet<Address>, Error> {
-        // A file's bytes may equal a manifest, so having seen one says nothing of the other.
-        let mut seen = BTreeSet::new();
-        walk(self.roots(link)?, |branch| {
-            let visit = (seen.len() < most && seen.insert(branch.identity())).then_some(branch);
+    /// The same, but stops at `most`.
+    pub async fn explore(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
+        let (shape, seen, mut chunks) = (self.shape(), Seen::default(), BTreeSet::new());
+        walk(Branch::top(shape, link)?, |branch| {
+            let has_room = chunks.len() < most;
+            chunks.extend(has_room.then(|| branch.address()));
+            let must_open = has_room && !branch.is_data() && seen.is_new(&branch);
             async move {
-                match visit {
-                    Some(branch) => {
-                        self.below(branch).await.or_else(|e| failed(e).map(|()| Vec::new()))
+                if !must_open {
+                    return Ok(Vec::new());
+                }
+                match self.open(&branch).await? {
+                    Below::Branches(branches) => Ok(branches),
+                    Below::Entries(entries) => {
+                        let tops = entries.iter().map(|entry| Branch::top(shape, &entry.link));
+                        Ok(tops.collect::<Result<Vec<_>, _>>()?.concat())
                     }
-                    None => Ok(Vec::new()),
                 }
             }
         })
         .await?;
-        Ok(seen.into_iter().map(|(address, _)| address).collect())
+        Ok(chunks)
     }
 
-    fn roots(&self, link: &Link) -> Result<Vec<Branch>, Error> {
-        Ok(match link {
-            Link::File(file) => self.shape().top(file)?.into_iter().map(Branch::Span).collect(),
-            Link::Folder(folder) => vec![Branch::Run(Run::whole(*folder))],
-        })
-    }
-
-    async fn below(&self, branch: Branch) -> Result<Vec<Branch>, Error> {
-        Ok(match branch {
-            Branch::Span(span) if span.is_data() => Vec::new(),
-            Branch::Span(span) => {
-                self.children(&span).await?.into_iter().map(Branch::Span).collect()
+    /// The chunks that are named on the way to the byte at `offset`, by the link or by a manifest that
+    /// a read from there must fetch anyway. For a file of up to 1,000 chunks, that is all of them.
+    pub async fn chunks_around(&self, file: &FileLink, offset: u64) -> Result<Vec<Address>, Error> {
+        let (mut row, mut chunks) = (self.shape().top(file)?, Vec::new());
+        loop {
+            chunks.extend(row.iter().map(|span| span.address));
+            match row.iter().rfind(|span| span.offset <= offset).filter(|span| !span.is_data()) {
+                Some(span) => row = self.children(span).await?,
+                None => return Ok(chunks),
             }
-            Branch::Run(run) => match self.page(&run).await? {
-                Page::Index(runs) => runs.into_iter().map(Branch::Run).collect(),
-                Page::Entries(entries) => {
-                    let roots = entries.iter().map(|entry| self.roots(&entry.link));
-                    roots.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect()
-                }
-            },
-        })
+        }
+    }
+
+    /// What lies below `branch`, which must not be data.
+    pub(crate) async fn open(&self, branch: &Branch) -> Result<Below, Error> {
+        self.manifest(branch.address(), |manifest| branch.open(self.shape(), manifest)).await
     }
 
     pub(crate) fn window(&self) -> Window {
@@ -244,18 +248,23 @@ impl Reader {
     }
 }
 
-/// A chunk in the tree of a file or of a folder.
-enum Branch {
-    Span(Span),
-    Run(Run),
-}
+/// A source that gives only the chunks that pass a check.
+struct Filtered<F>(Arc<dyn Source>, F);
 
-impl Branch {
-    /// The chunk, and how many bytes it stands for if it is part of a file.
-    fn identity(&self) -> (Address, Option<(u64, bool)>) {
-        match self {
-            Self::Span(span) => (span.address, Some((span.bytes, span.is_data()))),
-            Self::Run(run) => (run.link.page, None),
+impl<F: Fn(Address) -> Result<(), Error> + Send + Sync> Source for Filtered<F> {
+    fn chunk_bytes(&self) -> usize {
+        self.0.chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        match self.1(address) {
+            Ok(()) => self.0.read(address, range, len),
+            Err(refusal) => Box::pin(async { Err(refusal) }),
         }
     }
 }

@@ -67,7 +67,11 @@ impl Metrics {
             misses: add(r, "cache_misses", "Chunk reads sent to the network"),
             merges: add(r, "cache_merges", "Chunk reads that joined another reader's"),
             cache_bytes: add(r, "cache_bytes", "Bytes in the cache"),
-            deny_mistakes: add(r, "deny_list_mistakes", "Faults of the deny list as last read"),
+            deny_mistakes: add(
+                r,
+                "deny_list_mistakes",
+                "Lines of the deny list that need attention",
+            ),
             registry,
         }
     }

@@ -41,12 +41,6 @@ impl Place {
         lines.map(|(line, number)| (Self::pasted(line), number))
     }
 
-    /// Whether `other` is this, or lies in it.
-    pub fn covers(&self, other: &Self) -> bool {
-        let rest = other.path.strip_prefix(&self.path).filter(|_| self.root == other.root);
-        rest.is_some_and(|rest| self.path.is_empty() || rest.is_empty() || rest.starts_with('/'))
-    }
-
     /// Where the gateway serves it.
     pub fn url(&self) -> String {
         let names = self.path.split('/').filter(|name| !name.is_empty());

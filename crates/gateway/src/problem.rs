@@ -40,7 +40,9 @@ impl Problem {
                 StatusCode::NOT_FOUND
             }
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,
-            Self::Denied => StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS,
+            Self::Denied | Self::Client(Error::TakenDown(_)) => {
+                StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
+            }
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
             Self::Client(_) | Self::Busy | Self::Late => StatusCode::SERVICE_UNAVAILABLE,

@@ -16,7 +16,7 @@ pub fn store(memory: &Memory, chunk: Bytes) -> Address {
 }
 
 /// A page whose sizes are true.
-fn page(memory: &Memory, entries: &[(&str, &Link)]) -> FolderLink {
+pub fn page(memory: &Memory, entries: &[(&str, &Link)]) -> FolderLink {
     let own = Size { bytes: 0, entries: entries.len() as u64 };
     let size = Size::total(entries.iter().map(|(_, link)| link.size()).chain([own])).unwrap();
     let entry = |&(name, link): &(&str, &Link)| Entry { name: name.into(), link: link.clone() };

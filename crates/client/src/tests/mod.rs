@@ -1,5 +1,6 @@
 //! Files and folders over chunks in memory.
 
+mod cover;
 mod files;
 mod folders;
 mod hostile;

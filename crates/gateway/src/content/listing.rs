@@ -8,6 +8,7 @@ use maud::html;
 use sectionstore_client::{Entry, Error, Link};
 use serde_json::json;
 
+use crate::deny::Listed;
 use crate::html::{size, top};
 use crate::place::escape;
 
@@ -42,7 +43,7 @@ impl Format {
 
 /// Lists the folder at `path`, which starts with its link. Waits for the first page.
 pub(crate) async fn render(
-    mut entries: BoxStream<'static, Result<Entry, Error>>,
+    mut entries: BoxStream<'static, Result<Listed, Error>>,
     format: Format,
     path: &str,
 ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
@@ -57,9 +58,14 @@ pub(crate) async fn render(
         Format::Json => ("{\"entries\":[".to_owned(), "]}\n"),
     };
     let rows = stream::iter(first.map(Ok)).chain(entries).enumerate().map(move |(index, entry)| {
-        entry.map(|entry| match format {
-            Format::Html => html_row(&entry, &base),
-            Format::Json => format!("{}{}", if index == 0 { "" } else { "," }, json_row(&entry)),
+        let comma = if index == 0 { "" } else { "," };
+        entry.map(|entry| match (format, entry) {
+            (Format::Html, Listed::Served(entry)) => html_row(&entry, &base),
+            (Format::Html, Listed::Denied(name)) => html_denied_row(&name),
+            (Format::Json, Listed::Served(entry)) => format!("{comma}{}", json_row(&entry)),
+            (Format::Json, Listed::Denied(name)) => {
+                format!("{comma}{}", json!({ "name": name, "kind": "denied" }))
+            }
         })
     });
     let all = stream::iter([Ok(top)]).chain(rows).chain(stream::iter([Ok(bottom.to_owned())]));
@@ -87,6 +93,10 @@ fn html_row(Entry { name, link }: &Entry, base: &str) -> String {
         }
     };
     row.into_string() + "\n"
+}
+
+fn html_denied_row(name: &str) -> String {
+    html! { tr { td .name { (name) } td .n colspan="2" { "taken down" } } }.into_string() + "\n"
 }
 
 fn json_row(Entry { name, link }: &Entry) -> serde_json::Value {

@@ -30,6 +30,7 @@ use self::fairness::Fairness;
 use self::listing::Format;
 use self::media::SNIFF_BYTES;
 use crate::budget::Lease;
+use crate::deny::Admitted;
 use crate::html;
 use crate::place::Place;
 use crate::problem::Problem;
@@ -82,15 +83,23 @@ impl Content {
         let (began, place) = (Instant::now(), Place::parse(whole_path)?);
         let Shared { budget, deny, .. } = &self.shared;
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
-        let link = deny.resolve(&place, &self.reader).await?;
+        let admitted = deny.admit(&place, &self.reader).await?;
         drop(lease);
+        let link = admitted.link.clone();
         let accepted = Format::accepted(&request.headers);
         let format = matches!(link, Link::Folder(_)).then_some(accepted);
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
         let mut response = match &link {
+            // What a listing leaves out changes with the deny list, so it has no lasting tag.
+            Link::Folder(folder) if !deny.is_empty() => {
+                let listing = self.folder(folder, admitted, whole_path, accepted).await?;
+                return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
+            }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
-            Link::File(file) => self.file(file, &place.path, &etag, request, began).await?,
-            Link::Folder(folder) => self.folder(folder, whole_path, accepted).await?,
+            Link::File(file) => {
+                self.file(file, &admitted, &place.path, &etag, request, began).await?
+            }
+            Link::Folder(folder) => self.folder(folder, admitted, whole_path, accepted).await?,
         };
         // Only a fetch shows that there is a record for this to match.
         if has_tag(&request.headers, "*") {
@@ -103,6 +112,7 @@ impl Content {
     async fn file(
         &self,
         file: &FileLink,
+        admitted: &Admitted,
         path: &str,
         etag: &str,
         request: &Parts,
@@ -118,7 +128,8 @@ impl Content {
         // The window, and the chunk that is being sent.
         let most_held_bytes = (WINDOW_BYTES + self.shared.cache.chunk_bytes()) as u64;
         let lease = self.shared.budget.lease(most_held_bytes.min(fetched.end - start)).await?;
-        let (mime, pieces) = self.open(file, path, fetched).await?;
+        admitted.check_around(file, start).await?;
+        let (mime, pieces) = Self::open(&admitted.reader, file, path, fetched).await?;
         let pieces = self.timed(pieces, end - start, began);
 
         let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
@@ -135,19 +146,19 @@ impl Content {
 
     /// Starts on `range`, and finds the file's type at the same time.
     async fn open(
-        &self,
+        reader: &Reader,
         file: &FileLink,
         path: &str,
         range: Range<u64>,
     ) -> Result<(Option<&'static str>, Pieces), Error> {
         let named = media::by_name(path);
         let has_start = range.start == 0 && range.end >= SNIFF_BYTES.min(file.bytes());
-        let pieces = begin(self.reader.read(file, range));
+        let pieces = begin(reader.read(file, range));
         if named.is_some() || has_start {
             let (first, pieces) = pieces.await?;
             return Ok((Some(named.unwrap_or_else(|| media::sniff(&first))), pieces));
         }
-        let start = timeout(SNIFF_WITHIN, begin(self.reader.read(file, 0..SNIFF_BYTES)));
+        let start = timeout(SNIFF_WITHIN, begin(reader.read(file, 0..SNIFF_BYTES)));
         let (pieces, start) = tokio::join!(pieces, start);
         // The range is right without a type, and a missing one contradicts no other response.
         let mime = start.ok().and_then(Result::ok).map(|(first, _)| media::sniff(&first));
@@ -157,11 +168,12 @@ impl Content {
     async fn folder(
         &self,
         folder: &FolderLink,
+        admitted: Admitted,
         path: &str,
         format: Format,
     ) -> Result<Response, Problem> {
         let lease = self.shared.budget.lease(listing::HELD_BYTES).await?;
-        let pieces = listing::render(self.reader.list(folder), format, path).await?;
+        let pieces = listing::render(admitted.list(folder), format, path).await?;
         let headers = [
             (header::CONTENT_TYPE, format.mime()),
             (header::CONTENT_SECURITY_POLICY, &html::POLICY),

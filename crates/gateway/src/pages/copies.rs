@@ -36,8 +36,12 @@ pub(super) async fn get(
     let (place, reader) = (Place::pasted(&asked.link)?, Reader::new(site.shared.cache.clone()));
     let _turn = site.asking.try_acquire().map_err(|_| Problem::Busy)?;
     let find = async {
-        let link = site.shared.deny.resolve(&place, &reader).await?;
-        Ok::<_, Problem>((link.bytes(), reader.explore(&link, CHUNKS_SHOWN + 1, &Err).await?))
+        let (deny, most) = (&site.shared.deny, CHUNKS_SHOWN + 1);
+        let link = deny.admit(&place, &reader).await?.link;
+        let mut chunks = reader.explore(&link, most).await?;
+        // A chunk's address is as good as a link to it.
+        chunks.retain(|chunk| deny.check(*chunk).is_ok());
+        Ok::<_, Problem>((link.bytes(), chunks))
     };
     let (bytes, chunks) = timeout(FOUND_WITHIN, find).await.map_err(|_| Problem::Late)??;
     let health = site.shared.monitor.watch();

@@ -22,7 +22,7 @@ async fn what_is_denied_is_refused_by_every_way_until_it_is_allowed_again() {
     fs::write(folder.join("private"), "public").unwrap();
     let root = format!("/a/{}", memory.publisher().put(&folder, |_| {}).await.unwrap());
     fs::write(&list, "# nothing yet\n").unwrap();
-    let deny = Arc::new(DenyList::open(list.clone()).unwrap());
+    let deny = Arc::new(DenyList::open(list.clone(), None).unwrap());
     let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
     tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
 
@@ -42,7 +42,9 @@ async fn what_is_denied_is_refused_by_every_way_until_it_is_allowed_again() {
     fs::write(&list, format!("lonk1\n{}\n", &other[3..])).unwrap();
     until(&site, &other, 451).await;
     assert_eq!(site.get(&own, &[]).await.status(), 451);
-    assert!(DenyList::open(list.clone()).is_err_and(|error| error.to_string().contains("line 1")));
+    assert!(
+        DenyList::open(list.clone(), None).is_err_and(|error| error.to_string().contains("line 1"))
+    );
 
     fs::write(&list, "").unwrap();
     until(&site, &inner, 200).await;
@@ -53,7 +55,7 @@ async fn a_list_is_read_again_although_its_length_and_time_are_the_same() {
     let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
     let (draft, list) = (dir.path().join("draft"), dir.path().join("denied"));
     fs::write(&list, "").unwrap();
-    let deny = Arc::new(DenyList::open(list.clone()).unwrap());
+    let deny = Arc::new(DenyList::open(list.clone(), None).unwrap());
     let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
     tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
     for record in [b"one", b"two"] {
@@ -72,7 +74,7 @@ async fn a_line_holds_before_it_has_been_followed() {
     fs::write(dir.path().join("ab"), "public").unwrap();
     let root = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
     fs::write(dir.path().join("denied"), format!("{root}/a")).unwrap();
-    let deny = DenyList::open(dir.path().join("denied")).unwrap().into();
+    let deny = DenyList::open(dir.path().join("denied"), None).unwrap().into();
     let site = Site::with(Config { deny, ..Config::default() }, memory).await;
     assert_eq!(site.get(&format!("/a/{root}//a"), &[]).await.status(), 451);
     assert_eq!(site.get(&format!("/a/{root}/ab"), &[]).await.status(), 200);
@@ -88,7 +90,7 @@ async fn one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied()
     let lost = memory.reader().resolve(&root, "lost").await.unwrap();
     memory.state().unavailable.extend(lost.top());
     fs::write(&list, root.to_string()).unwrap();
-    let deny = Arc::new(DenyList::open(list).unwrap());
+    let deny = Arc::new(DenyList::open(list, None).unwrap());
     let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
     tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
     until(&site, &site.save(b"secret").await, 451).await;
@@ -102,11 +104,216 @@ async fn what_is_denied_is_refused_while_the_network_is_out_of_reach() {
     fs::write(folder.join("secret"), "secret").unwrap();
     let root = memory.publisher().put(&folder, |_| {}).await.unwrap();
     fs::write(&list, format!("{root}/secret")).unwrap();
-    let deny = Arc::new(DenyList::open(list).unwrap());
+    let deny = Arc::new(DenyList::open(list, None).unwrap());
     let config = Config { deny: deny.clone(), cache_mib: 0, ..Config::default() };
     let site = Site::with(config, memory.clone()).await;
     tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
     until(&site, &site.save(b"secret").await, 451).await;
     site.memory.state().unavailable.extend(root.top());
     assert_eq!(site.get(&format!("/a/{root}/secret"), &[]).await.status(), 451);
+}
+
+const DECLARATION: &[u8] = b"BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n";
+
+/// A gateway whose collection is two BagIt bags, and whose list is empty at first.
+struct Archive {
+    site: Site,
+    dir: tempfile::TempDir,
+    root: Link,
+    metrics: Arc<Metrics>,
+}
+
+impl Archive {
+    fn bags() -> Vec<(&'static str, Vec<u8>)> {
+        vec![
+            ("a/bagit.txt", DECLARATION.into()),
+            ("a/data/scan", random(9 * CHUNK + 5)),
+            ("b/bagit.txt", DECLARATION.into()),
+            ("b/data/scan", random(7 * CHUNK)),
+        ]
+    }
+
+    async fn new() -> Self {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let (root, list) = (folder(&memory, &Self::bags()).await, dir.path().join("denied"));
+        fs::write(&list, "").unwrap();
+        let deny = Arc::new(DenyList::open(list, Some(root.clone())).unwrap());
+        let (collection, metrics) = (Some(root.clone()), Arc::new(Metrics::new()));
+        let config = Config { deny: deny.clone(), collection, cache_mib: 0, ..Config::default() };
+        let (site, counted) = (Site::with(config, memory.clone()).await, metrics.clone());
+        tokio::spawn(async move { deny.keep_current(memory.reader(), &counted).await });
+        Self { site, dir, root, metrics }
+    }
+
+    /// Replaces the list, and gives the gateway time to do all that it can.
+    async fn deny(&self, lines: &[&str]) {
+        fs::write(self.dir.path().join("denied"), lines.join("\n")).unwrap();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+
+    /// The URL of `path` in the collection.
+    fn url(&self, path: &str) -> String {
+        format!("/a/{}/{path}", self.root)
+    }
+
+    async fn link(&self, path: &str) -> Link {
+        self.site.memory.reader().resolve(&self.root, path).await.unwrap()
+    }
+
+    /// The URL of the link that `path` has for itself.
+    async fn own(&self, path: &str) -> String {
+        format!("/a/{}", self.link(path).await)
+    }
+
+    async fn status(&self, url: &str) -> u16 {
+        self.site.get(url, &[]).await.status().as_u16()
+    }
+
+    fn mistakes(&self) -> i64 {
+        self.metrics.deny_mistakes.get()
+    }
+}
+
+async fn folder(memory: &Arc<Memory>, files: &[(&str, Vec<u8>)]) -> Link {
+    let dir = tempfile::tempdir().unwrap();
+    for (path, bytes) in files {
+        fs::create_dir_all(dir.path().join(path).parent().unwrap()).unwrap();
+        fs::write(dir.path().join(path), bytes).unwrap();
+    }
+    memory.publisher().put(dir.path(), |_| {}).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn denying_one_bag_spares_the_file_that_every_bag_has() {
+    let archive = Archive::new().await;
+    for line in [archive.url("a"), archive.own("a").await] {
+        archive.deny(&[&line]).await;
+        assert_eq!(archive.status(&archive.url("b/bagit.txt")).await, 200);
+        assert_eq!(archive.status(&archive.own("b/bagit.txt").await).await, 200);
+        assert_eq!(archive.status(&(archive.own("b").await + "/bagit.txt")).await, 200);
+        assert_eq!(archive.status(&archive.url("a/bagit.txt")).await, 451);
+        assert_eq!(archive.status(&(archive.own("a").await + "/bagit.txt")).await, 451);
+        assert_eq!(archive.status(&archive.own("a/data/scan").await).await, 451);
+        assert_eq!(archive.mistakes(), 0);
+    }
+    archive.deny(&[&archive.url("a"), &archive.url("b")]).await;
+    assert_eq!(archive.status(&archive.own("b/bagit.txt").await).await, 451);
+}
+
+#[tokio::test(start_paused = true)]
+async fn denying_a_folder_that_lists_the_collection_leaves_the_collection_up() {
+    let archive = Archive::new().await;
+    let inside = Archive::bags().into_iter().map(|(path, bytes)| (format!("real/{path}"), bytes));
+    let inside = Vec::from_iter(inside.chain([("libel".to_owned(), b"libel".to_vec())]));
+    let files = Vec::from_iter(inside.iter().map(|(path, bytes)| (&**path, bytes.clone())));
+    let hostile = format!("/a/{}", folder(&archive.site.memory, &files).await);
+    archive.deny(&[&hostile]).await;
+    for path in ["", "a", "a/data/scan", "b/bagit.txt"] {
+        assert_eq!(archive.status(&archive.url(path)).await, 200);
+        assert_eq!(archive.status(&archive.own(path).await).await, 200);
+        assert_eq!(archive.status(&format!("{hostile}/real/{path}")).await, 451);
+    }
+    assert_eq!(archive.status(&archive.site.save(b"libel").await).await, 451);
+
+    archive.deny(&[&format!("{hostile}/real")]).await;
+    assert_eq!(archive.status(&archive.url("a/data/scan")).await, 200);
+    assert_eq!(archive.mistakes(), 1, "all that the line names is still served");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_gives_out_no_denied_link() {
+    let archive = Archive::new().await;
+    let etag = header(&archive.site.get(&archive.url(""), &[]).await, "etag").to_owned();
+    archive.deny(&[&archive.url("a")]).await;
+    let (denied, other) = (archive.link("a").await, archive.link("b").await);
+    for accept in ["text/html", "application/json"] {
+        let headers = [("accept", accept), ("if-none-match", &etag)];
+        let listing = archive.site.get(&archive.url(""), &headers).await;
+        assert!(!header(&listing, "cache-control").contains("immutable"));
+        let listing = text(listing).await;
+        assert!(listing.contains(&other.to_string()), "{listing}");
+        assert!(!listing.contains(&denied.to_string()) && !listing.contains("\"a/\""), "{listing}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_denied_file_with_a_byte_added_is_refused() {
+    let (archive, scan) = (Archive::new().await, random(9 * CHUNK + 5));
+    archive.deny(&[&archive.url("a/data/scan")]).await;
+    let longer = archive.site.save(&[&scan[..], b"!"].concat()).await;
+    let behind = archive.site.save(&[&random(5 * CHUNK)[..], &scan].concat()).await;
+    for url in [&longer, &behind] {
+        assert_eq!(archive.status(url).await, 451);
+        assert_eq!(archive.site.get(url, &[("range", "bytes=-3")]).await.status(), 451);
+    }
+
+    // Past the file's first manifest, the headers have gone before a denied chunk is met.
+    let far = [&vec![0; 1100 * CHUNK][..], &scan].concat();
+    let response = archive.site.get(&archive.site.save(&far).await, &[]).await;
+    assert!(response.status() == 451 || to_bytes(response.into_body(), usize::MAX).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_path_is_counted_as_a_mistake_and_lifts_nothing() {
+    let archive = Archive::new().await;
+    archive.deny(&[&archive.url("a/data")]).await;
+    archive.deny(&[&archive.url("a/dat"), &archive.url("b/bagit.txt/x")]).await;
+    assert_eq!(archive.mistakes(), 2);
+    archive.deny(&[&archive.url("a/dat"), "lonk1", "lonk2"]).await;
+    assert_eq!(archive.mistakes(), 3);
+    assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451);
+    assert_eq!(archive.status(&archive.own("a/data/scan").await).await, 451);
+
+    archive.deny(&[&archive.url("b")]).await;
+    assert_eq!(archive.mistakes(), 0);
+    assert_eq!(archive.status(&archive.own("a/data/scan").await).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_for_an_earlier_version_of_the_collection_still_holds() {
+    let archive = Archive::new().await;
+    let earlier = folder(&archive.site.memory, &Archive::bags()[..3]).await;
+    archive.deny(&[&format!("{earlier}/a")]).await;
+    assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451);
+    assert_eq!(archive.status(&archive.own("a/data/scan").await).await, 451);
+    assert_eq!(archive.mistakes(), 0);
+
+    // This bag has changed since, so the line does not name what the collection has now.
+    archive.deny(&[&format!("{earlier}/b")]).await;
+    assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
+    assert_eq!(archive.mistakes(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifests_that_are_unavailable_lift_nothing_and_spare_nothing() {
+    let archive = Archive::new().await;
+    let (scan, shared) = (archive.own("a/data/scan").await, archive.own("b/bagit.txt").await);
+    let lost = [archive.link("a/data").await.top()[0], archive.link("b").await.top()[0]];
+    let other = archive.site.save(b"other").await;
+    archive.deny(&[&archive.url("a"), &other]).await;
+
+    archive.site.memory.state().unavailable.extend(lost);
+    archive.deny(&[&archive.url("a")]).await;
+    assert_eq!(archive.mistakes(), 2, "one for the line, and one for the collection");
+    assert_eq!(archive.status(&scan).await, 451);
+    assert_eq!(archive.status(&shared).await, 451);
+    assert_eq!(archive.status(&other).await, 200, "a line can still be taken out");
+
+    archive.site.memory.state().unavailable.clear();
+    until(&archive.site, &shared, 200).await;
+    assert_eq!((archive.status(&scan).await, archive.mistakes()), (451, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_the_collection_is_searched_it_is_served_and_what_may_be_denied_is_not() {
+    let archive = Archive::new().await;
+    let (bag, scan) = (archive.own("a/data").await, archive.own("a/data/scan").await);
+    // The line's two manifests take 8 s, and then the collection's four levels 16 s.
+    archive.site.memory.state().delay = Duration::from_secs(4);
+    archive.deny(&[&bag]).await;
+    archive.site.memory.state().delay = Duration::ZERO;
+    assert_eq!(archive.status(&scan).await, 503);
+    assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451);
+    assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
+    until(&archive.site, &scan, 451).await;
 }

@@ -1,0 +1,121 @@
+//! Finds which of the lines' chunks a collection reaches, when neither set fits in memory.
+//!
+//! It is a partitioned hash join. Addresses from both sides are dealt into partitions, which overflow
+//! into one temporary file, and then each partition is sorted by itself. A Bloom filter of the lines'
+//! chunks keeps out nearly all of a collection's, so an ordinary takedown never touches the disk.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+
+use sectionstore_protocol::Address;
+
+/// With 60 million chunks on each side, one partition takes 16 MiB.
+const PARTITIONS: usize = 256;
+/// What a partition holds in memory: 9 MiB for all of them.
+const BLOCK_RECORDS: usize = if cfg!(test) { 4 } else { 1024 };
+/// 4 MiB. With a million chunks in it, it lets 3% of the others through.
+const FILTER_WORDS: usize = 1 << 19;
+/// In place of a line's index. It sorts after all of them.
+const COLLECTION: u32 = u32::MAX;
+
+/// An address, and the index of the line that it lies under, in big-endian order.
+type Record = [u8; 36];
+
+pub(super) struct Join {
+    /// Keyed, as a publisher can name any addresses, and could otherwise fill one partition.
+    hasher: RandomState,
+    filter: Vec<u64>,
+    partitions: Vec<Partition>,
+    file: Option<File>,
+    file_bytes: u64,
+}
+
+#[derive(Clone, Default)]
+struct Partition {
+    records: Vec<Record>,
+    /// Where its full blocks start in the file.
+    blocks: Vec<u64>,
+}
+
+impl Join {
+    pub fn new() -> Self {
+        Self {
+            hasher: RandomState::new(),
+            filter: vec![0; FILTER_WORDS],
+            partitions: vec![Partition::default(); PARTITIONS],
+            file: None,
+            file_bytes: 0,
+        }
+    }
+
+    /// Notes that `chunk` lies under `line`. All of these must come before the collections' chunks.
+    pub fn add_under(&mut self, line: usize, chunk: &Address) -> io::Result<()> {
+        let (partition, word, bit) = self.place(chunk);
+        self.filter[word] |= bit;
+        self.push(partition, chunk, line as u32)
+    }
+
+    /// Notes that a collection reaches `chunk`. Says whether it may lie under a line.
+    pub fn add_reached(&mut self, chunk: &Address) -> io::Result<bool> {
+        let (partition, word, bit) = self.place(chunk);
+        let may_match = self.filter[word] & bit != 0;
+        if may_match {
+            self.push(partition, chunk, COLLECTION)?;
+        }
+        Ok(may_match)
+    }
+
+    /// Gives `each` every line and chunk under it once, and whether a collection reaches that chunk.
+    pub fn finish(self, mut each: impl FnMut(usize, Address, bool)) -> io::Result<()> {
+        for Partition { mut records, blocks } in self.partitions {
+            for offset in blocks {
+                let mut block = vec![[0; size_of::<Record>()]; BLOCK_RECORDS];
+                let file = self.file.as_ref().expect("a block has been written");
+                file.read_exact_at(block.as_flattened_mut(), offset)?;
+                records.append(&mut block);
+            }
+            records.sort_unstable();
+            records.dedup();
+            for same in records.chunk_by(|a, b| a[..32] == b[..32]) {
+                let is_reached = same.last().is_some_and(|last| split(last).1 == COLLECTION);
+                for (chunk, line) in same.iter().map(split).filter(|(_, line)| *line != COLLECTION)
+                {
+                    each(line as usize, chunk, is_reached);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Its partition, and its word and bit in the filter.
+    fn place(&self, chunk: &Address) -> (usize, usize, u64) {
+        let hash = self.hasher.hash_one(chunk);
+        let word = (hash >> 6) as usize % FILTER_WORDS;
+        ((hash >> 32) as usize % PARTITIONS, word, 1 << (hash % 64))
+    }
+
+    fn push(&mut self, partition: usize, chunk: &Address, line: u32) -> io::Result<()> {
+        let Partition { records, blocks } = &mut self.partitions[partition];
+        let mut record = [0; size_of::<Record>()];
+        record[..32].copy_from_slice(&chunk.0);
+        record[32..].copy_from_slice(&line.to_be_bytes());
+        records.push(record);
+        if records.len() == BLOCK_RECORDS {
+            let file = match &mut self.file {
+                Some(file) => file,
+                none => none.insert(tempfile::tempfile()?),
+            };
+            file.write_all(records.as_flattened())?;
+            blocks.push(self.file_bytes);
+            self.file_bytes += records.as_flattened().len() as u64;
+            records.clear();
+        }
+        Ok(())
+    }
+}
+
+fn split(&[chunk @ .., a, b, c, d]: &Record) -> (Address, u32) {
+    (Address(chunk), u32::from_be_bytes([a, b, c, d]))
+}

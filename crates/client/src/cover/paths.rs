@@ -1,0 +1,117 @@
+//! Which paths the lines of a takedown cover.
+
+use std::collections::HashMap;
+
+use super::{Line, Target};
+use crate::Link;
+
+/// The lines' paths as a trie, so that following a path costs the same however many there are.
+///
+/// A line covers every path that leads to its root and goes on along its names, wherever that path
+/// began. It also covers the same names in a collection, if they lead to the same link there: a
+/// takedown must outlast the version of the collection that it was written for. If they lead to
+/// another, it does not, or a stranger's folder could take down a real one by having its name.
+#[derive(Default)]
+pub struct Paths {
+    roots: HashMap<Link, usize>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Default)]
+struct Node {
+    children: HashMap<String, usize>,
+    /// The path is covered, whatever it leads to.
+    is_covered: bool,
+    /// It is covered if it leads to one of these links. Each has the index of its line.
+    namesakes: Vec<(usize, Link)>,
+}
+
+/// How far a path that is not covered has come along those that are.
+#[derive(Clone, Debug, Default)]
+pub struct Position(Vec<usize>);
+
+impl Position {
+    /// Whether all that lies below is covered or not regardless of how it was reached.
+    pub(super) fn is_clear(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Paths {
+    /// The paths that `lines` cover, given these `collections`.
+    pub fn new(lines: &[Line], collections: &[Link]) -> Self {
+        let mut paths = Self::default();
+        for (index, line) in lines.iter().enumerate() {
+            paths.node(&line.root, &line.path).is_covered = true;
+            if names(&line.path).next().is_none() {
+                continue;
+            }
+            for collection in collections {
+                let node = paths.node(collection, &line.path);
+                match &line.target {
+                    // It may be the same link, and to serve it in that case would be worse.
+                    Target::Unknown => node.is_covered = true,
+                    Target::Absent => {}
+                    Target::Found(link) => node.namesakes.push((index, link.clone())),
+                }
+            }
+        }
+        paths
+    }
+
+    /// Whether there are no lines.
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
+    /// Where a path from `root` starts, unless that is covered.
+    pub fn start(&self, root: &Link) -> Option<Position> {
+        self.arrive(Vec::new(), root)
+    }
+
+    /// Where the entry `name` with `link` leads, unless that is covered.
+    pub fn step(&self, from: &Position, name: &str, link: &Link) -> Option<Position> {
+        let children = from.0.iter().filter_map(|node| self.nodes[*node].children.get(name));
+        self.arrive(children.copied().collect(), link)
+    }
+
+    /// Whether `path` under `root` is covered by its names alone, which takes no chunk to tell.
+    pub fn covers(&self, root: &Link, path: &str) -> bool {
+        let (mut next, mut names) = (self.roots.get(root), names(path));
+        while let Some(node) = next.map(|node| &self.nodes[*node]) {
+            if node.is_covered {
+                return true;
+            }
+            next = names.next().and_then(|name| node.children.get(name));
+        }
+        false
+    }
+
+    /// The lines whose names lead here too, but under their own root to another link.
+    pub(super) fn namesakes(&self, at: &Position) -> impl Iterator<Item = usize> {
+        at.0.iter().flat_map(|node| &self.nodes[*node].namesakes).map(|(line, _)| *line)
+    }
+
+    fn arrive(&self, mut nodes: Vec<usize>, link: &Link) -> Option<Position> {
+        nodes.extend(self.roots.get(link));
+        let covers = |node: &Node| {
+            node.is_covered || node.namesakes.iter().any(|(_, namesake)| namesake == link)
+        };
+        (!nodes.iter().any(|node| covers(&self.nodes[*node]))).then_some(Position(nodes))
+    }
+
+    fn node(&mut self, root: &Link, path: &str) -> &mut Node {
+        let mut at = *self.roots.entry(root.clone()).or_insert(self.nodes.len());
+        for name in names(path) {
+            self.nodes.resize_with(self.nodes.len().max(at + 1), Node::default);
+            let fresh = self.nodes.len();
+            at = *self.nodes[at].children.entry(name.to_owned()).or_insert(fresh);
+        }
+        self.nodes.resize_with(self.nodes.len().max(at + 1), Node::default);
+        &mut self.nodes[at]
+    }
+}
+
+fn names(path: &str) -> impl Iterator<Item = &str> {
+    path.split('/').filter(|name| !name.is_empty())
+}

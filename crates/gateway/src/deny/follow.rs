@@ -1,0 +1,225 @@
+//! Reads the deny list's file, follows its lines down to their chunks, and says what each does.
+//!
+//! A line's paths are refused as soon as it has been read. A line that has been taken out stays in
+//! force until every line of the file is well formed and leads to something, as a slip of the hand
+//! must not bring a record back. Whatever could not be read from the network is tried again.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use sectionstore_client::cover::{self, Line, Outcome, Paths, Target};
+use sectionstore_client::{Error, Reader};
+use tokio::time::{Instant, sleep};
+use tracing::{error, info};
+
+use super::DenyList;
+use crate::metrics::Metrics;
+use crate::place::Place;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Before manifests that could not be read are tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(30);
+/// The pause is also this many times the last attempt, or one lost manifest would have a large
+/// collection searched without a break.
+const PAUSE_PER_ATTEMPT: u32 = 4;
+const RESOLVED_AT_ONCE: usize = 32;
+/// The chunks of one new line that are held back while the collection is searched: 8 MiB of
+/// addresses. A stranger's folder that lists the whole collection must not fill the memory.
+const MOST_UNDECIDED: usize = 200_000;
+
+pub(super) struct Follower<'a> {
+    list: &'a DenyList,
+    reader: Reader,
+    metrics: &'a Metrics,
+    /// Those in force. Each knows the chunks that it covers.
+    lines: Vec<Line>,
+    /// Those that are in the file, with their numbers there.
+    listed: HashMap<Place, usize>,
+    /// How many others in the file are malformed.
+    malformed: usize,
+    /// Those whose chunks need not be held back during the next search.
+    followed: HashSet<Place>,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(list: &'a DenyList, reader: Reader, metrics: &'a Metrics) -> Self {
+        let (lines, listed, followed) = (list.first_lines.clone(), HashMap::new(), HashSet::new());
+        Self { list, reader, metrics, lines, listed, malformed: 0, followed }
+    }
+
+    pub async fn watch(&mut self, file: &Path) -> Infallible {
+        loop {
+            let (seen, path) = (stamp(file).await, file.to_owned());
+            let (listed, mistakes) = (tokio::task::spawn_blocking(move || read(&path)).await)
+                .expect("reading does not panic");
+            mistakes.iter().for_each(|mistake| error!("{mistake}; no line is lifted"));
+            let in_force: HashSet<_> = self.lines.iter().map(place).collect();
+            let new = listed.keys().filter(|place| !in_force.contains(place));
+            self.lines.extend(new.map(|place| Line::new(place.root.clone(), place.path.clone())));
+            (self.listed, self.malformed) = (listed, mistakes.len());
+            self.publish_paths();
+            let changed = async {
+                while stamp(file).await == seen {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                never = self.follow() => return never,
+                () = changed => {}
+            }
+        }
+    }
+
+    async fn follow(&mut self) -> Infallible {
+        loop {
+            let began = Instant::now();
+            let unresolved = self.resolve().await;
+            // The search may take long, and the alert must not wait for it or lapse during it.
+            let gauge = &self.metrics.deny_mistakes;
+            gauge.set(gauge.get().max(unresolved as i64));
+            let (mistakes, must_retry) = self.cover().await.unwrap_or_else(|cause| {
+                error!("cannot find the chunks under the deny list's lines: {cause}");
+                (1, true)
+            });
+            self.metrics.deny_mistakes.set((unresolved + mistakes) as i64);
+            if !must_retry && self.lines.iter().all(|line| line.target != Target::Unknown) {
+                return std::future::pending().await;
+            }
+            sleep(RETRY_AFTER.max(PAUSE_PER_ATTEMPT * began.elapsed())).await;
+        }
+    }
+
+    /// Finds what each line leads to, and counts those in the file that lead to nothing. If there are
+    /// none, it drops the lines that have been taken out.
+    async fn resolve(&mut self) -> usize {
+        let (reader, listed) = (&self.reader, &self.listed);
+        let resolve = |line| resolve(line, reader, listed);
+        stream::iter(&mut self.lines).for_each_concurrent(RESOLVED_AT_ONCE, resolve).await;
+        let is_listed = |line: &Line| self.listed.contains_key(&place(line));
+        let is_found = |line: &Line| matches!(line.target, Target::Found(_));
+        let lost = self.lines.iter().filter(|line| is_listed(line) && !is_found(line));
+        let mistakes = self.malformed + lost.count();
+        if mistakes == 0 {
+            self.lines.retain(is_listed);
+        }
+        self.publish_paths();
+        mistakes
+    }
+
+    /// Finds the chunks that the lines cover, and has them refused. Gives the number of mistakes, and
+    /// whether another attempt may find more.
+    async fn cover(&mut self) -> Result<(usize, bool), Error> {
+        let room = |line| if self.followed.contains(&place(line)) { 0 } else { MOST_UNDECIDED };
+        let room = Vec::from_iter(self.lines.iter().map(room).map(AtomicUsize::new));
+        let list = self.list;
+        let hold_back = |line: usize, chunk| {
+            if room[line].load(Relaxed) > 0 && list.denied_mut().undecided.insert(chunk) {
+                room[line].fetch_sub(1, Relaxed);
+            }
+        };
+        let collections = list.collection.as_slice();
+        let cover = cover::compute(&self.reader, &self.lines, collections, &hold_back).await?;
+
+        let (mut mistakes, mut must_retry) = (0, false);
+        if let Some(cause) = &cover.unread {
+            error!("a part of the collection cannot be read, and spares nothing for now: {cause}");
+            (mistakes, must_retry) = (1, true);
+        }
+        self.followed.clear();
+        for (line, outcome) in self.lines.iter_mut().zip(cover.lines) {
+            if matches!(line.target, Target::Found(_)) {
+                mistakes += usize::from(!report(&name(line, &self.listed), &outcome));
+                // Otherwise each retry would hold back what is known to be spared.
+                let is_followed = outcome.unread.is_none() || outcome.spared > 0;
+                self.followed.extend(is_followed.then(|| place(line)));
+            }
+            must_retry |= outcome.unread.is_some();
+            line.known = outcome.covered;
+        }
+        let mut chunks = Vec::from_iter(self.lines.iter().flat_map(|line| &line.known).copied());
+        chunks.sort_unstable();
+        let mut denied = list.denied_mut();
+        (denied.chunks, denied.undecided) = (chunks, HashSet::new());
+        Ok((mistakes, must_retry))
+    }
+
+    fn publish_paths(&self) {
+        let paths = Paths::new(&self.lines, self.list.collection.as_slice());
+        self.list.denied_mut().paths = paths.into();
+    }
+}
+
+async fn resolve(line: &mut Line, reader: &Reader, listed: &HashMap<Place, usize>) {
+    let (resolved, name) = (line.resolve(reader).await, name(line, listed));
+    if let Err(cause) = resolved {
+        error!("{name} cannot be followed yet, and no line is lifted until it can: {cause}");
+    } else if line.target == Target::Absent && listed.contains_key(&place(line)) {
+        error!("{name} names a path that its folder does not have; no line is lifted");
+    }
+}
+
+/// Logs what a line covers and spares. Says whether that is what its author can have meant.
+fn report(name: &str, outcome: &Outcome) -> bool {
+    let Outcome { covered, spared, spared_by, has_namesake, unread } = outcome;
+    let example = spared_by.as_ref().map(|path| format!(", as at {:?}", format!("/{path}")));
+    let effect = format!(
+        "{name} covers {} chunks, and spares {spared} that the collection reaches by other paths{}",
+        covered.len(),
+        example.unwrap_or_default()
+    );
+    match unread {
+        Some(cause) => error!("{effect}; there may be more, as a part cannot be read yet: {cause}"),
+        None if covered.is_empty() && *spared > 0 => error!(
+            "{effect}; so all of it is still served: deny those paths too, or the record's own link"
+        ),
+        None if *has_namesake && *spared > 0 => error!(
+            "{effect}; the collection has another version at this path, which is served: deny that \
+             too, or name only the files that are meant"
+        ),
+        None => {
+            info!("{effect}");
+            return true;
+        }
+    }
+    false
+}
+
+fn place(line: &Line) -> Place {
+    Place { root: line.root.clone(), path: line.path.clone() }
+}
+
+/// How the log calls a line.
+fn name(line: &Line, listed: &HashMap<Place, usize>) -> String {
+    let place = place(line);
+    match listed.get(&place) {
+        Some(number) => format!("line {number} of the deny list ({})", place.url()),
+        None => format!("a former line of the deny list ({})", place.url()),
+    }
+}
+
+/// What changes when the file does, or who may read it. Tools set the time of modification at will.
+async fn stamp(file: &Path) -> Option<(u64, u64, i64, i64)> {
+    let metadata = tokio::fs::metadata(file).await.ok()?;
+    Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+/// The lines that are well formed, with their numbers, and what is wrong with the others.
+pub(super) fn read(file: &Path) -> (HashMap<Place, usize>, Vec<String>) {
+    let (mut lines, mut mistakes, name) = (HashMap::new(), Vec::new(), file.display());
+    let text = std::fs::read_to_string(file).unwrap_or_else(|cause| {
+        mistakes.push(format!("cannot read the deny list {name}: {cause}"));
+        String::new()
+    });
+    for (line, number) in Place::listed(&text) {
+        match line {
+            Ok(line) => drop(lines.insert(line, number)),
+            Err(cause) => mistakes.push(format!("line {number} of {name}: {cause}")),
+        }
+    }
+    (lines, mistakes)
+}

@@ -1,0 +1,167 @@
+//! What the operator has taken down. `docs/http.md` describes the list, and
+//! [`sectionstore_client::cover`] says what a line covers.
+//!
+//! This part judges requests. A covered path is refused. A path in the collection that is not covered
+//! is served without a look at its chunks, since it spares them all: so no state of the network, and
+//! no line for a stranger's folder, takes the collection down. Any other request is given a reader
+//! that refuses covered chunks. [`follow`] finds those.
+
+mod follow;
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
+use sectionstore_client::cover::{Line, Paths, Position};
+use sectionstore_client::{Entry, Error, FileLink, FolderLink, Link, Reader};
+use sectionstore_protocol::Address;
+
+use self::follow::Follower;
+use crate::metrics::Metrics;
+use crate::place::Place;
+use crate::problem::Problem;
+
+/// A deny list and its file. The default denies nothing.
+#[derive(Default)]
+pub struct DenyList {
+    file: Option<PathBuf>,
+    collection: Option<Link>,
+    /// The lines that the gateway started with.
+    first_lines: Vec<Line>,
+    denied: RwLock<Denied>,
+}
+
+#[derive(Default)]
+struct Denied {
+    paths: Arc<Paths>,
+    /// Those that the lines cover, sorted.
+    chunks: Vec<Address>,
+    /// Those under new lines, while the collection is searched for them.
+    undecided: HashSet<Address>,
+}
+
+/// A request whose path is not denied.
+pub(crate) struct Admitted {
+    /// What the path leads to.
+    pub link: Link,
+    /// All of the answer must be read with this.
+    pub reader: Reader,
+    paths: Arc<Paths>,
+    position: Position,
+    /// The list, unless the path is in the collection.
+    filter: Option<Arc<DenyList>>,
+}
+
+/// A row of a folder's listing.
+pub(crate) enum Listed {
+    Served(Entry),
+    /// Only its name.
+    Denied(String),
+}
+
+impl DenyList {
+    /// Reads the list in `file`, all of which must be well formed. It spares what `collection` reaches.
+    pub fn open(file: PathBuf, collection: Option<Link>) -> io::Result<Self> {
+        let (places, mistakes) = follow::read(&file);
+        if !mistakes.is_empty() {
+            return Err(io::Error::other(mistakes.join("; ")));
+        }
+        let lines = Vec::from_iter(places.into_keys().map(|at| Line::new(at.root, at.path)));
+        let paths = Paths::new(&lines, collection.as_slice()).into();
+        let denied = Denied { paths, ..Denied::default() }.into();
+        Ok(Self { file: Some(file), collection, first_lines: lines, denied })
+    }
+
+    /// Takes up every change of the file.
+    pub(crate) async fn keep_current(&self, reader: Reader, metrics: &Metrics) -> Infallible {
+        let Some(file) = &self.file else { return std::future::pending().await };
+        Follower::new(self, reader, metrics).watch(file).await
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.denied().paths.is_empty()
+    }
+
+    /// Follows `place` with `reader`, unless it is denied.
+    pub(crate) async fn admit(
+        self: &Arc<Self>,
+        place: &Place,
+        reader: &Reader,
+    ) -> Result<Admitted, Problem> {
+        let paths = self.denied().paths.clone();
+        if paths.covers(&place.root, &place.path) {
+            return Err(Problem::Denied);
+        }
+        let is_spared = self.file.is_none() || self.collection.as_ref() == Some(&place.root);
+        let filter = (!is_spared).then(|| self.clone());
+        let reader = match filter.clone() {
+            Some(list) => reader.clone().with_filter(move |chunk| list.check(chunk)),
+            None => reader.clone(),
+        };
+        let mut link = place.root.clone();
+        let mut position = paths.start(&link).ok_or(Problem::Denied)?;
+        for name in place.path.split('/').filter(|name| !name.is_empty()) {
+            link = reader.resolve(&link, name).await.map_err(|cause| match cause {
+                Error::NoSuchPath(_) => Error::NoSuchPath(place.path.clone()),
+                cause => cause,
+            })?;
+            position = paths.step(&position, name, &link).ok_or(Problem::Denied)?;
+        }
+        let admitted = Admitted { link, reader, paths, position, filter };
+        admitted.check(admitted.link.top())?;
+        Ok(admitted)
+    }
+
+    /// Fails if `chunk` is covered, or may turn out to be.
+    pub(crate) fn check(&self, chunk: Address) -> Result<(), Error> {
+        let denied = self.denied();
+        if denied.chunks.binary_search(&chunk).is_ok() {
+            Err(Error::TakenDown(chunk))
+        } else if denied.undecided.contains(&chunk) {
+            Err(Error::Unavailable(chunk))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn denied(&self) -> RwLockReadGuard<'_, Denied> {
+        self.denied.read().expect("nothing panics under this lock")
+    }
+
+    fn denied_mut(&self) -> RwLockWriteGuard<'_, Denied> {
+        self.denied.write().expect("nothing panics under this lock")
+    }
+}
+
+impl Admitted {
+    /// Looks for covered chunks before the headers go, as the reader could then only cut the answer short.
+    pub async fn check_around(&self, file: &FileLink, offset: u64) -> Result<(), Error> {
+        if self.filter.is_none() || self.paths.is_empty() {
+            return Ok(());
+        }
+        self.check(&self.reader.chunks_around(file, offset).await?)
+    }
+
+    /// The entries of `folder`, which is what the path leads to.
+    pub fn list(self, folder: &FolderLink) -> BoxStream<'static, Result<Listed, Error>> {
+        let entries = self.reader.list(folder);
+        let judge = move |entry: Entry| {
+            let is_covered = self.paths.step(&self.position, &entry.name, &entry.link).is_none();
+            if is_covered || self.check(entry.link.top()).is_err() {
+                Listed::Denied(entry.name)
+            } else {
+                Listed::Served(entry)
+            }
+        };
+        entries.map_ok(judge).boxed()
+    }
+
+    fn check(&self, chunks: &[Address]) -> Result<(), Error> {
+        let Some(list) = &self.filter else { return Ok(()) };
+        chunks.iter().try_for_each(|chunk| list.check(*chunk))
+    }
+}
