@@ -42,6 +42,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [not-found.md](not-found.md) | When a node may deny a chunk. |
 | [leaving.md](leaving.md) | When a node may leave. |
 | [store.md](store.md) | One file for each chunk, the journal, and a full disk. |
+| [bad-copies.md](bad-copies.md) | A copy that fails a read is set aside and tried again; the capacity counts whole blocks. |
 | [files.md](files.md) | Links, manifests, folders and resuming. |
 | [ingest.md](ingest.md) | What limits writing. |
 

@@ -190,3 +190,12 @@ Not yet checked by a reviewer. No workload or seed has changed, and no limit is 
 | The other waits for copies, in `network/{audit,dev,repair}.rs` and `system/{alerts,staff}.rs` | 360 s from the call | 180 s |
 | `s26_chunks_with_two_copies_go_before_those_with_four` | If repair was over at its first look, it counted no early copy and passed. | It checks the damage first, watches the disks during the restart too, and fails unless it saw the last quarter of the repair. It then waits for all five copies. |
 | `s33_a_section_without_quorum_stays_readable_and_copies_again` | Nothing showed that the victims held anything. | It fails unless their deaths leave chunks short. |
+
+## `s31_full_disks_refuse_clearly_and_new_nodes_bring_writes_back`: the capacity has a new unit
+
+The test gave each node `64 * 1024` bytes, for 64 chunks of 1,024. The capacity now counts what a chunk takes on disk, so the same number
+holds 14, and the test failed: 5 of the 40 writes after the section had grown were refused as full. It now gives `64 * footprint(1024)`, which is
+64 chunks again. Its seed, its workload and every assertion are as before. **Not yet checked by someone else.**
+
+`full_disks_refuse_a_write_clearly_and_keep_what_they_have` had the same cause: in whole blocks, the sample collection that `dev` saves no longer fits
+in 100 kB, so the network did not start. Its nodes now have 200 kB. The file that must be refused is the same, and so is every assertion. **Not yet checked either.**

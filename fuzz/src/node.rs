@@ -68,6 +68,7 @@ fn boot(scene: &NodeScene) -> Boot {
         identity: scene.disk.identity.clone(),
         journal: scene.disk.journal.clone(),
         chunks: scene.disk.files().collect(),
+        set_aside: scene.disk.set_aside().collect(),
         limits: Limits { upload: Some(100_000), ..Limits::default() },
         reach: Default::default(),
         seed: [0; 32],

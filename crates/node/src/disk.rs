@@ -83,6 +83,15 @@ impl Disk {
                 Ok(Done::Lengths(chunks.into_iter().map(|address| c.length(address)).collect()))
             }),
             DiskOp::Free => self.on_chunks(id, &self.readers, |c| c.free().map(Done::Free)),
+            DiskOp::SetAside(address) => {
+                self.on_chunks(id, &self.writers, move |c| {
+                    c.set_aside(address).map(|()| Done::Durable)
+                });
+            }
+            // A bad sector can take half a minute to fail, and readers have fewer turns to lose.
+            DiskOp::Salvage(address) => {
+                self.on_chunks(id, &self.writers, move |c| c.salvage(address).map(Done::Chunk));
+            }
             DiskOp::Delete(address) => {
                 self.on_chunks(id, &self.writers, move |c| {
                     c.delete(address).map(|()| Done::Durable)

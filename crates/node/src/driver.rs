@@ -89,11 +89,12 @@ struct Driver<T> {
 impl<T: Tap> Driver<T> {
     async fn start(config: &Config, tap: impl FnOnce(&Boot) -> T) -> Result<Self, Error> {
         let (dir, invite) = (config.dir.clone(), config.invite.clone());
-        let (store, port, journal, chunks) = blocking(move || {
+        let (store, port, journal, chunks, set_aside) = blocking(move || {
             let mut store = Store::open(&dir, invite.as_ref())?;
             let (port, journal, chunks) =
                 (store.port()?, store.journal.load()?, store.chunks.list()?);
-            Ok((store, port, journal, chunks))
+            let set_aside = store.chunks.list_set_aside()?;
+            Ok((store, port, journal, chunks, set_aside))
         })
         .await?;
         let transport = bind(config, &store, port).await?;
@@ -117,7 +118,16 @@ impl<T: Tap> Driver<T> {
         };
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the system has entropy");
-        let boot = Boot { network, identity, journal, chunks, limits: config.limits, reach, seed };
+        let boot = Boot {
+            network,
+            identity,
+            journal,
+            chunks,
+            set_aside,
+            limits: config.limits,
+            reach,
+            seed,
+        };
         let mut driver = Self {
             tap: tap(&boot),
             node: Node::new(Time::default(), boot),

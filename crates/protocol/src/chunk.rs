@@ -63,6 +63,19 @@ pub fn tree(bytes: &[u8]) -> Vec<u8> {
     PostOrderMemOutboard::create(bytes, LEAF).data
 }
 
+/// The bytes that a chunk of `len` bytes takes up on disk, which is what a node's capacity counts.
+/// Its file holds the tree and the stamp too, fills whole blocks, and needs an inode and a name.
+pub fn footprint(len: u32) -> u64 {
+    /// The stamp, a checksum and the file's version.
+    const TRAILER: u64 = 172;
+    /// The usual block of ext4, XFS, Btrfs and APFS.
+    const BLOCK: u64 = 4096;
+    /// On ext4: an inode of 256 bytes, and an entry of 72 in a directory that may be half empty.
+    const METADATA: u64 = 400;
+    let file = u64::from(len) + BaoTree::new(len.into(), LEAF).outboard_size() + TRAILER;
+    file.next_multiple_of(BLOCK) + METADATA
+}
+
 /// A range of a chunk, with the hashes that tie it to the chunk's address.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {

@@ -64,7 +64,8 @@ pub enum DiskOp {
     /// Gives [`Done::Entries`]: the entry `last`, its parent and so on, until one is missing or
     /// they pass `max_bytes`. It sees every earlier append.
     ReadEntries { last: Hash, max_bytes: usize },
-    /// Stores a verified chunk, in place of any file of that name, and gives [`Done::Durable`].
+    /// Stores a verified chunk, in place of any other copy, even one that has been set aside.
+    /// Gives [`Done::Durable`].
     Put { address: Address, chunk: Chunk },
     /// Reads a chunk and checks it against its address. Gives [`Done::Chunk`].
     Get(Address),
@@ -74,8 +75,13 @@ pub enum DiskOp {
     Stat(Vec<Address>),
     /// Gives [`Done::Free`].
     Free,
-    /// Deletes a chunk, if it is there, and gives [`Done::Durable`].
+    /// Deletes a chunk, if it is there or has been set aside, and gives [`Done::Durable`].
     Delete(Address),
+    /// Moves a copy that could not be read out of the stored chunks. Gives [`Done::Durable`].
+    SetAside(Address),
+    /// Reads a copy that has been set aside, and checks its bytes against its address, but not
+    /// its stamp. Gives [`Done::Chunk`].
+    Salvage(Address),
 }
 
 /// What the disk has done.

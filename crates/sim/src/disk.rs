@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use sectionstore_protocol::chunk::{self, Chunk, Slice};
+use sectionstore_protocol::chunk::{self, Chunk, Slice, footprint};
 use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Identity, Journal, Record};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Time, codec};
@@ -17,6 +17,7 @@ pub struct Disk {
     pub journal: Journal,
     entries: BTreeMap<Hash, Entry>,
     files: BTreeMap<Address, File>,
+    set_aside: BTreeMap<Address, File>,
     used_bytes: u64,
     /// A chunk that would pass this is refused, whatever the node believes its capacity to be.
     pub(crate) room_bytes: u64,
@@ -27,12 +28,32 @@ struct File {
     chunk: Chunk,
     /// Since when it fails its check, which is the only way in which a node can tell.
     damaged: Option<Time>,
+    /// If it is the disk that has failed and not the bytes: for how many more reads.
+    io_errors: Option<u32>,
+}
+
+impl File {
+    fn len(&self) -> u32 {
+        self.chunk.bytes.len() as u32
+    }
+
+    fn read(&mut self) -> Result<&Chunk, DiskError> {
+        match &mut self.io_errors {
+            Some(0) => self.damaged = None,
+            Some(left) => {
+                *left -= 1;
+                return Err(DiskError::Failed);
+            }
+            None => {}
+        }
+        self.damaged.map_or(Ok(&self.chunk), |_| Err(DiskError::Corrupt))
+    }
 }
 
 impl Disk {
     pub(crate) fn new(identity: Identity) -> Self {
-        let (journal, entries, files) = Default::default();
-        Self { identity, journal, entries, files, used_bytes: 0, room_bytes: u64::MAX }
+        let (journal, entries, files, set_aside) = Default::default();
+        Self { identity, journal, entries, files, set_aside, used_bytes: 0, room_bytes: u64::MAX }
     }
 
     /// Whether it has a sound copy of the chunk.
@@ -40,17 +61,27 @@ impl Disk {
         self.files.get(address).is_some_and(|file| file.damaged.is_none())
     }
 
-    /// Whether it has a damaged or torn copy of the chunk.
+    /// Whether it has a damaged, torn or unreadable copy of the chunk, not yet set aside.
     pub fn has_damaged(&self, address: &Address) -> bool {
         self.files.get(address).is_some_and(|file| file.damaged.is_some())
     }
 
     /// The address and length of every file, sound or not.
     pub fn files(&self) -> impl Iterator<Item = (Address, u32)> {
-        self.files.iter().map(|(address, file)| (*address, file.chunk.bytes.len() as u32))
+        self.files.iter().map(|(address, file)| (*address, file.len()))
     }
 
-    /// The bytes of all files.
+    /// The same for the files that are set aside.
+    pub fn set_aside(&self) -> impl Iterator<Item = (Address, u32)> {
+        self.set_aside.iter().map(|(address, file)| (*address, file.len()))
+    }
+
+    /// Whether a read of the chunk's file has had, or would have, a reason to fail.
+    pub(crate) fn has_failed(&self, address: &Address) -> bool {
+        self.files.get(address).is_some_and(|f| f.damaged.is_some() || f.io_errors.is_some())
+    }
+
+    /// The bytes that all files take up.
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
     }
@@ -68,6 +99,13 @@ impl Disk {
     pub(crate) fn damage(&mut self, now: Time, address: &Address) {
         if let Some(file) = self.files.get_mut(address) {
             file.damaged.get_or_insert(now);
+            file.io_errors = None;
+        }
+    }
+
+    pub(crate) fn fail_reads(&mut self, now: Time, address: &Address, times: u32) {
+        if let Some(file) = self.files.get_mut(address).filter(|file| file.damaged.is_none()) {
+            (file.damaged, file.io_errors) = (Some(now), Some(times));
         }
     }
 
@@ -75,8 +113,9 @@ impl Disk {
     pub(crate) fn tear(&mut self, address: Address, mut chunk: Chunk) {
         if !self.files.contains_key(&address) {
             chunk.bytes.truncate(chunk.bytes.len() / 2);
-            self.used_bytes += chunk.bytes.len() as u64;
-            self.files.insert(address, File { chunk, damaged: Some(Time::default()) });
+            self.used_bytes += footprint(chunk.bytes.len() as u32);
+            self.files
+                .insert(address, File { chunk, damaged: Some(Time::default()), io_errors: None });
         }
     }
 
@@ -96,6 +135,16 @@ impl Disk {
             }
             DiskOp::Free => return Ok(Done::Free(self.room_bytes.saturating_sub(self.used_bytes))),
             DiskOp::Delete(address) => self.delete(&address),
+            DiskOp::SetAside(address) => {
+                if let Some(file) = self.files.remove(&address) {
+                    let replaced = self.set_aside.insert(address, file);
+                    self.used_bytes -= replaced.map_or(0, |file| footprint(file.len()));
+                }
+            }
+            DiskOp::Salvage(address) => {
+                let file = self.set_aside.get_mut(&address).ok_or(DiskError::Missing)?;
+                return file.read().cloned().map(Done::Chunk);
+            }
         }
         Ok(Done::Durable)
     }
@@ -127,30 +176,29 @@ impl Disk {
     }
 
     fn put(&mut self, address: Address, chunk: Chunk) -> Result<(), DiskError> {
-        let bytes = chunk.bytes.len() as u64;
+        let bytes = footprint(chunk.bytes.len() as u32);
         if self.used_bytes + bytes > self.room_bytes {
             return Err(DiskError::Full);
         }
         self.delete(&address);
         self.used_bytes += bytes;
-        self.files.insert(address, File { chunk, damaged: None });
+        self.files.insert(address, File { chunk, damaged: None, io_errors: None });
         Ok(())
     }
 
-    fn get(&self, address: &Address) -> Result<&Chunk, DiskError> {
-        let file = self.files.get(address).ok_or(DiskError::Missing)?;
-        file.damaged.map_or(Ok(&file.chunk), |_| Err(DiskError::Corrupt))
+    fn get(&mut self, address: &Address) -> Result<&Chunk, DiskError> {
+        self.files.get_mut(address).ok_or(DiskError::Missing)?.read()
     }
 
-    fn slice(&self, address: Address, range: &Range<u32>) -> DiskResult {
+    fn slice(&mut self, address: Address, range: &Range<u32>) -> DiskResult {
         let bytes = &self.get(&address)?.bytes[..];
         let slice = Slice::cut(address, bytes, bytes.len() as u32, &chunk::tree(bytes), range);
         slice.map(Done::Slice).map_err(|_| DiskError::Corrupt)
     }
 
     fn delete(&mut self, address: &Address) {
-        if let Some(file) = self.files.remove(address) {
-            self.used_bytes -= file.chunk.bytes.len() as u64;
+        for file in self.files.remove(address).into_iter().chain(self.set_aside.remove(address)) {
+            self.used_bytes -= footprint(file.len());
         }
     }
 }

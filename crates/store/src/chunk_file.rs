@@ -38,6 +38,12 @@ pub fn parse_tail(address: Address, tail: &[u8]) -> Result<(&[u8], Stamp), DiskE
     parse().ok_or(DiskError::Corrupt)
 }
 
+/// The stamp in a tail that may be damaged elsewhere. Only its signatures can show that it is whole.
+pub fn unchecked_stamp(tail: &[u8]) -> Result<Stamp, DiskError> {
+    let trailer = tail.last_chunk::<TRAILER_BYTES>().ok_or(DiskError::Corrupt)?;
+    codec::decode(&trailer[..STAMP_BYTES]).map_err(|_| DiskError::Corrupt)
+}
+
 /// The length of the chunk in a file this long, if there can be one.
 pub fn chunk_len(file_len: u64) -> Option<u32> {
     let with_tree = file_len.checked_sub(TRAILER_BYTES as u64)?;

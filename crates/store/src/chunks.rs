@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::chunk::{Chunk, Slice};
 use sectionstore_protocol::disk::DiskError;
+use sectionstore_protocol::{Address, Stamp};
 use tracing::warn;
 
 use crate::error::is_full;
@@ -19,12 +19,18 @@ use crate::{StoreError, chunk_file, files};
 /// Chunks leave this much of the disk free, or a sixteenth of a small one, so that the journal
 /// can grow for weeks and the node keeps its seat.
 const HEADROOM_BYTES: u64 = 64 << 20;
+/// Ends the name of a file that has been set aside.
+const BAD: &str = ".bad";
 
 /// One file for each chunk, named with the 64 hex digits of its address. A file gets that name
 /// only once it is whole and durable, and every read is checked. Threads may share it.
+///
+/// A file that cannot be read may be the last copy, and may read well tomorrow. So it is not
+/// deleted but set aside, under another name in another folder, where no count of copies finds it.
 #[derive(Debug)]
 pub struct Chunks {
     dir: PathBuf,
+    damaged: PathBuf,
     tmp: PathBuf,
     max_len: usize,
     puts: AtomicU64,
@@ -32,33 +38,32 @@ pub struct Chunks {
 }
 
 impl Chunks {
-    pub(crate) fn new(dir: PathBuf, tmp: PathBuf, max_len: usize, lock: Arc<File>) -> Self {
-        Self { dir, tmp, max_len, puts: AtomicU64::new(0), _lock: lock }
+    pub(crate) fn new(folder: &Path, tmp: PathBuf, max_len: usize, lock: Arc<File>) -> Self {
+        let (dir, damaged) = (folder.join("chunks"), folder.join("damaged"));
+        Self { dir, damaged, tmp, max_len, puts: AtomicU64::new(0), _lock: lock }
     }
 
-    /// The address and length of every chunk. It deletes files whose length no chunk can have.
+    /// The address and length of every chunk. It sets aside files whose length no chunk can have.
     pub fn list(&self) -> Result<Vec<(Address, u32)>, StoreError> {
-        let list = || {
-            let mut chunks = Vec::new();
-            for entry in fs::read_dir(&self.dir)? {
-                let entry = entry?;
-                let name = entry.file_name();
-                let Some(address) = name.to_str().and_then(|name| name.parse().ok()) else {
-                    continue;
-                };
-                if let Some(len) = self.chunk_len(entry.metadata()?.len()) {
-                    chunks.push((address, len));
-                } else {
-                    warn!(%address, "deleting a torn chunk");
-                    files::remove(&entry.path())?;
-                }
+        let mut chunks = Vec::new();
+        for (address, file_len) in files_in(&self.dir, "")? {
+            match self.chunk_len(file_len) {
+                Some(len) => chunks.push((address, len)),
+                // A failure has been logged, and one bad file must not keep the node down.
+                None => drop(self.set_aside(address)),
             }
-            Ok(chunks)
-        };
-        list().map_err(StoreError::at(&self.dir))
+        }
+        Ok(chunks)
     }
 
-    /// Stores a chunk that has been verified, in place of any file of that name.
+    /// The same for the copies that have been set aside. The length of a torn one is its file's.
+    pub fn list_set_aside(&self) -> Result<Vec<(Address, u32)>, StoreError> {
+        let len = |file_len| self.chunk_len(file_len).or(file_len.try_into().ok());
+        let files = files_in(&self.damaged, BAD)?.into_iter();
+        Ok(files.map(|(address, file_len)| (address, len(file_len).unwrap_or(u32::MAX))).collect())
+    }
+
+    /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
         let path = self.path(address);
         if self.free()? < chunk.bytes.len().max(1) as u64 {
@@ -66,7 +71,11 @@ impl Chunks {
         }
         let temporary = self.tmp.join(self.puts.fetch_add(1, Ordering::Relaxed).to_string());
         let tail = chunk_file::tail(address, chunk);
-        files::replace(&temporary, &path, &[&chunk.bytes, &tail]).map_err(fail(&path))
+        files::replace(&temporary, &path, &[&chunk.bytes, &tail]).map_err(fail(&path))?;
+        // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
+        let aside = self.aside(address);
+        files::remove(&aside).map_err(fail(&aside)).ok();
+        Ok(())
     }
 
     /// The bytes of chunks that the disk could still take.
@@ -82,12 +91,43 @@ impl Chunks {
 
     /// Reads a chunk, and checks all of its file.
     pub fn get(&self, address: Address) -> Result<Chunk, DiskError> {
-        let path = self.path(address);
-        let (file, file_len, len) = self.open(&path)?;
+        self.read(&self.path(address), address, |tail| Ok(chunk_file::parse_tail(address, tail)?.1))
+    }
+
+    /// Moves a chunk's file, if it is there, to those that have been set aside.
+    pub fn set_aside(&self, address: Address) -> Result<(), DiskError> {
+        let (path, aside) = (self.path(address), self.aside(address));
+        match files::rename(&path, &aside) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !path.exists() => Ok(()),
+            moved => {
+                warn!("{} cannot be read, and is set aside until it is replaced", path.display());
+                moved.and_then(|()| files::sync_parent(&path)).map_err(fail(&path))
+            }
+        }
+    }
+
+    /// Reads a copy that has been set aside. Its tree and checksum may be damaged, as they can be
+    /// worked out again. So the caller must verify the stamp.
+    pub fn salvage(&self, address: Address) -> Result<Chunk, DiskError> {
+        let read = |path: PathBuf| self.read(&path, address, chunk_file::unchecked_stamp);
+        match read(self.aside(address)) {
+            // A disk that failed the read may well have failed the move too.
+            Err(DiskError::Missing) => read(self.path(address)),
+            read => read,
+        }
+    }
+
+    fn read(
+        &self,
+        path: &Path,
+        address: Address,
+        stamp_in: impl Fn(&[u8]) -> Result<Stamp, DiskError>,
+    ) -> Result<Chunk, DiskError> {
+        let (file, file_len, len) = self.open(path)?;
         let mut bytes = Vec::with_capacity(file_len);
-        file.take(file_len as u64).read_to_end(&mut bytes).map_err(fail(&path))?;
+        file.take(file_len as u64).read_to_end(&mut bytes).map_err(fail(path))?;
         let (data, tail) = bytes.split_at_checked(len as usize).ok_or(DiskError::Corrupt)?;
-        let (_, stamp) = chunk_file::parse_tail(address, tail)?;
+        let stamp = stamp_in(tail)?;
         if Address::of_chunk(data) != address {
             return Err(DiskError::Corrupt);
         }
@@ -105,14 +145,19 @@ impl Chunks {
         Slice::cut(address, file, len, tree, range).map_err(|_| DiskError::Corrupt)
     }
 
-    /// Deletes a chunk, if it is there.
+    /// Deletes a chunk, if it is there or has been set aside.
     pub fn delete(&self, address: Address) -> Result<(), DiskError> {
-        let path = self.path(address);
+        let (path, aside) = (self.path(address), self.aside(address));
+        files::remove(&aside).map_err(fail(&aside))?;
         files::remove(&path).and_then(|_| files::sync_parent(&path)).map_err(fail(&path))
     }
 
     fn path(&self, address: Address) -> PathBuf {
         self.dir.join(address.to_string())
+    }
+
+    fn aside(&self, address: Address) -> PathBuf {
+        self.damaged.join(format!("{address}{BAD}"))
     }
 
     fn chunk_len(&self, file_len: u64) -> Option<u32> {
@@ -128,6 +173,20 @@ impl Chunks {
         let file_len = file.metadata().map_err(fail(path))?.len();
         Ok((file, file_len as usize, self.chunk_len(file_len).ok_or(DiskError::Corrupt)?))
     }
+}
+
+/// The files in `dir` that are named with an address and `suffix`, and their lengths: 0 for one
+/// that the disk cannot tell.
+fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir).map_err(StoreError::at(dir))? {
+        let entry = entry.map_err(StoreError::at(dir))?;
+        let name = entry.file_name();
+        if let Some(address) = name.to_str().and_then(|n| n.strip_suffix(suffix)?.parse().ok()) {
+            files.push((address, entry.metadata().map_or(0, |file| file.len())));
+        }
+    }
+    Ok(files)
 }
 
 /// The protocol needs only the kind of failure, so the cause goes to the log.

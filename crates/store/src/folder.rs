@@ -108,6 +108,7 @@ impl Folder {
         let (tmp, format) = (self.dir.join("tmp"), self.dir.join("format"));
         let prepare = || {
             fs::create_dir_all(self.dir.join("chunks"))?;
+            fs::create_dir_all(self.dir.join("damaged"))?;
             fs::create_dir_all(&tmp)?;
             fs::read_dir(&tmp)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
             if !format.try_exists()? {
@@ -141,7 +142,7 @@ impl Folder {
         }
         let network = network_of(&identity.invite)?;
         let (tmp, max_len) = (self.prepare(&network)?, network.params().chunk_bytes());
-        let chunks = Chunks::new(self.dir.join("chunks"), tmp, max_len, self.lock);
+        let chunks = Chunks::new(&self.dir, tmp, max_len, self.lock);
         Ok(Store { network, identity, journal, chunks })
     }
 }

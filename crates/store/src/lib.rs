@@ -7,6 +7,7 @@
 //! | `journal.redb` | the node's key together with its votes and history: see [`JournalFile`] |
 //! | `reserve` | space that is given up when the journal finds the disk full |
 //! | `chunks/` | one file for each chunk: see [`Chunks`] |
+//! | `damaged/` | copies that could not be read, as `ADDRESS.bad`, until they are replaced |
 //! | `tmp/` | files that are not complete yet; emptied at every start |
 //!
 //! Everything here blocks. What a function has reported as written survives a loss of power.

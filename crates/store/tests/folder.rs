@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::disk::{DiskError, Identity, Record};
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
@@ -238,4 +238,55 @@ fn a_reserve_that_was_given_up_comes_back_with_the_next_append() {
     fs::remove_file(&reserve).unwrap();
     store.journal.append(&[Record::Leads(vec![])]).unwrap();
     assert_eq!(fs::metadata(&reserve).unwrap().len(), 1 << 20);
+}
+
+#[test]
+fn a_copy_that_is_set_aside_is_no_chunk_but_is_kept_until_it_is_replaced() {
+    let ((dir, store), (address, chunk)) = (fresh(), chunk(40_000));
+    store.chunks.put(address, &chunk).unwrap();
+    // The first hash of the tree goes bad.
+    let path = file_of(dir.path(), address);
+    let mut file = fs::read(&path).unwrap();
+    file[40_000] ^= 1;
+    fs::write(&path, file).unwrap();
+    assert_eq!(store.chunks.get(address), Err(DiskError::Corrupt));
+    assert_eq!(store.chunks.salvage(address).as_ref(), Ok(&chunk), "even if it cannot be moved");
+    store.chunks.set_aside(address).unwrap();
+    drop(store);
+
+    let chunks = Store::open(dir.path(), None).unwrap().chunks;
+    assert_eq!(fs::read_dir(dir.path().join("chunks")).unwrap().count(), 0);
+    assert_eq!(chunks.get(address), Err(DiskError::Missing));
+    assert_eq!(chunks.list_set_aside().unwrap(), [(address, 40_000)]);
+    assert_eq!(chunks.salvage(address).as_ref(), Ok(&chunk));
+    chunks.put(address, &chunk).unwrap();
+    assert_eq!(chunks.list_set_aside().unwrap(), []);
+    chunks.set_aside(address).unwrap();
+    chunks.delete(address).unwrap();
+    assert_eq!(chunks.salvage(address), Err(DiskError::Missing));
+}
+
+#[test]
+fn wrong_bytes_are_not_salvaged_and_a_torn_file_is_set_aside_at_the_start() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(100));
+    chunks.put(address, &chunk).unwrap();
+    let path = file_of(dir.path(), address);
+    let mut file = fs::read(&path).unwrap();
+    file[0] ^= 1;
+    fs::write(&path, &file).unwrap();
+    assert_eq!(chunks.salvage(address), Err(DiskError::Corrupt));
+    fs::write(&path, &file[..150]).unwrap();
+    assert_eq!(chunks.list().unwrap(), []);
+    assert_eq!(chunks.list_set_aside().unwrap(), [(address, 150)]);
+}
+
+#[test]
+fn a_footprint_is_the_whole_blocks_of_the_file_and_a_little_for_its_name() {
+    let (dir, Store { chunks, .. }) = fresh();
+    for len in [0, 40, 3924, 3925, 16_384, 20_244, 20_245, 1 << 20] {
+        let (address, chunk) = chunk(len);
+        chunks.put(address, &chunk).unwrap();
+        let blocks = fs::metadata(file_of(dir.path(), address)).unwrap().len().div_ceil(4096);
+        assert_eq!(footprint(len), blocks * 4096 + 400, "{len} bytes");
+    }
 }

@@ -15,7 +15,8 @@ pub fn describe(status: &Status, page: &mut Page) {
     page.gauge("cut_off", "Whether half of its neighbours are silent", health.is_stranded);
     page.gauge("forks_seen", "Whether it has seen rival histories", status.rivals.is_some());
     page.gauge("chunks", "Chunks on its disk", custody.chunks);
-    page.gauge("stored_bytes", "Their size", custody.bytes);
+    page.gauge("stored_bytes", "The room that they take up", custody.bytes);
+    page.gauge("chunks_set_aside", "Unreadable copies, not yet replaced", custody.set_aside);
     let capacity = status.capacity.unwrap_or(0);
     page.gauge("capacity_bytes", "The most that it may store; 0 for no limit", capacity);
     page.gauge("chunks_wanted", "Chunks that it has yet to fetch", custody.wanted);

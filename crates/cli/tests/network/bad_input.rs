@@ -124,7 +124,7 @@ fn a_reader_that_has_gone_away_causes_no_panic() -> Result<()> {
 
 #[test]
 fn full_disks_refuse_a_write_clearly_and_keep_what_they_have() -> Result<()> {
-    let network = start("--nodes 5 --elders 1 --capacity 100kB");
+    let network = start("--nodes 5 --elders 1 --capacity 200kB");
     let shell = Shell::of(&network);
     shell.write("small", [1; 1000]);
     shell.write("large", vec![2; 200_000]);

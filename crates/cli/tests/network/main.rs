@@ -10,6 +10,7 @@ mod by_hand;
 mod dev;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]
+mod disks;
 mod flood;
 mod gateway;
 mod history;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use crate::chunk::footprint;
 use crate::wire::custody::{Digest, PAGE, Response};
 use crate::{Address, Hash, Prefix};
 
@@ -53,7 +54,7 @@ impl Catalog {
         self.copy(address).is_some()
     }
 
-    /// The number of chunks held, and their bytes.
+    /// The number of chunks held, and the bytes that they take up on disk.
     pub fn usage(&self) -> (u64, u64) {
         ((self.chunks.len() - self.missing.len()) as u64, self.bytes)
     }
@@ -89,7 +90,7 @@ impl Catalog {
     pub fn hold(&mut self, address: Address, len: u32) {
         let known = self.chunks.entry(address).or_default();
         self.bytes =
-            self.bytes + u64::from(len) - u64::from(if known.held { known.len } else { 0 });
+            self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
         *known = Known { len, held: true, fresh: false, claims: known.claims };
         self.missing.remove(&address);
     }
@@ -98,7 +99,7 @@ impl Catalog {
     pub fn release(&mut self, address: Address) -> Option<u32> {
         let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
         (known.held, known.fresh) = (false, true);
-        self.bytes -= u64::from(known.len);
+        self.bytes -= footprint(known.len);
         self.missing.insert(address);
         Some(known.len)
     }

@@ -105,6 +105,13 @@ impl Custody {
         }
     }
 
+    /// Takes over the copies that were set aside before this start, each with its length.
+    pub fn with_set_aside(mut self, copies: Vec<(Address, u32)>) -> Self {
+        self.shelf.take_over_set_aside(copies);
+        self.wake = self.shelf.poll_timeout();
+        self
+    }
+
     /// The node has caught up after its start, or its section has changed since.
     pub fn handle_section(&mut self, cx: &mut Context) {
         if cx.member().is_none() {
@@ -358,18 +365,21 @@ impl Custody {
 
     /// The counters.
     pub fn stats(&self) -> Stats {
-        let (chunks, bytes) = self.shelf.catalog.usage();
+        let (chunks, bytes) = (self.shelf.catalog.usage().0, self.shelf.used());
+        let set_aside = self.shelf.set_aside().len() as u64;
         let lack = self.repair.as_ref().map(|repair| repair.shortfall()).unwrap_or_default();
         let (wanted, short, damaged) = (lack.wanted, lack.short, self.shelf.damaged);
-        Stats { chunks, bytes, wanted, short, damaged, ..self.totals }
+        Stats { chunks, bytes, wanted, short, damaged, set_aside, ..self.totals }
     }
 
     fn drive(&mut self, cx: &mut Context) {
+        self.shelf.salvage_due(cx);
         self.refusers.send_due(cx, &mut self.nonces);
         let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
         let strays = self.strays.drive(cx, &self.shelf.catalog);
         let vacancies = self.vacancies.drive(cx, self.complete());
         self.heirs = self.repair.as_ref().map_or(self.heirs, |repair| repair.heirs());
-        self.wake = earliest([repair, strays, vacancies, self.refusers.poll_timeout()]);
+        let (refusers, shelf) = (self.refusers.poll_timeout(), self.shelf.poll_timeout());
+        self.wake = earliest([repair, strays, vacancies, refusers, shelf]);
     }
 }

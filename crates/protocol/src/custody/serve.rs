@@ -6,7 +6,7 @@ use super::denial::denies;
 use super::neighbours::Neighbours;
 use super::shelf::{Ask, Job, Purpose, Question, Shelf, Work};
 use crate::Time;
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::io::{Context, Origin};
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
@@ -98,8 +98,8 @@ impl Server {
             Ask::Receipt { chunk: None, .. } => Work::Measure,
             Ask::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
-                let fits = chunk.bytes.len() as u64 <= shelf.room_for_publishers();
-                if !fits && !shelf.catalog.holds(address) {
+                let fits = footprint(chunk.bytes.len() as u32) <= shelf.room_for_publishers();
+                if !fits && !shelf.has_file(address) {
                     shelf.turned_away();
                     return Err(Refusal::Full);
                 }

@@ -3,20 +3,28 @@
 //! The disk ends work in any order. So a store or a deletion has its address to itself, and work
 //! on one address starts in the order in which it was asked for. A receipt therefore always
 //! speaks of a file that no earlier deletion can still remove.
+//!
+//! A copy that fails a read, for whatever reason, is no longer served or claimed, so that repair
+//! replaces it. But it may be the last one, and the error may pass. So its file is *set aside*, and
+//! read again now and then. If that succeeds, the chunk is written afresh and counts again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Bound, Range};
+use std::time::Duration;
 
 use super::catalog::Catalog;
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
-use crate::io::{Context, DiskId, Origin, RequestId};
+use crate::io::{Context, DiskId, Origin, RequestId, back_off};
 use crate::wire::custody::Need;
-use crate::{Address, Hash};
+use crate::{Address, Hash, Time};
 
 /// The last tenth of a node's capacity is for the chunks of which it is a holder. Spare copies
 /// would otherwise take up every byte that is freed, and writes would never come back.
 const HEADROOM: u64 = 10;
+/// The rest before each pass over the copies that are set aside. It starts short, as many errors
+/// pass at once, and doubles, as a failing read is hard on a disk.
+const SALVAGE_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
 /// What to do with a chunk.
 #[derive(Debug)]
@@ -30,13 +38,17 @@ pub enum Work {
     Measure,
     /// The caller has verified the chunk, and asked [`Shelf::fits`].
     Store(Chunk),
-    /// Frees this many bytes, which have already left the catalog.
+    /// Frees the room of a chunk this long, which has already left the catalog.
     Delete(u32),
+    /// Moves the file of a copy that has failed a read.
+    SetAside,
+    /// Tries to read such a file.
+    Salvage,
 }
 
 impl Work {
     fn changes(&self) -> bool {
-        matches!(self, Self::Store(_) | Self::Delete(_))
+        matches!(self, Self::Store(_) | Self::Delete(_) | Self::SetAside | Self::Salvage)
     }
 }
 
@@ -75,6 +87,36 @@ pub struct Job {
     pub purpose: Purpose,
 }
 
+/// The copies that are set aside, which are read again in passes, one at a time.
+#[derive(Debug, Default)]
+struct SetAside {
+    lens: BTreeMap<Address, u32>,
+    /// The room that they take up.
+    bytes: u64,
+    /// The last that this pass has tried.
+    tried: Option<Address>,
+    /// The passes since the last copy was added.
+    passes: u32,
+    rests_until: Time,
+    reading: bool,
+}
+
+impl SetAside {
+    fn insert(&mut self, address: Address, len: u32) {
+        self.remove(&address);
+        self.lens.insert(address, len);
+        self.bytes += footprint(len);
+    }
+
+    fn remove(&mut self, address: &Address) -> Option<u32> {
+        self.lens.remove(address).inspect(|len| self.bytes -= footprint(*len))
+    }
+
+    fn rest(&mut self, now: Time, passes: u32) {
+        (self.passes, self.rests_until) = (passes, now + back_off(SALVAGE_REST, passes));
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Shelf {
     /// What is on the shelf, and what should be. Only the shelf changes what is *held*.
@@ -86,6 +128,7 @@ pub struct Shelf {
     stuck: bool,
     /// Bytes in files that could not be deleted.
     leaked: u64,
+    aside: SetAside,
     running: BTreeMap<DiskId, Job>,
     waiting: VecDeque<Job>,
 }
@@ -95,6 +138,26 @@ impl Shelf {
         let mut shelf = Self { capacity, ..Self::default() };
         chunks.into_iter().for_each(|(address, len)| shelf.catalog.hold(address, len));
         shelf
+    }
+
+    /// Takes over the copies that were set aside before this start.
+    pub fn take_over_set_aside(&mut self, copies: Vec<(Address, u32)>) {
+        copies.into_iter().for_each(|(address, len)| self.aside.insert(address, len));
+    }
+
+    /// The copies that are set aside, with their lengths.
+    pub fn set_aside(&self) -> &BTreeMap<Address, u32> {
+        &self.aside.lens
+    }
+
+    /// Whether storing the chunk would replace a file, and so needs no room.
+    pub fn has_file(&self, address: &Address) -> bool {
+        self.catalog.holds(address) || self.aside.lens.contains_key(address)
+    }
+
+    /// The bytes that all files take up.
+    pub fn used(&self) -> u64 {
+        self.catalog.usage().1 + self.aside.bytes + self.leaked
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
@@ -111,13 +174,12 @@ impl Shelf {
     pub fn room(&self, spare: bool) -> u64 {
         let Some(capacity) = self.capacity else { return u64::MAX };
         let moving = self.jobs().map(|job| match &job.work {
-            Work::Store(chunk) => chunk.bytes.len() as u64,
-            Work::Delete(len) => u64::from(*len),
+            Work::Store(chunk) => footprint(chunk.bytes.len() as u32),
+            Work::Delete(len) => footprint(*len),
             _ => 0,
         });
         let headroom = if spare { capacity / HEADROOM } else { 0 };
-        capacity
-            .saturating_sub(self.catalog.usage().1 + moving.sum::<u64>() + self.leaked + headroom)
+        capacity.saturating_sub(self.used() + moving.sum::<u64>() + headroom)
     }
 
     /// The bytes that publishers may still bring. This alone decides what they are told, and
@@ -128,13 +190,12 @@ impl Shelf {
 
     /// Whether storing this chunk keeps to the capacity.
     pub fn fits(&self, address: &Address, chunk: &Chunk) -> bool {
-        chunk.bytes.len() as u64 <= self.room(false) || self.catalog.holds(address)
+        self.has_file(address) || footprint(chunk.bytes.len() as u32) <= self.room(false)
     }
 
     /// Whether others should stand in for the chunks that this node lacks.
     pub fn is_full(&self) -> bool {
-        let used = self.catalog.usage().1;
-        self.stuck || self.capacity.is_some_and(|all| used >= all - all / HEADROOM)
+        self.stuck || self.capacity.is_some_and(|all| self.used() >= all - all / HEADROOM)
     }
 
     /// A chunk that the node should have does not fit.
@@ -147,11 +208,33 @@ impl Shelf {
         self.start(cx, address);
     }
 
-    /// Deletes a copy. From now on it is neither served nor claimed.
+    /// Deletes a copy, even one that is set aside. From now on it is neither served nor claimed.
     pub fn discard(&mut self, cx: &mut Context, address: Address) {
-        if let Some(len) = self.catalog.release(address) {
+        let aside = self.aside.remove(&address);
+        if let Some(len) = self.catalog.release(address).or(aside) {
             self.submit(cx, address, Work::Delete(len), Purpose::Nobody);
         }
+    }
+
+    /// Reads the next of the copies that are set aside, if it is time to.
+    pub fn salvage_due(&mut self, cx: &mut Context) {
+        if !cx.now.reached(self.poll_timeout()) {
+            return;
+        }
+        let aside = &mut self.aside;
+        let after = aside.tried.map_or(Bound::Unbounded, Bound::Excluded);
+        aside.tried = aside.lens.range((after, Bound::Unbounded)).next().map(|(next, _)| *next);
+        if let Some(address) = aside.tried {
+            aside.reading = true;
+            self.submit(cx, address, Work::Salvage, Purpose::Nobody);
+        } else {
+            aside.rest(cx.now, aside.passes + 1);
+        }
+    }
+
+    /// When to call [`Self::salvage_due`].
+    pub fn poll_timeout(&self) -> Option<Time> {
+        (!self.aside.reading && !self.aside.lens.is_empty()).then_some(self.aside.rests_until)
     }
 
     pub fn awaits(&self, id: DiskId) -> bool {
@@ -167,35 +250,63 @@ impl Shelf {
     ) -> Option<(Job, DiskResult)> {
         let job = self.running.remove(&id)?;
         let address = job.address;
-        if let (Work::Check, Ok(Done::Chunk(chunk))) = (&job.work, &result)
+        if let (Work::Check | Work::Salvage, Ok(Done::Chunk(chunk))) = (&job.work, &result)
             && !chunk.stamp.verify(cx.network, address)
         {
             result = Err(DiskError::Corrupt);
         }
-        if matches!(result, Ok(Done::Chunk(_) | Done::Slice(_))) && !self.catalog.holds(&address) {
+        let has_read = matches!(result, Ok(Done::Chunk(_) | Done::Slice(_)));
+        if has_read && !matches!(job.work, Work::Salvage) && !self.catalog.holds(&address) {
             // It is about to be deleted, or a failed store has left a file that may not be durable.
             result = Err(DiskError::Missing);
         }
         match (&job.work, &result) {
             (Work::Store(chunk), Ok(_)) => {
                 self.stuck &= self.catalog.holds(&address);
+                self.aside.remove(&address);
                 self.catalog.hold(address, chunk.bytes.len() as u32);
             }
             (Work::Store(_), Err(_)) => self.stuck = true,
             (Work::Delete(_), Ok(_)) => self.stuck = false,
-            (Work::Delete(len), Err(_)) => self.leaked += u64::from(*len),
-            (_, Err(DiskError::Corrupt | DiskError::Missing)) => {
-                if let Some(len) = self.catalog.release(address) {
-                    self.damaged += 1;
-                    // Ahead of a store that may be waiting to replace the file.
-                    let (work, purpose) = (Work::Delete(len), Purpose::Nobody);
-                    self.waiting.push_front(Job { address, work, purpose });
-                }
+            (Work::Delete(len), Err(_)) => self.leaked += footprint(*len),
+            (Work::Salvage, _) => self.salvaged(address, &result),
+            (Work::SetAside | Work::Measure, _) | (_, Ok(_)) => {}
+            (_, Err(error)) => {
+                self.give_up(cx.now, address, *error);
+                // Whoever has asked must hear that there is no copy here, so that a writer sends one.
+                result = Err(DiskError::Missing);
             }
-            _ => {}
         }
         self.start(cx, address);
         Some((job, result))
+    }
+
+    /// A read has failed.
+    fn give_up(&mut self, now: Time, address: Address, error: DiskError) {
+        let Some(len) = self.catalog.release(address) else { return };
+        self.damaged += 1;
+        if error != DiskError::Missing {
+            self.aside.insert(address, len);
+            self.aside.rest(now, 0);
+            self.do_next(address, Work::SetAside);
+        }
+    }
+
+    fn salvaged(&mut self, address: Address, result: &DiskResult) {
+        self.aside.reading = false;
+        match result {
+            // It has been replaced or discarded meanwhile.
+            _ if !self.aside.lens.contains_key(&address) => {}
+            // Written afresh, it gets a new tail, and leaves the sector that has failed.
+            Ok(Done::Chunk(chunk)) => self.do_next(address, Work::Store(chunk.clone())),
+            Err(DiskError::Missing) => drop(self.aside.remove(&address)),
+            _ => {}
+        }
+    }
+
+    /// Goes ahead of a store that may be waiting to replace the file, or a deletion.
+    fn do_next(&mut self, address: Address, work: Work) {
+        self.waiting.push_front(Job { address, work, purpose: Purpose::Nobody });
     }
 
     fn start(&mut self, cx: &mut Context, address: Address) {
@@ -212,6 +323,8 @@ impl Shelf {
                 Work::Measure => DiskOp::Free,
                 Work::Store(chunk) => DiskOp::Put { address, chunk: chunk.clone() },
                 Work::Delete(_) => DiskOp::Delete(address),
+                Work::SetAside => DiskOp::SetAside(address),
+                Work::Salvage => DiskOp::Salvage(address),
             };
             self.running.insert(cx.out.disk(op), job);
         }

@@ -77,7 +77,7 @@ pub struct Node {
 impl Node {
     /// Starts a node.
     pub fn new(now: Time, boot: Boot) -> Self {
-        let Boot { network, identity, journal, chunks, limits, reach, seed } = boot;
+        let Boot { network, identity, journal, chunks, set_aside, limits, reach, seed } = boot;
         let mut nonces = Nonces::new(seed);
         let chain = Chain::new(network, identity, &journal, nonces.rng());
         let mut node = Self {
@@ -93,7 +93,8 @@ impl Node {
             ),
             routes: Routes::new(journal.leads, nonces.rng()),
             liveness: Liveness::default(),
-            custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0)),
+            custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
+                .with_set_aside(set_aside),
             vigil: Vigil::new(),
             leaving: false,
             rng: nonces.rng(),

@@ -19,6 +19,8 @@ pub struct Boot {
     pub journal: Journal,
     /// The address and length of each chunk on its disk.
     pub chunks: Vec<(Address, u32)>,
+    /// The same for the copies that it has set aside, as they could not be read.
+    pub set_aside: Vec<(Address, u32)>,
     /// What its owner allows it to use.
     pub limits: custody::Limits,
     /// Where it can be dialled.

@@ -161,7 +161,7 @@ pub struct Doubt {
 pub struct Stats {
     /// Chunks on disk.
     pub chunks: u64,
-    /// Their bytes.
+    /// The bytes that they take up there, with those of the copies that are set aside.
     pub bytes: u64,
     /// Chunks that the node wants and lacks.
     pub wanted: u64,
@@ -175,4 +175,6 @@ pub struct Stats {
     pub deleted: u64,
     /// Copies found damaged or gone.
     pub damaged: u64,
+    /// Those of them that are set aside, and have not been replaced yet.
+    pub set_aside: u64,
 }

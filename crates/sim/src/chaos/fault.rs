@@ -23,6 +23,7 @@ pub enum Fault {
     SlowDisk,
     FullDisk,
     Rot,
+    ReadError,
     Vanish,
     EmptyDisk,
     OldDisk,
@@ -92,7 +93,11 @@ impl Fault {
             Self::Move => world.move_home(node),
             _ => {
                 let files: Vec<_> = world.disk(node).files().collect();
-                if let Some((chunk, _)) = world.dice.choice(files) {
+                let Some((chunk, _)) = world.dice.choice(files) else { return };
+                if matches!(self, Self::ReadError) {
+                    let times = pick(&mut world.dice, [1, 3, u32::MAX]);
+                    world.fail_reads(node, chunk, times);
+                } else {
                     world.damage(node, chunk);
                 }
             }

@@ -154,17 +154,23 @@ impl World {
 
     /// Makes `op` take effect on the host's disk.
     pub(super) fn apply(&mut self, host: HostId, op: DiskOp) -> DiskResult {
-        if let DiskOp::Delete(chunk) = op {
-            self.watch_deletion(host, chunk);
+        match op {
+            DiskOp::Delete(chunk) => self.watch_deletion(host, chunk),
+            DiskOp::SetAside(chunk) => self.watch_setting_aside(host, chunk),
+            _ => {}
         }
         let changed = match &op {
             DiskOp::Append(records) => {
                 self.watch_durable(records);
                 None
             }
-            DiskOp::Put { address, .. } | DiskOp::Delete(address) => {
+            DiskOp::Put { address, .. } | DiskOp::Delete(address) | DiskOp::SetAside(address) => {
                 self.trace.tell(Detail::Messages, self.now, format_args!("{host:?} disk {op:?}"));
                 Some(*address)
+            }
+            // It may read well again.
+            DiskOp::Get(address) | DiskOp::GetSlice { address, .. } => {
+                self.disk(host).has_damaged(address).then_some(*address)
             }
             _ => None,
         };

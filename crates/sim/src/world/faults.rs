@@ -227,6 +227,14 @@ impl World {
         require(self.copies.failed(&self.history, chunk, address));
     }
 
+    /// Makes so many reads of the node's copy of `chunk` fail with an I/O error. The bytes are intact.
+    pub fn fail_reads(&mut self, node: HostId, chunk: Address, times: u32) {
+        self.tell(format_args!("{node:?}'s copy of {chunk:?} fails {times} reads"));
+        let (now, address) = (self.now, self.address(node));
+        self.volunteer(node).disk.fail_reads(now, &chunk, times);
+        require(self.copies.failed(&self.history, chunk, address));
+    }
+
     /// Sets what the node's owner allows it, from its next start.
     pub fn set_limits(&mut self, node: HostId, limits: Limits) {
         self.volunteer(node).limits = limits;

@@ -92,6 +92,7 @@ impl World {
             identity: disk.identity.clone(),
             journal: disk.journal.clone(),
             chunks: disk.files().collect(),
+            set_aside: disk.set_aside().collect(),
             limits: *limits,
             reach: host.reach(),
             seed,

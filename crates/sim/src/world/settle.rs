@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::{Address, Time};
@@ -79,7 +80,8 @@ impl World {
     fn is_usable(&self, host: &Host, chunk: &Address) -> bool {
         let volunteer = host.volunteer();
         let room = volunteer.disk.room_bytes.min(volunteer.limits.capacity.unwrap_or(u64::MAX));
-        let fits = volunteer.disk.used_bytes() + self.contents[chunk].len() as u64 <= room;
+        let fits =
+            volunteer.disk.used_bytes() + footprint(self.contents[chunk].len() as u32) <= room;
         host.serves_chunks() && (fits || volunteer.disk.has(chunk))
     }
 

@@ -89,6 +89,19 @@ impl World {
         }
     }
 
+    /// The host's file of `chunk` is about to be set aside. Without a cause, that is a deletion.
+    pub(super) fn watch_setting_aside(&mut self, id: HostId, chunk: Address) {
+        if self.disk(id).has_failed(&chunk) {
+            require(self.copies.failed(
+                &self.history,
+                chunk,
+                self.hosts[id.index()].volunteer().address,
+            ));
+        } else {
+            self.watch_deletion(id, chunk);
+        }
+    }
+
     /// The host's file of `chunk` has been written or deleted.
     pub(super) fn watch_file(&mut self, id: HostId, chunk: Address) {
         let host = &self.hosts[id.index()];

@@ -9,6 +9,7 @@ mod checkers;
 mod client;
 mod denials;
 mod detection;
+mod disks;
 mod floods;
 mod found;
 mod handovers;

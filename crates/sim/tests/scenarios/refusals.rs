@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, Finding};
@@ -37,7 +38,8 @@ fn write_some(world: &mut World, client: HostId, count: usize) -> Vec<WriteError
 #[test]
 fn s31_full_disks_refuse_clearly_and_new_nodes_bring_writes_back() {
     let mut setup = Setup::new(31).one_section(7);
-    setup.limits.capacity = Some(64 * 1024);
+    let capacity = 64 * footprint(1024);
+    setup.limits.capacity = Some(capacity);
     let mut world = World::grown(setup, 14);
     let (client, old, start) = (world.add_client(), world.nodes(), world.now());
     let errors = write_some(&mut world, client, 400);
@@ -47,7 +49,7 @@ fn s31_full_disks_refuse_clearly_and_new_nodes_bring_writes_back() {
     );
     assert_eq!(write_some(&mut world, client, 20).len(), 20);
     assert!(world.history().since(start).iter().all(|d| d.after[0].members == d.before.members));
-    assert!(old.iter().all(|node| world.disk(*node).used_bytes() <= 64 * 1024));
+    assert!(old.iter().all(|node| world.disk(*node).used_bytes() <= capacity));
     world.await_repair();
 
     world.grow(42);

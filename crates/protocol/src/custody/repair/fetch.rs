@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::chunk::footprint;
 use crate::custody::catalog::{Flags, Known};
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::shelf::{Purpose, Shelf, Work};
@@ -141,7 +142,7 @@ impl Fetcher {
             let sources = known.claims & if copies > 0 { sound } else { answering };
             let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
             let copies = if is_rumour { 0 } else { copies };
-            let fits = self.len(known) <= room[usize::from(spare)];
+            let fits = footprint(self.len(known) as u32) <= room[usize::from(spare)];
             self.shortfall.owed += u64::from(!spare && copies > 0 && fits);
             let can_wait = !known.fresh && (spare || unhurried && !short);
             if sources == 0 || can_wait && neighbours.is_reserved(chunk) {
@@ -159,7 +160,7 @@ impl Fetcher {
         }
     }
 
-    /// The room that a missing chunk needs, whatever a liar says of it.
+    /// The length of a missing chunk, whatever a liar says of it.
     fn len(&self, known: &Known) -> u64 {
         self.chunk_bytes.min(known.len.into())
     }
@@ -192,8 +193,9 @@ impl Fetcher {
                 self.queue.remove(&lot);
             }
             let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| self.len(known));
-            let coming: u64 = self.transfers.values().map(|transfer| len(&transfer.chunk)).sum();
-            if shelf.expects(&address) || coming + len(&address) > shelf.room(lot.spare) {
+            let needs = |chunk| footprint(len(chunk) as u32);
+            let coming: u64 = self.transfers.values().map(|transfer| needs(&transfer.chunk)).sum();
+            if shelf.expects(&address) || coming + needs(&address) > shelf.room(lot.spare) {
                 continue;
             }
             let urgent = Need::Urgent { copies: lot.copies };

@@ -268,7 +268,7 @@ impl Repair {
                 self.deleter.hand_over(cx, address, Some(chunk.clone()));
             }
             (Purpose::HandOver, ..) => self.deleter.hand_over(cx, address, None),
-            (_, Work::Delete(_), _) => self.stir(now),
+            (Purpose::Nobody, ..) => self.stir(now),
             _ => {}
         }
     }

@@ -1,0 +1,84 @@
+//! Disks that fail reads, and the room that chunks take on them, on real processes.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use sectionstore_lab::map::HOLDERS;
+use sectionstore_lab::{Address, Content, Node, wait_until};
+
+use crate::start;
+
+const FIVE: &str = "--nodes 5 --elders 4 --merge-at 5 --spares 0 --cache-mib 0";
+
+fn file_of(node: &Node, chunk: &Address) -> PathBuf {
+    node.dir.join("chunks").join(chunk.to_string())
+}
+
+/// Makes reads of `file` fail with an error from the system, until there is a file at `sector`.
+/// A real EIO needs root and a device of our own. The node treats a loop of links the same way.
+fn break_reads(file: &Path, sector: &Path) -> Result<()> {
+    symlink(sector, sector)?;
+    let link = sector.with_extension("link");
+    symlink(sector, &link)?;
+    Ok(fs::rename(link, file)?)
+}
+
+fn set_aside(node: &Node) -> Result<usize> {
+    Ok(fs::read_dir(node.dir.join("damaged"))?.count())
+}
+
+#[test]
+fn s42_a_copy_that_cannot_be_read_is_mended_without_a_reader() -> Result<()> {
+    let network = start(FIVE);
+    let (_, chunks) = network.fill(3, 1000, HOLDERS)?;
+    let node = &network.nodes()?[0];
+    let file = file_of(node, chunks.first().unwrap());
+    let sound = fs::read(&file)?;
+    break_reads(&file, &node.dir.join("sector"))?;
+    wait_until("the copy to be replaced", || {
+        Ok(fs::read(&file).is_ok_and(|now| now == sound) && set_aside(node)? == 0)
+    })
+}
+
+#[test]
+fn s42_a_last_copy_is_set_aside_and_counts_again_once_it_reads_well_after_a_restart() -> Result<()>
+{
+    let (network, content) = (start(FIVE), Content { seed: 42, len: 1000 });
+    let (gateway, chunk) = (network.gateway()?, content.address());
+    let saved = gateway.save(content).unwrap();
+    network.await_copies(&[chunk].into(), HOLDERS)?;
+    let nodes = network.nodes()?;
+    let (last, sector) = (&nodes[0], nodes[0].dir.join("sector"));
+    let sound = fs::read(file_of(last, &chunk))?;
+    nodes.iter().try_for_each(|node| network.pause(node))?;
+    nodes[1..].iter().try_for_each(|node| fs::remove_file(file_of(node, &chunk)))?;
+    break_reads(&file_of(last, &chunk), &sector)?;
+    nodes.iter().try_for_each(|node| network.resume(node))?;
+    wait_until("the copy to be set aside", || Ok(set_aside(last)? == 1))?;
+    assert!(network.census()?.copies(&chunk).is_empty());
+
+    network.kill(last)?;
+    fs::remove_file(&sector)?;
+    fs::write(&sector, sound)?;
+    network.restart(&nodes[..1])?;
+    network.await_copies(&[chunk].into(), HOLDERS)?;
+    assert_eq!(gateway.check(&[saved]), []);
+    wait_until("the old file to be removed", || Ok(set_aside(last)? == 0))
+}
+
+#[test]
+fn tiny_chunks_take_no_more_of_a_disk_than_the_capacity() -> Result<()> {
+    let network = start(&format!("{FIVE} --capacity 200kB"));
+    let gateway = network.gateway()?;
+    let saves = |seed: &u64| gateway.save(Content { seed: *seed, len: 40 }).is_ok();
+    // The sample collection has taken some of the room.
+    assert!((1..50).contains(&(0..100).take_while(saves).count()));
+    for node in network.nodes()? {
+        let files = fs::read_dir(node.dir.join("chunks"))?;
+        let used = files.map(|file| Ok(file?.metadata()?.blocks() * 512)).sum::<Result<u64>>()?;
+        assert!(used <= 200_000, "{used} bytes");
+    }
+    Ok(())
+}
