@@ -151,7 +151,42 @@ impl Stamp {
 mod tests {
     use super::*;
     use crate::Params;
-    use crate::testing::Cast;
+    use crate::testing::{Cast, assert_tamper_proof, key};
+
+    #[test]
+    fn an_invitation_is_refused_if_altered_or_not_from_this_networks_steward() {
+        let cast = Cast::new(Params::default());
+        let invitation = cast.invite(1, Zone::labelled("north").ok()).invitation();
+        assert_tamper_proof(&invitation, |invitation| invitation.verify(&cast.network));
+        assert!(!Invitation { zone: None, ..invitation }.verify(&cast.network));
+        assert!(!invitation.verify(&cast.other_network()));
+        for signer in [key("invite", 1), key("node", 0)] {
+            let own = Invite::issue(&cast.network, &signer, cast.ticket(), key("invite", 1), None);
+            assert!(!own.invitation().verify(&cast.network));
+        }
+    }
+
+    #[test]
+    fn a_grant_or_stamp_is_refused_if_altered_or_not_from_this_networks_steward() {
+        let (cast, address) = (Cast::new(Params::default()), Address([1; 32]));
+        let (network, grant) = (&cast.network, cast.grant());
+        assert_tamper_proof(&grant, |grant| grant.verify(network));
+        let stamp = grant.stamp(network, address);
+        assert_tamper_proof(&(stamp, address), |(stamp, address)| stamp.verify(network, *address));
+
+        let invite = cast.invite(1, None);
+        let forged = [
+            Grant::issue(network, &key("grant", 0), key("grant", 0)),
+            Grant::issue(network, &key("node", 0), key("grant", 0)),
+            Grant::issue(&cast.other_network(), &key("steward", 0), key("grant", 0)),
+            Grant { key: invite.key, signature: invite.signature },
+        ];
+        // Twice, as verdicts on grants are cached.
+        for grant in forged.iter().chain(&forged) {
+            assert!(!grant.verify(network));
+            assert!(!grant.stamp(network, address).verify(network, address));
+        }
+    }
 
     #[test]
     fn a_grant_that_is_known_vouches_for_no_other() {

@@ -145,6 +145,69 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::Params;
+    use crate::testing::Cast;
+
+    #[test]
+    fn a_chunk_is_refused_if_too_large_unstamped_or_the_wrong_bytes() {
+        let cast = Cast::new(Params { chunk_kib: 2, ..Params::default() });
+        let address = |len| Address::of_chunk(&vec![7; len]);
+        // The lengths of the bytes that are sent, that were stamped, and that are asked for.
+        let cases = [
+            ((0, 0, 0), Ok(())),
+            ((2048, 2048, 2048), Ok(())),
+            ((2049, 2049, 2049), Err(BadChunk::TooLarge)),
+            ((5, 6, 5), Err(BadChunk::Unstamped)),
+            ((5, 5, 6), Err(BadChunk::Unstamped)),
+            ((6, 5, 5), Err(BadChunk::WrongBytes)),
+            ((0, 5, 5), Err(BadChunk::WrongBytes)),
+        ];
+        for (case @ (sent, stamped, asked), expected) in cases {
+            let stamp = cast.grant().stamp(&cast.network, address(stamped));
+            let chunk = Chunk { stamp, bytes: vec![7; sent].into() };
+            assert_eq!(chunk.verify(&cast.network, address(asked)), expected, "{case:?}");
+        }
+    }
+
+    #[test]
+    fn a_slice_is_refused_if_cut_short_or_of_another_chunk_or_range() {
+        let data: Vec<u8> = (0..70_000).map(|i| (i % 251) as u8).collect();
+        let range = 10_000..40_000;
+        let cut = |data: &[u8], range| {
+            Slice::cut(Address::of_chunk(data), data, data.len() as u32, &tree(data), &range)
+                .unwrap()
+        };
+        let whole = cut(&data, range.clone());
+        let shortened = |len| Slice { encoded: whole.encoded.slice(..len), ..whole.clone() };
+        let cases = [
+            ("of another chunk", cut(&data[1..], range.clone())),
+            ("of the chunk's beginning", cut(&data[..30_000], range.clone())),
+            ("of an empty chunk", cut(&[], range.clone())),
+            ("of a later range", cut(&data, 40_000..70_000)),
+            ("of the range's first leaves", cut(&data, 10_000..2 * LEAF_BYTES)),
+            ("without its last byte", shortened(whole.encoded.len() - 1)),
+            ("without any byte", shortened(0)),
+            ("that ends before the range", Slice { chunk_len: 1, encoded: Bytes::new() }),
+        ];
+        for (what, slice) in cases {
+            let verdict = slice.verify(Address::of_chunk(&data), &range);
+            assert_eq!(verdict, Err(BadChunk::WrongBytes), "a slice {what}");
+        }
+    }
+
+    #[test]
+    fn no_slice_is_cut_from_damaged_bytes_or_a_damaged_tree() {
+        let data = vec![7; 70_000];
+        let cut = |bytes: &[u8], tree: &[u8]| {
+            Slice::cut(Address::of_chunk(&data), bytes, 70_000, tree, &(0..70_000)).map(drop)
+        };
+        let (sound, flipped) = (tree(&data), |bytes: &[u8]| [&[!bytes[0]], &bytes[1..]].concat());
+        assert_eq!(cut(&data, &sound), Ok(()));
+        assert_eq!(cut(&flipped(&data), &sound), Err(BadChunk::WrongBytes));
+        assert_eq!(cut(&data[1..], &sound), Err(BadChunk::WrongBytes));
+        assert_eq!(cut(&data, &flipped(&sound)), Err(BadChunk::WrongBytes));
+        assert_eq!(cut(&data, &sound[1..]), Err(BadChunk::WrongBytes));
+    }
 
     #[test]
     fn a_verified_range_holds_no_more_memory_than_its_bytes() {

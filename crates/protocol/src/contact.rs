@@ -143,3 +143,52 @@ impl Book {
         self.0.retain(|key, _| keep(key));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::testing::{Cast, assert_tamper_proof, key};
+
+    /// Each socket takes six bytes.
+    fn reach(sockets: usize) -> Reach {
+        let socket = SocketAddrV4::new([8, 8, 8, 8].into(), 80);
+        Reach { sockets: vec![socket.into(); sockets], relay: Some(socket) }
+    }
+
+    #[test]
+    fn a_contact_is_refused_if_altered_too_large_or_from_another_network() {
+        let cast = Cast::new(Params::default());
+        let contact = |sockets| Contact::new(&cast.network, &key("node", 1), reach(sockets), 2);
+        assert_tamper_proof(&contact(2), |contact| contact.verify(&cast.network));
+        assert!(!contact(2).verify(&cast.other_network()));
+        assert!(contact(41).verify(&cast.network));
+        assert!(!contact(42).verify(&cast.network));
+    }
+
+    #[test]
+    fn a_book_refuses_a_contact_that_is_forged_or_no_newer() {
+        let (network, mut book) = (Cast::new(Params::default()).network, Book::default());
+        let contact =
+            |sockets, version| Contact::new(&network, &key("node", 1), reach(sockets), version);
+        let forged = Contact { version: 9, ..contact(2, 1) };
+        assert!(!book.learn(&network, forged.clone()));
+        assert!(book.learn(&network, contact(1, 2)));
+        for refused in [forged, contact(2, 1), contact(2, 2)] {
+            assert!(!book.learn(&network, refused));
+            assert!(book.iter().eq([&contact(1, 2)]));
+        }
+        assert!(book.learn(&network, contact(2, 3)));
+        assert_eq!(book.peer(key("node", 1).public()), contact(2, 3).peer);
+        let newer = [2, 3, 4].map(|version| book.newer_than(&contact(1, version)));
+        assert_eq!(newer, [Some(&contact(2, 3)), None, None]);
+    }
+
+    #[test]
+    fn leads_that_are_too_many_or_too_large_are_dropped() {
+        let peer = |sockets| Peer { key: PublicKey([1; 32]), reach: reach(sockets).into() };
+        let lead = |sockets| Lead { address: Address([1; 32]), peer: peer(sockets) };
+        assert_eq!(Lead::screen(vec![lead(1); 100]).count(), Lead::PER_ANSWER);
+        assert!(Lead::screen([lead(42), lead(41)]).eq([lead(41)]));
+    }
+}

@@ -133,3 +133,65 @@ impl Nonces {
         fastrand::Rng::with_seed(u64::from_le_bytes(self.draw().0.as_chunks().0[0]))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::path::Path;
+
+    use super::*;
+    use crate::Address;
+    use crate::testing::{assert_tamper_proof, key};
+
+    #[test]
+    fn a_signature_is_refused_if_its_key_its_digest_or_itself_is_altered() {
+        let (key, digest) = (key("node", 1), Hash([1; 32]));
+        assert_tamper_proof(&(key.public(), digest, Ed25519.sign(&key, &digest)), |(k, d, s)| {
+            Ed25519.verify(k, d, s)
+        });
+    }
+
+    /// By the lax rule, this signature of the neutral point's is good for every digest.
+    #[test]
+    fn a_key_of_small_order_signs_nothing() {
+        let neutral = std::array::from_fn(|at| u8::from(at == 0));
+        assert!(!Ed25519.verify(&PublicKey(neutral), &Hash([1; 32]), &Signature(neutral, [0; 32])));
+    }
+
+    #[test]
+    fn a_hash_covers_its_purpose_and_every_byte_and_is_no_chunks_address() {
+        for len in [32, 250, 600] {
+            let value = ("purpose".to_string(), vec![7u8; len]);
+            let hash = Hash::of(&value.0, &value.1);
+            assert_tamper_proof(&value, |(purpose, bytes)| Hash::of(purpose, bytes) == hash);
+            assert_ne!(hash.0, Address::of_chunk(&codec::encode(&value)).0);
+        }
+    }
+
+    #[test]
+    fn no_nonce_repeats_within_a_run_or_between_runs() {
+        let draws = [[1; 32], [2; 32]].map(Nonces::new).map(|mut n| [(); 50].map(|()| n.draw()));
+        assert_eq!(BTreeSet::from_iter(draws.as_flattened()).len(), 100);
+    }
+
+    /// Several statements encode alike: a receipt, a "ready" and a consent are each two hashes. Most
+    /// of the types are private, so this reads the source, and no new one can be forgotten.
+    #[test]
+    fn no_two_statements_share_a_purpose() {
+        let mut paths = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("src")];
+        let mut purposes = BTreeSet::new();
+        while let Some(path) = paths.pop() {
+            if path.is_dir() {
+                paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+                continue;
+            }
+            for line in std::fs::read_to_string(&path).unwrap().lines() {
+                if let Some(purpose) = line.trim().strip_prefix("const PURPOSE: &'static str = ") {
+                    assert!(purpose.starts_with('"'), "{purpose} in {path:?} is no literal");
+                    assert!(purposes.insert(purpose.to_owned()), "{purpose} again in {path:?}");
+                }
+            }
+        }
+        assert!(purposes.contains("\"vote\";"), "the search finds the statements");
+    }
+}

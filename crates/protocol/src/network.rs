@@ -189,3 +189,75 @@ impl Network {
         Hash::of("statement", &(self.id(), S::PURPOSE, statement))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::{Consent, Ready, Section};
+    use crate::testing::{Cast, assert_tamper_proof, key};
+    use crate::wire::{Confirmation, Receipt};
+
+    #[test]
+    fn parameters_that_cannot_work_are_refused() {
+        let sound = Params::default();
+        let small = Params { elders: 4, merge_at: 7, ..sound };
+        let cases = [
+            (Params { elders: 0, ..sound }, Err(BadParams::Elders)),
+            (Params { elders: 12, ..sound }, Err(BadParams::Elders)),
+            (Params { elders: 14, ..sound }, Err(BadParams::Elders)),
+            (Params { elders: 31, merge_at: 31, ..sound }, Ok(())),
+            (Params { elders: 34, merge_at: 34, ..sound }, Err(BadParams::Elders)),
+            (Params { merge_at: 12, ..sound }, Err(BadParams::MergeAt(13))),
+            (small, Ok(())),
+            (Params { merge_at: 6, ..small }, Err(BadParams::MergeAt(7))),
+            (Params { split_at: 19, ..sound }, Err(BadParams::SplitAt)),
+            (Params { split_at: 500, ..sound }, Ok(())),
+            (Params { split_at: 501, ..sound }, Err(BadParams::SplitAt)),
+            (Params { chunk_kib: 0, ..sound }, Err(BadParams::ChunkSize)),
+            (Params { chunk_kib: 4096, ..sound }, Ok(())),
+            (Params { chunk_kib: 4097, ..sound }, Err(BadParams::ChunkSize)),
+        ];
+        let genesis = Cast::new(sound).network.genesis().clone();
+        for (params, expected) in cases {
+            let network = Network::new(Genesis { params, ..genesis.clone() });
+            assert_eq!(network.map(drop), expected, "{params:?}");
+        }
+    }
+
+    #[test]
+    fn the_id_covers_the_whole_genesis_and_an_address_covers_the_id() {
+        let cast = Cast::new(Params::default());
+        let genesis = Genesis { founder_zone: Zone::V4([8, 8]), ..cast.network.genesis().clone() };
+        let id = |genesis: &Genesis| Network::new(genesis.clone()).map(|network| network.id());
+        assert_tamper_proof(&genesis, |other| id(other) == id(&genesis));
+        assert_ne!(cast.network.founder(), cast.other_network().founder());
+    }
+
+    #[test]
+    fn a_signature_is_refused_in_another_network_and_for_another_purpose() {
+        let (cast, key) = (Cast::new(Params::default()), key("node", 1));
+        let (network, signer, slot) =
+            (&cast.network, key.public(), Section::genesis(&cast.network).slot());
+        let signature = network.sign(&key, &Ready(slot));
+        assert!(network.verify(&signer, &Ready(slot), &signature));
+        assert!(!cast.other_network().verify(&signer, &Ready(slot), &signature));
+        assert!(!network.verify(&signer, &Consent(slot), &signature));
+        let receipt = Receipt { address: Address(slot.authority.0), nonce: slot.parent };
+        assert!(!network.verify(&signer, &receipt, &signature));
+    }
+
+    #[test]
+    fn a_ready_consent_receipt_or_confirmation_is_refused_if_any_field_is_altered() {
+        let (network, key) = (Cast::new(Params::default()).network, key("node", 1));
+        let slot = Section::genesis(&network).slot();
+        fn fits<S: Statement>(network: &Network, key: &SecretKey, signed: S, shown: S) -> bool {
+            network.verify(&key.public(), &shown, &network.sign(key, &signed))
+        }
+        assert_tamper_proof(&slot, |other| fits(&network, &key, Ready(slot), Ready(*other)));
+        assert_tamper_proof(&slot, |other| fits(&network, &key, Consent(slot), Consent(*other)));
+        let receipt = Receipt { address: Address([1; 32]), nonce: Hash([2; 32]) };
+        assert_tamper_proof(&receipt, |other| fits(&network, &key, receipt, *other));
+        let confirmation = Confirmation { slot, nonce: Hash([2; 32]) };
+        assert_tamper_proof(&confirmation, |other| fits(&network, &key, confirmation, *other));
+    }
+}

@@ -78,3 +78,49 @@ impl Relays {
             && network.verify(&network.genesis().steward, &statement, &self.signature)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::testing::{Cast, assert_tamper_proof, key};
+
+    fn relays(ports: impl IntoIterator<Item = u16>) -> Vec<Relay> {
+        let socket = |port| SocketAddrV4::new([8, 8, 8, 8].into(), port);
+        ports
+            .into_iter()
+            .map(|port| Relay { socket: socket(port), key: PublicKey([1; 32]) })
+            .collect()
+    }
+
+    #[test]
+    fn a_list_is_refused_if_altered_no_later_or_not_from_this_networks_steward() {
+        let (cast, steward) = (Cast::new(Params::default()), key("steward", 0));
+        let network = &cast.network;
+        let first = Relays::issue(network, &steward, None, relays([1, 2])).unwrap();
+        let second = Relays::issue(network, &steward, Some(&first), relays([2, 3])).unwrap();
+        assert_eq!(second.former, relays([1]));
+        assert_tamper_proof(&second, |list| list.replaces(None, network));
+        assert!(second.replaces(Some(&first), network));
+        assert!(!second.replaces(Some(&second), network));
+        assert!(!first.replaces(Some(&second), network));
+        assert!(!second.replaces(None, &cast.other_network()));
+        let own = Relays::issue(network, &key("node", 0), Some(&first), relays([4])).unwrap();
+        assert!(!own.replaces(None, network) && !own.replaces(Some(&first), network));
+    }
+
+    #[test]
+    fn a_list_that_is_too_long_is_neither_issued_nor_accepted() {
+        let (network, steward) = (Cast::new(Params::default()).network, key("steward", 0));
+        let issue = |list| Relays::issue(&network, &steward, None, list).map(drop);
+        assert_eq!(issue(relays(0..5)), Ok(()));
+        assert_eq!(issue(relays(0..6)), Err(BadRelays));
+        assert_eq!(issue(relays([1, 1])), Err(BadRelays));
+        for (listed, former, accepted) in [(5, 5, true), (6, 0, false), (0, 6, false)] {
+            let (list, former) = (relays(0..listed), relays(0..former));
+            let signature = network.sign(&steward, &Named(1, &list, &former));
+            let signed = Relays { version: 1, list, former, signature };
+            assert_eq!(signed.replaces(None, &network), accepted);
+        }
+    }
+}

@@ -2,7 +2,11 @@
 //! Every secret in it is public knowledge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::crypto::{Ed25519, Scheme};
 use crate::history::{
@@ -11,12 +15,40 @@ use crate::history::{
 };
 use crate::{
     Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, SecretKey, Signature,
-    Ticket, Zone,
+    Ticket, Zone, codec,
 };
 
 /// The key with this role and number.
 pub fn key(role: &str, number: u32) -> SecretKey {
     Hash::of(role, &number).0.into()
+}
+
+/// Every value whose encoding differs from that of `value` in the lowest bit of one byte. Between
+/// them they change each field, so a check that refuses them all covers fields added later too.
+pub fn alterations<T: Serialize + DeserializeOwned + PartialEq>(value: &T) -> Vec<T> {
+    let bytes = codec::encode(value);
+    assert!(codec::decode(&bytes).as_ref() == Ok(value), "the encoding leaves a field out");
+    let flip = |at: usize| {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 1;
+        codec::decode(&bytes).ok()
+    };
+    let altered: Vec<T> =
+        (0..bytes.len()).filter_map(flip).filter(|other| other != value).collect();
+    assert!(altered.len() > bytes.len() / 2, "most alterations decode");
+    altered
+}
+
+/// Asserts that `accepts` holds for `genuine`, and for none of its [`alterations`].
+#[track_caller]
+pub fn assert_tamper_proof<T: Serialize + DeserializeOwned + PartialEq + Debug>(
+    genuine: &T,
+    mut accepts: impl FnMut(&T) -> bool,
+) {
+    assert!(accepts(genuine), "the genuine one is refused");
+    for altered in alterations(genuine) {
+        assert!(!accepts(&altered), "accepted {altered:?} in the place of {genuine:?}");
+    }
 }
 
 /// A network whose founder is node 0, with the keys of every node that has been named.
@@ -46,6 +78,12 @@ impl Cast {
         let network = Network::with_scheme(genesis, scheme).expect("a test's parameters are sound");
         let keys = [founder, key("steward", seed)].map(|key| (key.public(), key)).into();
         Self { network, keys }
+    }
+
+    /// Another network with the same steward and founder, so that only its id tells it apart.
+    pub fn other_network(&self) -> Network {
+        let genesis = Genesis { founder_zone: Zone::V4([1, 1]), ..self.network.genesis().clone() };
+        Network::new(genesis).expect("the parameters are the same")
     }
 
     /// The secret of a key that this cast has used.

@@ -59,7 +59,35 @@ pub fn verify_ahead(request: &Request) -> impl FnOnce(Response) -> Response + Se
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::chunk::{Slice, tree};
     use crate::codec;
+
+    #[test]
+    fn a_reply_gives_no_bytes_for_another_chunk_another_range_or_another_kind_of_read() {
+        let (data, range) = (Bytes::from_iter((0..5000).map(|i| (i % 251) as u8)), 100..200);
+        let (address, other) = (Address::of_chunk(&data), Address::of_chunk(b"other"));
+        let slice = Slice::cut(address, &data[..], 5000, &tree(&data), &range).unwrap();
+        let (whole, slice) = (Response::Whole(data.clone()), Response::Slice(slice));
+        let cases = [
+            (&whole, address, None, Some(data.clone())),
+            (&whole, other, None, None),
+            (&whole, address, Some(range.clone()), None),
+            (&slice, address, Some(range.clone()), Some(data.slice(100..200))),
+            (&slice, other, Some(range.clone()), None),
+            (&slice, address, Some(3000..3100), None),
+            (&slice, address, None, None),
+        ];
+        for (reply, address, range, expected) in cases {
+            let ahead = verify_ahead(&Request::Read { address, range: range.clone() });
+            for reply in [reply.clone(), ahead(reply.clone())] {
+                assert_eq!(reply.verified(address, range.as_ref()), expected, "{range:?}");
+            }
+        }
+        let ahead = verify_ahead(&Request::Read { address, range: Some(range) })(slice);
+        for other_range in [None, Some(100..199), Some(101..200)] {
+            assert_eq!(ahead.clone().verified(address, other_range.as_ref()), None);
+        }
+    }
 
     #[test]
     fn only_right_bytes_are_verified_only_for_their_read_and_never_by_a_peer() {

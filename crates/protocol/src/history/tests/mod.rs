@@ -1,3 +1,7 @@
+mod certificates;
+mod evidence;
+mod refounding;
+
 use std::collections::BTreeMap;
 
 use super::*;
@@ -5,6 +9,7 @@ use crate::testing::{Cast, key};
 use crate::{Address, Hash, Params, Prefix, Zone};
 
 const SMALL: Params = Params { elders: 4, split_at: 6, merge_at: 5, spares: 0, chunk_kib: 1 };
+const LEAVE: Wish = Wish::Leave { heirs: 4 };
 
 /// The root with nodes 0 to `count` - 1 as adults, and its preferred elders seated.
 fn grown(params: Params, count: u32) -> (Cast, Section) {
