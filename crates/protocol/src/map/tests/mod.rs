@@ -3,6 +3,7 @@
 mod lookups;
 mod proofs;
 mod refounding;
+mod refusals;
 mod rivals;
 
 use std::collections::BTreeMap;
@@ -89,17 +90,25 @@ impl Past {
         self.decide(at, |cast, section| cast.succession(section).unwrap());
     }
 
-    fn merge(&mut self, parent: Prefix) {
-        let (depth, [zero, one]) = (parent.depth(), parent.children().unwrap());
-        for child in [zero, one] {
-            self.decide(child, |cast, section| Change::Pledge {
-                depth,
-                reports: cast.reports(section, &[Finding::MergeAsked(depth)]),
-            });
-        }
-        self.decide(one, |cast, section| Change::Seal {
+    fn pledge(&mut self, at: Prefix) {
+        let depth = at.depth() - 1;
+        self.decide(at, |cast, section| Change::Pledge {
+            depth,
+            reports: cast.reports(section, &[Finding::MergeAsked(depth)]),
+        });
+    }
+
+    fn seal(&mut self, at: Prefix) {
+        self.pledge(at);
+        self.decide(at, |cast, section| Change::Seal {
             reports: cast.reports(section, &[Finding::SiblingWaits]),
         });
+    }
+
+    fn merge(&mut self, parent: Prefix) {
+        let [zero, one] = parent.children().unwrap();
+        self.pledge(zero);
+        self.seal(one);
         let sealed = self.sections.remove(&one).unwrap();
         self.decide(zero, |cast, section| Change::Absorb {
             reports: cast.reports(section, &[Finding::SiblingSealed(sealed.head())]),

@@ -14,7 +14,7 @@ impl Past {
         Motion::new(section, consents.collect()).unwrap()
     }
 
-    fn refound(&mut self, at: Prefix, consents: usize) -> Entry {
+    pub(super) fn refound(&mut self, at: Prefix, consents: usize) -> Entry {
         let entry = self.motion(at, consents).order(self.network(), &key("steward", 0)).unwrap();
         let next = self.sections[&at].advance(self.network(), &entry).unwrap().remove(0);
         self.sections.insert(at, next);

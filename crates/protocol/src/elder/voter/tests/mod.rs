@@ -2,6 +2,8 @@
 //! both ways, or a timer does not move on.
 
 mod council;
+mod refusals;
+mod solo;
 
 use council::Council;
 

@@ -1,0 +1,480 @@
+//! Each of the voter's checks, in a case that it alone refuses.
+
+use super::solo::{OWN, STRANGER, Solo};
+use crate::Hash;
+use crate::consensus::{Input, Logged, Message, Proposal};
+use crate::elder::voter::inbox::Inbox;
+use crate::elder::voter::{EARLY_PER_ELDER, Voter};
+use crate::history::VoteKind::{Precommit, Prevote};
+use crate::history::{Change, Draft, Mark, SignedVote, Slot, Vote};
+use crate::testing::assert_tamper_proof;
+use crate::wire::{Refusal, Request, Response};
+
+/// The first round for which one elder's word is not enough, seen from round 0.
+const FAR: u32 = 11;
+
+/// What a new inbox in round 0 passes on to the engine, of these messages.
+fn admitted(solo: &mut Solo, messages: impl IntoIterator<Item = Message>) -> Vec<Input> {
+    let from = solo.key(0).public();
+    solo.lend(|_, cx| {
+        let mut inbox = Inbox::new(cx.section);
+        messages.into_iter().for_each(|message| inbox.admit(cx, from, message, 0).unwrap());
+        inbox.backlog.into()
+    })
+}
+
+/// A voter that has precommitted a draft in round 0, and that draft.
+fn locked() -> (Solo, Draft) {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    solo.hear_proposal(0, None, &draft);
+    solo.hear_votes(0..4, 0, Prevote, Some(&draft));
+    assert_eq!(solo.voted(0, Precommit), Some(Some(draft.header.hash())));
+    (solo, draft)
+}
+
+fn ahead(solo: &Solo) -> Mark {
+    Mark { generation: solo.section.generation + 1, ..solo.section.mark() }
+}
+
+fn has_abstained(solo: &Solo) -> bool {
+    solo.log.contains(&Logged::Abstained)
+}
+
+#[test]
+fn votes_are_refused_together_if_one_is_forged_a_strangers_or_of_another_slot_or_round() {
+    let mut solo = Solo::new();
+    let sound = solo.votes(0..3, 0, Prevote, None);
+    assert_eq!(admitted(&mut solo, [Message::Votes(sound.clone())]).len(), 3);
+    let extra = solo.votes([3], 0, Prevote, None)[0];
+    let elsewhere =
+        |slot| SignedVote::new(&solo.cast.network, solo.key(3), Vote { slot, ..extra.vote });
+    let cases = [
+        ("another's signature", SignedVote { signature: sound[0].signature, ..extra }),
+        ("a stranger's", solo.votes([STRANGER], 0, Prevote, None)[0]),
+        ("another round's", solo.votes([3], 1, Prevote, None)[0]),
+        ("another parent's", elsewhere(Slot { parent: Hash([1; 32]), ..extra.vote.slot })),
+        ("another term's", elsewhere(Slot { authority: Hash([1; 32]), ..extra.vote.slot })),
+    ];
+    for (what, bad) in cases {
+        for at in 0..=sound.len() {
+            let mut votes = sound.clone();
+            votes.insert(at, bad);
+            assert_eq!(admitted(&mut solo, [Message::Votes(votes)]), [], "{what} at {at}");
+        }
+    }
+    for (copies, inputs) in [(14, 1), (15, 0)] {
+        assert_eq!(admitted(&mut solo, [Message::Votes(vec![extra; copies])]).len(), inputs);
+    }
+}
+
+#[test]
+fn a_known_vote_lets_no_forgery_of_its_voters_in() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    let known = solo.votes([1], 0, Prevote, None)[0];
+    let other = solo.votes([1], 0, Prevote, Some(&draft))[0];
+    solo.hear(0, Message::Votes(vec![known]));
+    solo.hear(0, Message::Votes(vec![SignedVote { signature: known.signature, ..other }]));
+    solo.hear(0, Message::Votes(vec![known]));
+    assert_eq!(solo.accused(), []);
+    for _ in 0..2 {
+        solo.hear(0, Message::Votes(vec![other]));
+        assert_eq!(solo.accused(), [known.voter]);
+    }
+}
+
+#[test]
+fn a_proposal_is_refused_if_altered_out_of_turn_or_impossible() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    let sound = solo.proposal(3, 3, Some(0), &draft);
+    let cases = [
+        ("out of turn", solo.proposal(0, 3, None, &draft), false),
+        ("a stranger's", solo.proposal(STRANGER, 3, None, &draft), false),
+        ("moved to its next turn", Proposal { round: 10, ..sound.clone() }, false),
+        ("without its valid round", Proposal { valid_round: None, ..sound.clone() }, false),
+        ("valid in its own round", solo.proposal(3, 3, Some(3), &draft), false),
+        ("valid in a later round", solo.proposal(3, 3, Some(4), &draft), false),
+        ("our own", solo.proposal(OWN, 6, None, &draft), false),
+        ("nearly far", solo.proposal(3, FAR - 1, None, &draft), true),
+        ("far", solo.proposal(4, FAR, None, &draft), false),
+    ];
+    let mut admits = |p: &Proposal| !admitted(&mut solo, [Message::Proposal(p.clone())]).is_empty();
+    assert_tamper_proof(&sound, &mut admits);
+    for (what, proposal, expected) in cases {
+        assert_eq!(admits(&proposal), expected, "{what}");
+    }
+}
+
+#[test]
+fn a_repeated_or_third_proposal_for_a_round_is_dropped() {
+    let mut solo = Solo::new();
+    let proposals = [0, 0, 1, 2].map(|number| {
+        let draft = solo.draft(number);
+        solo.proposal(0, 0, None, &draft)
+    });
+    let kept = [0, 2].map(|at| Input::Proposal { proposal: proposals[at].clone(), valid: true });
+    assert_eq!(admitted(&mut solo, proposals.map(Message::Proposal)), kept);
+}
+
+/// A draft whose header follows from its change, and whose evidence is forged.
+fn unjustified(solo: &mut Solo) -> Draft {
+    let Draft { mut header, change } = solo.draft(1);
+    let Change::Batch(mut batch) = Change::clone(&change) else { unreachable!() };
+    batch.joins[0].by_invite = batch.joins[0].by_node;
+    let change = Change::Batch(batch);
+    header.change = change.hash();
+    Draft { header, change: change.into() }
+}
+
+#[test]
+fn a_draft_with_forged_evidence_gets_no_vote_even_if_valid_work_is_known() {
+    for has_work in [false, true] {
+        let mut solo = Solo::new();
+        let (work, invalid) = (solo.draft(0), unjustified(&mut solo));
+        solo.hear(1, Message::Work(invalid.clone()));
+        assert_eq!(solo.voter.as_ref().unwrap().drafts().count(), 0);
+        if has_work {
+            solo.hear(1, Message::Work(work));
+        }
+        solo.hear_proposal(0, None, &invalid);
+        solo.hear_votes(0..6, 0, Prevote, Some(&invalid));
+        solo.wait(1000);
+        assert_eq!([solo.voted(0, Prevote), solo.voted(0, Precommit)], [Some(None); 2]);
+        solo.start(false);
+        assert!(!has_abstained(&solo) && solo.confirms(), "the log has the verdict too");
+    }
+}
+
+#[test]
+fn strangers_and_f_elders_start_no_height() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    solo.hear(STRANGER, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    for caller in [STRANGER, 0, 1, 1] {
+        solo.hear(caller, Message::RollCall(solo.section.slot()));
+    }
+    (0..3).for_each(|_| solo.wait(1000));
+    assert_eq!(solo.sent, []);
+    solo.hear(2, Message::RollCall(solo.section.slot()));
+    solo.wait(1000);
+    assert_eq!(solo.voted(0, Prevote), Some(None));
+}
+
+#[test]
+fn a_far_round_is_not_entered_on_the_word_of_f_elders() {
+    let mut solo = Solo::new();
+    let f = [solo.votes(0..2, FAR, Prevote, None), solo.votes(0..2, FAR, Precommit, None)].concat();
+    assert_eq!(admitted(&mut solo, [Message::Votes(f)]), []);
+    let more = solo.votes(0..3, FAR, Prevote, None);
+    let inputs = admitted(&mut solo, vec![Message::Votes(more.clone()); 2]);
+    assert_eq!((&inputs[0], inputs.len()), (&Input::Skip(more), 4));
+}
+
+/// Malachite takes a polka on trust.
+#[test]
+fn only_a_quorums_prevotes_for_one_value_pass_as_a_polka() {
+    let mut solo = Solo::new();
+    let [first, value, other] = [0, 1, 2].map(|number| solo.draft(number));
+    let prevotes = |elders: &[usize], draft| solo.votes(elders.to_vec(), 0, Prevote, draft);
+    let quorum = prevotes(&[0, 1, 2, 3, 4], Some(&value));
+    let cases = [
+        ("a quorum", quorum.clone(), 1),
+        ("one too few", prevotes(&[0, 1, 2, 3], Some(&value)), 0),
+        ("one twice", prevotes(&[0, 1, 2, 3, 3], Some(&value)), 0),
+        ("two values", [&quorum[..4], &prevotes(&[4], Some(&other))].concat(), 0),
+        ("nil", prevotes(&[0, 1, 2, 3, 4], None), 0),
+        ("precommits", solo.votes(0..5, 0, Precommit, Some(&value)), 0),
+    ];
+    // Elder 0 has told us something else, so that the votes one by one make no polka.
+    let before = [Prevote, Precommit].map(|kind| solo.votes([0], 0, kind, Some(&first))).concat();
+    for (what, votes, expected) in cases {
+        let inputs =
+            admitted(&mut solo, [before.clone(), votes.clone(), votes].map(Message::Votes));
+        let polkas = inputs.iter().filter(|input| matches!(input, Input::Polka(_)));
+        assert_eq!(polkas.count(), expected, "{what}");
+    }
+}
+
+#[test]
+fn no_precommit_and_no_decision_comes_of_less_than_a_quorum() {
+    let mut solo = Solo::new();
+    let (draft, other) = (solo.draft(0), solo.draft(1));
+    solo.hear_proposal(0, None, &draft);
+    solo.hear_votes([0, 1, 2, 2, 2], 0, Prevote, Some(&draft));
+    solo.hear_votes([3], 0, Prevote, Some(&other));
+    solo.hear_votes([4], 1, Prevote, Some(&draft));
+    assert_eq!(solo.voted(0, Precommit), None);
+    solo.hear_votes([5], 0, Prevote, Some(&draft));
+    assert_eq!(solo.voted(0, Precommit), Some(Some(draft.header.hash())));
+
+    solo.hear_votes([0, 1, 2, 2, 2], 0, Precommit, Some(&draft));
+    solo.hear_votes([3], 0, Precommit, None);
+    solo.hear_votes([4], 1, Precommit, Some(&draft));
+    assert!(!solo.has_decided());
+    solo.hear_votes([5], 0, Precommit, Some(&draft));
+    assert!(solo.has_decided());
+}
+
+#[test]
+fn a_locked_elder_prevotes_no_other_draft_without_a_later_polka_even_after_a_restart() {
+    for restarts in [false, true] {
+        let (mut solo, _) = locked();
+        if restarts {
+            solo.start(false);
+        }
+        let other = solo.draft(1);
+        for (round, valid_round) in [(1, None), (2, Some(0)), (3, Some(1))] {
+            solo.hear_votes(0..3, round, Prevote, Some(&other));
+            solo.hear_proposal(round, valid_round, &other);
+            solo.wait(3000);
+            assert_eq!(solo.voted(round, Prevote), Some(None), "in round {round}");
+        }
+        solo.hear_votes(0..3, 4, Prevote, None);
+        solo.hear_votes(3..5, 3, Prevote, Some(&other));
+        solo.hear_proposal(4, Some(3), &other);
+        assert_eq!(solo.voted(4, Prevote), Some(Some(other.header.hash())));
+    }
+}
+
+#[test]
+fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
+    let mut solo = Solo::new();
+    let (draft, mark) = (solo.draft(0), solo.section.mark());
+    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    solo.deliver(0, mark, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
+    solo.deliver(0, mark, Message::Votes(solo.votes(0..4, 0, Precommit, Some(&draft))));
+    let mut steps = 0;
+    while !solo.appends.is_empty() {
+        assert!(!solo.has_decided());
+        for kind in [Prevote, Precommit] {
+            let logged = Logged::Cast(solo.votes([OWN], 0, kind, Some(&draft))[0]);
+            assert_eq!(solo.voted(0, kind).is_some(), solo.log.contains(&logged), "{kind:?}");
+        }
+        solo.sync_one();
+        steps += 1;
+    }
+    assert!(steps >= 2 && solo.has_decided() && solo.voted(0, Precommit).is_some());
+}
+
+#[test]
+fn nothing_of_an_ended_slot_is_decided_or_logged_in_the_next() {
+    let mut solo = Solo::new();
+    let (draft, mark) = (solo.draft(0), solo.section.mark());
+    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    solo.deliver(0, mark, Message::Votes(solo.votes(0..5, 0, Precommit, Some(&draft))));
+    solo.follow(draft);
+    solo.wait(0);
+    assert!(!solo.has_decided());
+    solo.log.clear();
+    solo.hear_votes(0..3, 0, Prevote, None);
+    solo.wait(1000);
+    solo.start(false);
+    assert!(solo.confirms(), "the log replays");
+}
+
+#[test]
+fn an_own_vote_that_it_does_not_remember_silences_the_elder_unless_it_is_forged() {
+    for remembers_another in [false, true] {
+        let mut solo = Solo::new();
+        let draft = solo.draft(0);
+        if remembers_another {
+            solo.hear_proposal(0, None, &draft);
+            solo.hear_votes([OWN], 0, Prevote, Some(&draft));
+        }
+        let own = solo.votes([OWN], 0, Prevote, None)[0];
+        let forged = SignedVote { voter: own.voter, ..solo.votes([0], 0, Prevote, None)[0] };
+        solo.hear(0, Message::Votes(vec![forged]));
+        assert!(!has_abstained(&solo) && solo.confirms());
+
+        solo.hear(0, Message::Votes(vec![solo.votes([5], 0, Prevote, None)[0], own]));
+        for _restart in 0..2 {
+            solo.sent.clear();
+            solo.hear_proposal(0, None, &draft);
+            solo.hear_votes(0..5, 0, Prevote, Some(&draft));
+            solo.wait(5000);
+            assert!(has_abstained(&solo) && !solo.confirms() && solo.sent.is_empty());
+            solo.start(false);
+        }
+    }
+}
+
+#[test]
+fn no_confirmation_follows_a_precommit_for_a_value_in_any_later_round() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    solo.hear_proposal(0, None, &draft);
+    solo.hear_votes(0..5, 0, Prevote, None);
+    assert_eq!(solo.voted(0, Precommit), Some(None));
+    assert!(solo.confirms(), "a prevote and a nil precommit bind it to nothing");
+
+    let (mut solo, _) = locked();
+    assert!(!solo.confirms());
+    solo.hear_votes(0..5, 1, Prevote, None);
+    solo.wait(2000);
+    assert_eq!(solo.voted(1, Precommit), Some(None));
+    assert!(!solo.confirms());
+    solo.start(false);
+    assert!(!solo.confirms());
+}
+
+#[test]
+fn no_confirmation_follows_a_decision_of_the_others_or_the_end_of_the_seat() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    solo.hear_proposal(0, None, &draft);
+    solo.hear_votes(0..5, 0, Precommit, Some(&draft));
+    assert!(solo.has_decided() && solo.voted(0, Precommit).is_none());
+    assert!(!solo.confirms());
+    solo.lend(|voter, cx| voter.take().unwrap().retire(cx));
+    assert_eq!(solo.answers, [Response::Refused(Refusal::NotResponsible)]);
+}
+
+#[test]
+fn requests_for_confirmations_beyond_the_bound_are_refused() {
+    let (mut solo, _) = locked();
+    (0..1025).for_each(|_| solo.ask(STRANGER, Request::Confirm { nonce: Hash([1; 32]) }));
+    assert_eq!(solo.answers, [Response::Refused(Refusal::Busy)]);
+}
+
+/// A restarted voter whose recall the first so many elders have answered.
+fn recalled(answers: usize) -> Solo {
+    let mut solo = Solo::new();
+    solo.start(true);
+    (0..answers).for_each(|i| solo.answer(i, solo.section.mark(), Response::Recalled(Vec::new())));
+    solo
+}
+
+#[test]
+fn a_restarted_elder_signs_nothing_until_all_have_answered_or_a_quorum_and_time_has_passed() {
+    for (answers, millis, signs) in
+        [(6, 0, true), (5, 2999, false), (4, 3000, true), (3, 9000, false)]
+    {
+        let mut solo = recalled(answers);
+        solo.wait(millis);
+        let draft = solo.draft(0);
+        solo.hear_proposal(0, None, &draft);
+        let signed = (solo.confirms(), solo.voted(0, Prevote).is_some());
+        assert_eq!(signed, (signs, signs), "{answers} answers after {millis} ms");
+    }
+}
+
+#[test]
+fn a_refusal_or_a_later_generation_is_no_answer_to_a_recall() {
+    let mut solo = recalled(3);
+    solo.answer(3, solo.section.mark(), Response::Refused(Refusal::Starting));
+    solo.answer(4, ahead(&solo), Response::Recalled(Vec::new()));
+    solo.wait(9000);
+    assert!(!solo.confirms());
+}
+
+#[test]
+fn a_restarted_elder_asks_again_in_the_next_slot_if_it_may_have_been_there() {
+    let follow = |solo: &mut Solo| {
+        let draft = solo.draft(solo.section.generation as u32);
+        solo.follow(draft);
+        solo.confirms()
+    };
+    let one_is_ahead = |solo: &mut Solo| {
+        (0..5).for_each(|i| solo.answer(i, solo.section.mark(), Response::Recalled(Vec::new())));
+        solo.answer(5, ahead(solo), Response::Recalled(Vec::new()));
+        assert!(solo.confirms());
+    };
+    assert!(follow(&mut recalled(6)));
+    let mut solo = recalled(3);
+    assert!(!follow(&mut solo) && !follow(&mut solo), "no quorum has answered");
+    one_is_ahead(&mut solo);
+    assert!(!follow(&mut solo), "the one that is ahead may hold a vote of ours");
+    one_is_ahead(&mut solo);
+    assert!(follow(&mut solo), "a liar gains only one delay");
+}
+
+#[test]
+fn a_recall_is_told_the_askers_last_vote_and_those_that_came_early() {
+    let mut solo = Solo::new();
+    for (round, kind) in [(0, Precommit), (1, Precommit), (1, Prevote)] {
+        solo.hear_votes([1], round, kind, None);
+    }
+    solo.hear_votes([2], 2, Prevote, None);
+    let last = Message::Votes(solo.votes([1], 1, Precommit, None));
+    let slot = Slot { parent: Hash([1; 32]), ..solo.section.slot() };
+    let vote = |round| Vote { slot, round, kind: Prevote, value: None };
+    let sign = |round| SignedVote::new(&solo.cast.network, solo.key(1), vote(round));
+    let early = Vec::from_iter((0..10).map(|round| Message::Votes(vec![sign(round)])));
+    for message in &early[..9] {
+        solo.deliver(1, ahead(&solo), message.clone());
+    }
+    solo.hear(1, early[9].clone());
+    solo.ask(1, Request::Recall);
+    let expected = [&[last], &early[9 - EARLY_PER_ELDER..9]].concat();
+    assert_eq!(solo.answers, [Response::Recalled(expected)]);
+}
+
+#[test]
+fn a_late_vote_is_evidence_only_if_it_is_genuine_and_the_certificate_counts_as_votes() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    let signer = solo.section.authority.seats[0].key;
+    let liar = (0..OWN).find(|i| solo.key(*i).public() == signer).unwrap();
+    let late = solo.votes([liar], 0, Precommit, None)[0];
+    let forged = SignedVote { voter: signer, ..solo.votes([STRANGER], 0, Precommit, None)[0] };
+    solo.follow(draft);
+    solo.hear(0, Message::Votes(vec![forged]));
+    assert_eq!(solo.accused(), []);
+    solo.hear(0, Message::Votes(vec![late]));
+    assert_eq!(solo.accused(), [signer]);
+}
+
+#[test]
+fn two_prevotes_still_meet_15_entries_later() {
+    for (entries, caught) in [(16, 1), (17, 0)] {
+        let mut solo = Solo::new();
+        let draft = solo.draft(0);
+        solo.hear_votes([1], 0, Prevote, Some(&draft));
+        let late = solo.votes([1], 0, Prevote, None);
+        for number in 0..entries {
+            let draft = solo.draft(number);
+            solo.follow(draft);
+        }
+        solo.hear(0, Message::Votes(late));
+        assert_eq!(solo.accused().len(), caught);
+    }
+}
+
+#[test]
+fn no_elder_is_silent_before_three_heights_in_a_row_and_15_seconds() {
+    // Each case has the heights that are missed, the seconds between them, and a late vote's age.
+    let cases = [
+        (3, 8, None, true),
+        (2, 60, None, false),
+        (3, 7, None, false),
+        (3, 8, Some(0), false),
+        (3, 8, Some(1), true),
+    ];
+    for (heights, seconds, late, expected) in cases {
+        let mut solo = Solo::new();
+        // It signs no certificate.
+        let seat =
+            solo.section.authority.seats[5..].iter().find(|s| s.key != solo.key(OWN).public());
+        let seat = *seat.unwrap();
+        let quiet = (0..OWN).find(|i| solo.key(*i).public() == seat.key).unwrap();
+        let mut votes = Vec::new();
+        for number in 0..heights {
+            solo.wait(seconds * 1000);
+            let draft = solo.draft(number);
+            solo.hear_votes((0..OWN).filter(|i| *i != quiet), 0, Prevote, None);
+            votes.insert(0, solo.votes([quiet], 0, Prevote, None));
+            solo.follow(draft);
+        }
+        if let Some(age) = late {
+            solo.hear(quiet, Message::Votes(votes.remove(age)));
+        }
+        let silent = solo.voter.as_ref().map(Voter::silent).unwrap();
+        assert_eq!(
+            silent,
+            Vec::from_iter(expected.then_some(seat.address)),
+            "{heights} {seconds} {late:?}"
+        );
+    }
+}

@@ -1,0 +1,366 @@
+//! Each of the map's checks, in a case that it alone refuses.
+//!
+//! A map's ancestries would catch many of these lies too. So most are shown as bare headers, to a
+//! map that started from a checkpoint and has none.
+
+use super::*;
+use crate::Hash;
+use crate::history::{Authority, BadCertificate, Draft, Header, Outcome};
+
+const ROOT: Prefix = Prefix::ROOT;
+const FORGED: Result<(), Rejected> = Err(Rejected::Certificate(BadCertificate::Forged));
+
+impl Past {
+    /// A network of the sections 0 and 1.
+    fn halves() -> Self {
+        let mut past = Self::new();
+        past.split(ROOT);
+        past
+    }
+
+    /// The header of an empty entry at `bits`, as `lie` leaves it, with a quorum's certificate.
+    fn lie(&self, bits: &str, lie: impl FnOnce(&mut Header)) -> Arc<Certified> {
+        let empty = self.sections[&prefix(bits)].draft(self.network(), Change::empty().into());
+        let mut draft = empty.unwrap();
+        lie(&mut draft.header);
+        self.cast.certify(draft).certified
+    }
+
+    /// What `map` says to a header. It must not move unless it accepts, nor raise the alarm
+    /// unless it says so.
+    fn offer(&self, map: &mut Map, step: &Arc<Certified>) -> Result<(), Rejected> {
+        let (steps, before) = (vec![step.clone()], map.anchors().clone());
+        let verdict = map.correct(self.network(), &Correction { steps, ..nothing() });
+        assert!(verdict.is_ok() || *map.anchors() == before);
+        assert_eq!(map.rivals().count() > 0, verdict == Err(Rejected::Rival));
+        verdict
+    }
+
+    /// Asserts that a header is an alarm, and that a forgery of it is none.
+    #[track_caller]
+    fn assert_rival(&self, map: &Map, step: &Arc<Certified>) {
+        assert_eq!(self.offer(&mut map.clone(), &forged(step)), FORGED);
+        assert_eq!(self.offer(&mut map.clone(), step), Err(Rejected::Rival));
+    }
+
+    /// Asserts that a header is old news.
+    #[track_caller]
+    fn assert_ignored(&self, map: &Map, step: &Arc<Certified>) {
+        let mut after = map.clone();
+        assert_eq!(self.offer(&mut after, step), Ok(()));
+        assert_eq!(after.anchors(), map.anchors());
+    }
+}
+
+fn nothing() -> Correction {
+    Correction { steps: Vec::new(), section: None, contacts: Vec::new() }
+}
+
+/// The same header, with signatures that are not on it.
+fn forged(certified: &Certified) -> Arc<Certified> {
+    let mut forged = certified.clone();
+    forged.certificate.round += 1;
+    forged.into()
+}
+
+/// An outcome that installs new elders at `bits`.
+fn renewed(bits: &str) -> Outcome {
+    Outcome { prefix: prefix(bits), authority: Hash::of("term", bits), state: Hash([0; 32]) }
+}
+
+/// Makes a header a handover at this generation.
+fn handover(generation: Generation) -> impl Fn(&mut Header) {
+    move |header| {
+        header.generation = generation;
+        header.outcomes = vec![renewed(&header.authority.prefix.to_string())];
+    }
+}
+
+#[test]
+fn a_proof_is_accepted_only_up_to_its_first_forged_step() {
+    let mut past = Past::new();
+    past.hand_over(ROOT);
+    past.split(ROOT);
+    past.merge(ROOT);
+    let whole = past.correction(&ROOT.first(), 0);
+    for at in 0..whole.steps.len() {
+        let (mut map, mut proof) = (Map::new(past.network()), whole.clone());
+        proof.steps[at] = forged(&proof.steps[at]);
+        assert_eq!(map.correct(past.network(), &proof), FORGED);
+        assert_eq!(map.take_steps(), whole.steps[..at]);
+    }
+}
+
+#[test]
+fn invented_elders_move_nothing_and_raise_no_alarm() {
+    let mut past = Past::new();
+    let (map, section) = (past.map(), past.sections[&ROOT].clone());
+    let seats = section.authority.seats[..1].to_vec();
+    let invented = Authority { seats, ..Authority::clone(&section.authority) };
+    let step = |past: &Past, generation| {
+        past.lie("", |header| {
+            header.authority = invented.clone().into();
+            handover(generation)(header);
+        })
+    };
+    let next = step(&past, section.generation + 1);
+    assert_eq!(past.offer(&mut map.clone(), &next), Err(Rejected::Unconnected(ROOT)));
+    past.idle(ROOT);
+    for generation in 1..=section.generation + 1 {
+        past.assert_ignored(&past.map(), &step(&past, generation));
+    }
+}
+
+#[test]
+fn a_state_is_refused_if_it_is_not_of_its_headers_generation() {
+    let mut past = Past::new();
+    let (before, map) = (past.clone(), past.map());
+    past.idle(ROOT);
+    let mut state = past.sections[&ROOT].state.clone();
+    Arc::make_mut(&mut state).generation += 1;
+    let certified = Some(before.lie("", |header| header.outcomes = vec![state.outcome()]));
+    let section = Section { certified, state };
+    assert_eq!(map.clone().adopt(&section), Err(Rejected::Malformed));
+    let correction = Correction { section: Some(section), ..nothing() };
+    assert_eq!(map.clone().correct(past.network(), &correction), Err(Rejected::Malformed));
+}
+
+#[test]
+fn a_trusted_header_with_a_forged_certificate_is_not_kept_to_be_passed_on() {
+    let past = Past::new();
+    let genuine = &past.sections[&ROOT];
+    let certified = genuine.certified.as_deref().map(forged);
+    let correction =
+        Correction { section: Some(Section { certified, ..genuine.clone() }), ..nothing() };
+    let mut unfilled = past.checkpointed();
+    assert_eq!(unfilled.correct(past.network(), &correction), FORGED);
+    assert_eq!(unfilled.section(&ROOT.first()), None);
+    let mut filled = past.map();
+    assert_eq!(filled.correct(past.network(), &correction), Ok(()));
+    assert_eq!(filled.section(&ROOT.first()), Some(genuine));
+}
+
+#[test]
+fn an_older_section_never_takes_the_place_of_a_later_one() {
+    let mut past = Past::new();
+    past.idle(ROOT);
+    let older = Correction { section: Some(past.sections[&ROOT].clone()), ..nothing() };
+    past.idle(ROOT);
+    for mut map in [past.map(), past.checkpointed()] {
+        let before = map.anchors().clone();
+        assert_eq!(map.correct(past.network(), &older), Ok(()));
+        assert_eq!(*map.anchors(), before);
+    }
+}
+
+#[test]
+fn a_header_is_refused_unless_it_keeps_splits_or_absorbs_its_prefix() {
+    let mut past = Past::halves();
+    past.split(prefix("0"));
+    let generation = past.sections[&prefix("00")].generation + 1;
+    // With a `=`, the signers stay in their term.
+    let cases: [(&str, &[&str], bool); 16] = [
+        ("00", &["=00"], true),
+        ("00", &["00"], true),
+        ("00", &["0"], true),
+        ("00", &["000", "001"], true),
+        ("00", &[], false),
+        ("00", &["=0"], false),
+        ("00", &[""], false),
+        ("00", &["01"], false),
+        ("01", &["0"], false),
+        ("00", &["000"], false),
+        ("00", &["=000", "001"], false),
+        ("00", &["000", "=001"], false),
+        ("00", &["001", "000"], false),
+        ("00", &["000", "01"], false),
+        ("00", &["00", "01"], false),
+        ("00", &["000", "001", "1"], false),
+    ];
+    for (signers, outcomes, possible) in cases {
+        let authority = past.sections[&prefix(signers)].authority.id();
+        let outcome = |bits: &&str| match bits.strip_prefix('=') {
+            Some(bits) => Outcome { authority, ..renewed(bits) },
+            None => renewed(bits),
+        };
+        let step = past.lie(signers, |header| {
+            (header.generation, header.outcomes) =
+                (generation, outcomes.iter().map(outcome).collect());
+        });
+        let expected = if possible { Ok(()) } else { Err(Rejected::Malformed) };
+        assert_eq!(past.offer(&mut past.checkpointed(), &step), expected, "{signers} {outcomes:?}");
+    }
+}
+
+#[test]
+fn a_generation_that_leaves_no_room_to_count_on_is_refused() {
+    let past = Past::new();
+    let offer = |generation| past.offer(&mut past.map(), &past.lie("", handover(generation)));
+    assert_eq!(offer(Generation::MAX / 2), Ok(()));
+    assert_eq!(offer(Generation::MAX / 2 + 1), Err(Rejected::Malformed));
+}
+
+#[test]
+fn sitting_elders_cannot_go_back_or_skip_the_entry_that_is_known() {
+    let mut past = Past::new();
+    (0..2).for_each(|_| past.idle(ROOT));
+    let (map, now) = (past.checkpointed(), past.sections[&ROOT].generation);
+    past.assert_rival(&map, &past.lie("", |header| header.generation = now));
+    past.assert_rival(&map, &past.lie("", |header| header.parent = Hash([1; 32])));
+    past.assert_rival(&map, &past.lie("", handover(now)));
+    past.assert_rival(&map, &past.lie("", handover(now - 1)));
+    past.assert_ignored(&map, &past.lie("", |header| header.generation = now - 1));
+}
+
+#[test]
+fn retired_elders_can_neither_go_on_nor_end_their_term_otherwise() {
+    let mut past = Past::new();
+    (0..2).for_each(|_| past.idle(ROOT));
+    let (retired, mut map) = (past.clone(), past.checkpointed());
+    let step = past.hand_over(ROOT).certified;
+    assert_eq!(past.offer(&mut map, &step), Ok(()));
+    let end = step.header.generation;
+    for generation in [end, end + 1, end + 100] {
+        past.assert_rival(&map, &retired.lie("", |header| header.generation = generation));
+    }
+    for generation in [end - 1, end, end + 1] {
+        past.assert_rival(&map, &retired.lie("", handover(generation)));
+    }
+    past.assert_ignored(&map, &step);
+    past.assert_ignored(&map, &retired.lie("", |header| header.generation = end - 1));
+}
+
+#[test]
+fn a_sealed_section_cannot_go_on() {
+    let mut past = Past::halves();
+    let (one, open) = (prefix("1"), past.clone());
+    past.seal(one);
+    let sealed = &past.sections[&one];
+    let after = open.lie("1", |header| {
+        (header.generation, header.parent) = (sealed.generation + 1, sealed.head());
+    });
+    past.assert_rival(&past.map(), &after);
+}
+
+#[test]
+fn an_absorb_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
+    let mut past = Past::halves();
+    (0..3).for_each(|_| past.idle(prefix("1")));
+    let (mut map, last) = (past.checkpointed(), past.sections[&prefix("1")].generation);
+    let absorb = |generation| {
+        past.lie("0", |header| {
+            (header.generation, header.outcomes) = (generation, vec![renewed("")])
+        })
+    };
+    past.assert_rival(&map, &absorb(last));
+    assert_eq!(past.offer(&mut map, &absorb(last + 2)), Ok(()));
+    assert!(map.anchors().keys().eq([&ROOT]));
+
+    // A proof of the merged section skips the last steps of the absorbed side.
+    past.assert_ignored(&map, &past.lie("1", handover(last + 1)));
+    past.assert_rival(&map, &past.lie("1", handover(last + 2)));
+}
+
+#[test]
+fn a_re_founding_is_refused_unless_its_parent_is_in_the_maps_history() {
+    let (mut past, mut other) = (Past::new(), Past::new());
+    let map = past.map();
+    // The parent's term is unknown to the map.
+    other.hand_over(ROOT);
+    other.idle(ROOT);
+    let unknown = other.refound(ROOT, 99).certified;
+    assert_eq!(past.offer(&mut map.clone(), &unknown), Err(Rejected::Unconnected(ROOT)));
+
+    // The term is known, and the parent is a header that nobody signed, which claims to install it.
+    let mut invented = past.clone();
+    let parent = invented.sections.get_mut(&ROOT).unwrap();
+    Arc::make_mut(parent.certified.as_mut().unwrap()).header.change = Hash([1; 32]);
+    let unsigned = invented.refound(ROOT, 99).certified;
+    let genuine = past.clone().refound(ROOT, 99).certified;
+    past.idle(ROOT);
+    let moved_on = past.map();
+    past.hand_over(ROOT);
+    for map in [map, moved_on, past.map()] {
+        assert_eq!(past.offer(&mut map.clone(), &unsigned), Err(Rejected::Unconnected(ROOT)));
+        assert_eq!(past.offer(&mut map.clone(), &genuine), Ok(()));
+    }
+}
+
+#[test]
+fn a_re_founding_abandons_at_most_64_entries() {
+    let mut past = Past::new();
+    let step = past.clone().refound(ROOT, 99).certified;
+    (0..64).for_each(|_| past.idle(ROOT));
+    assert_eq!(past.offer(&mut past.map(), &step), Ok(()));
+    past.idle(ROOT);
+    assert_eq!(past.offer(&mut past.map(), &step), Err(Rejected::Rival));
+}
+
+#[test]
+fn a_re_founding_of_a_side_is_an_alarm_once_that_side_is_absorbed() {
+    let mut past = Past::halves();
+    let steps = ["0", "1"].map(|side| past.clone().refound(prefix(side), 99).certified);
+    past.merge(ROOT);
+    for step in steps {
+        assert_eq!(past.offer(&mut past.map(), &step), Err(Rejected::Rival));
+    }
+}
+
+#[test]
+fn anchors_with_a_gap_or_an_overlap_make_no_map() {
+    let anchor = Past::new().map().anchor(&ROOT.first()).1.clone();
+    let cases: [(&[&str], bool); 10] = [
+        (&[""], true),
+        (&["0", "10", "11"], true),
+        (&["000", "001", "01", "1"], true),
+        (&[], false),
+        (&["0"], false),
+        (&["1"], false),
+        (&["0", "11"], false),
+        (&["00", "1"], false),
+        (&["", "0", "1"], false),
+        (&["0", "00", "01", "1"], false),
+    ];
+    for (parts, tile) in cases {
+        let anchors = parts.iter().map(|bits| (prefix(bits), anchor.clone())).collect();
+        assert_eq!(Map::from_anchors(anchors).is_some(), tile, "{parts:?}");
+    }
+}
+
+#[test]
+fn a_checkpoint_replaces_a_rival_of_its_own_generation_and_keeps_only_older_sections() {
+    let (mut past, mut rival) = (Past::new(), Past::new());
+    let (older, address) = (past.map(), ROOT.first());
+    past.idle(ROOT);
+    rival.decide(ROOT, |cast, section| cast.find(section, &[Finding::Unfit(cast.address(1))]));
+    let section = &past.sections[&ROOT];
+    let cases = [
+        (rival.map(), None),
+        (older.clone(), older.section(&address)),
+        (past.map(), Some(section)),
+    ];
+    for (mut map, last_seen) in cases {
+        map.skip_to(&past.checkpointed());
+        let anchor = map.anchor(&address).1;
+        assert_eq!((anchor.head, anchor.last_seen.as_ref()), (section.head(), last_seen));
+    }
+}
+
+#[test]
+fn only_the_oldest_ended_terms_are_forgotten() {
+    let past = Past::new();
+    let (mut map, section) = (past.map(), &past.sections[&ROOT]);
+    let Draft { header, .. } = section.draft(past.network(), Change::empty().into()).unwrap();
+    let term = |since| Authority { prefix: ROOT, since, origin: Hash([0; 32]), seats: Vec::new() };
+    let mut step = Certified { header, certificate: Default::default(), mandate: None };
+    for _ in 0..33_000 {
+        let next = term(step.header.generation);
+        step.header.outcomes[0].authority = next.id();
+        map.adopt_step(&step.clone().into()).unwrap();
+        step.header.authority = next.into();
+        step.header.generation += 1;
+        step.header.parent = map.anchor(&ROOT.first()).1.head;
+    }
+    let remembered = step.header.generation - map.start().unwrap();
+    assert!((24 * 1024..=32 * 1024).contains(&remembered), "{remembered} terms");
+}
