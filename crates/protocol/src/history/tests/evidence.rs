@@ -49,7 +49,7 @@ fn a_join_is_refused_if_it_names_a_label_that_the_steward_did_not_give() {
 fn a_petition_is_refused_if_altered_or_another_members() {
     let (cast, section) = grown(SMALL, 5);
     let signer = key("node", 1).public();
-    let petition = cast.petition(&section, cast.address(1), Wish::Promote);
+    let petition = cast.petition(&section, cast.address(1), PROMOTE);
     assert_tamper_proof(&(petition, signer), |(petition, key)| petition.verify(&cast.network, key));
     let leave = cast.petition(&section, cast.address(1), LEAVE);
     assert_tamper_proof(&leave, |petition| petition.verify(&cast.network, &signer));

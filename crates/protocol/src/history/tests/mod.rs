@@ -1,6 +1,8 @@
 mod certificates;
 mod evidence;
 mod refounding;
+mod rules;
+mod state;
 
 use std::collections::BTreeMap;
 
@@ -9,6 +11,7 @@ use crate::testing::{Cast, key};
 use crate::{Address, Hash, Params, Prefix, Zone};
 
 const SMALL: Params = Params { elders: 4, split_at: 6, merge_at: 5, spares: 0, chunk_kib: 1 };
+const PROMOTE: Wish = Wish::Promote;
 const LEAVE: Wish = Wish::Leave { heirs: 4 };
 
 /// The root with nodes 0 to `count` - 1 as adults, and its preferred elders seated.

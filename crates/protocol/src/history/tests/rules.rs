@@ -1,0 +1,400 @@
+//! Each rule for a change, in a case that it alone refuses.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::testing::assert_tamper_proof;
+
+/// A batch of all that is in these batches. Only one may have findings.
+fn together(changes: impl IntoIterator<Item = Change>) -> Change {
+    let mut all = Batch::default();
+    for change in changes {
+        let Change::Batch(batch) = change else { unreachable!() };
+        all.joins.extend(batch.joins);
+        all.petitions.extend(batch.petitions);
+        all.bans.extend(batch.bans);
+        all.findings.extend(batch.findings);
+        all.reports.extend(batch.reports);
+    }
+    Change::Batch(all)
+}
+
+fn ban(cast: &Cast, section: &Section, number: u32) -> Change {
+    let [first, second] = [None, Some(Hash([1; 32]))].map(|value| {
+        let vote = Vote { slot: section.slot(), round: 0, kind: VoteKind::Prevote, value };
+        SignedVote::new(&cast.network, &key("node", number), vote)
+    });
+    Change::Batch(Batch { bans: vec![Equivocation(first, second)], ..Batch::default() })
+}
+
+/// A join with this invite and this node key, by a node that has `seen` that generation.
+fn join(cast: &Cast, invite: u32, node: u32, seen: Generation) -> Change {
+    let (invite, node) = (cast.invite(invite, None), key("node", node));
+    admit(&Join::new(&cast.network, &invite, &node, Zone::Unknown, seen))
+}
+
+fn wish(cast: &Cast, section: &Section, number: u32, wish: Wish) -> Change {
+    grant(cast.petition(section, cast.address(number), wish))
+}
+
+/// The first `N` numbers from `start` on whose addresses `section` covers.
+fn covered<const N: usize>(cast: &Cast, section: &Section, start: u32) -> [u32; N] {
+    let mut numbers = (start..).filter(|n| section.prefix().covers(&cast.address(*n)));
+    [(); N].map(|()| numbers.next().unwrap())
+}
+
+/// A section as `lie` leaves it, which the elders who certified the real one have certified.
+fn restated(cast: &Cast, section: &Section, lie: impl FnOnce(&mut State)) -> Section {
+    let mut state = State::clone(section);
+    lie(&mut state);
+    let header = &section.certified.as_ref().unwrap().header;
+    let header = Header { outcomes: vec![state.outcome()], ..header.clone() };
+    let certified = cast.certify(Draft { header, change: Change::empty().into() }).certified;
+    Section { certified: Some(certified), state: state.into() }
+}
+
+fn pledge_to(cast: &Cast, section: &Section, depth: u8) -> Change {
+    Change::Pledge { depth, reports: cast.reports(section, &[Finding::MergeAsked(depth)]) }
+}
+
+#[test]
+fn a_batch_is_refused_if_any_byte_of_any_of_its_evidence_is_altered() {
+    let (cast, section) = grown(SMALL, 8);
+    let pairs = [
+        [8, 9].map(|n| join(&cast, n, n, section.generation)),
+        [1, 2].map(|n| wish(&cast, &section, n, LEAVE)),
+        [1, 2].map(|n| ban(&cast, &section, n)),
+    ];
+    let findings = [1, 2].map(|n| Finding::Unfit(cast.address(n)));
+    for change in pairs.map(together).into_iter().chain([cast.find(&section, &findings)]) {
+        assert_tamper_proof(&change, |change| judge(&cast, &section, change.clone()).is_ok());
+    }
+}
+
+#[test]
+fn a_batch_of_more_than_128_changes_is_refused() {
+    let (cast, section) = grown(SMALL, 8);
+    let leavers = [1, 2].map(|n| wish(&cast, &section, n, LEAVE));
+    let bans = [3, 4].map(|n| ban(&cast, &section, n));
+    let unfit = cast.find(&section, &[5, 6].map(|n| Finding::Unfit(cast.address(n))));
+    let joins = (100..222).map(|n| join(&cast, n, n, section.generation));
+    let full = together(joins.chain(leavers).chain(bans).chain([unfit]));
+    assert_eq!(judge(&cast, &section, full.clone()), Ok(()));
+    let over = together([full, join(&cast, 99, 99, section.generation)]);
+    assert_eq!(judge(&cast, &section, over), Err(Invalid::BadBatch));
+}
+
+#[test]
+fn a_batch_that_names_an_address_or_a_key_twice_is_refused() {
+    let (mut cast, section) = grown(SMALL, 8);
+    let (address, seen) = (cast.address(1), section.generation);
+    let find = |findings: &[fn(Address) -> Finding]| {
+        cast.find(&section, &Vec::from_iter(findings.iter().map(|finding| finding(address))))
+    };
+    let (leave, ban) = (wish(&cast, &section, 1, LEAVE), ban(&cast, &section, 1));
+    let cases = [
+        together([join(&cast, 8, 8, seen), join(&cast, 8, 9, seen)]),
+        together([leave.clone(), leave.clone()]),
+        together([leave.clone(), ban.clone()]),
+        together([ban, find(&[Finding::Unreachable])]),
+        together([leave, find(&[Finding::Refuses])]),
+        find(&[Finding::Refuses, Finding::Unfit]),
+    ];
+    for change in cases {
+        assert_eq!(judge(&cast, &section, change.clone()), Err(Invalid::BadBatch), "{change:?}");
+    }
+    let twins = together([join(&cast, 8, 8, seen), join(&cast, 9, 8, seen)]);
+    assert_eq!(judge(&cast, &section, twins), Err(Invalid::KeyInUse));
+
+    let request = cast.join(&section, 8, None);
+    let joined = next(&cast, &section, admit(&request));
+    let both = together([PROMOTE, LEAVE].map(|wanted| wish(&cast, &joined, 8, wanted)));
+    assert_eq!(judge(&cast, &joined, both), Err(Invalid::BadBatch));
+}
+
+#[test]
+fn a_finding_is_refused_unless_a_quorum_has_reported_that_very_one() {
+    let (cast, section) = grown(SMALL, 8);
+    let [first, second] = [1, 2].map(|n| Finding::Unreachable(cast.address(n)));
+    let report = |seat: usize, findings: &[Finding]| {
+        let key = cast.secret(&section.authority.seats[seat].key);
+        Report::new(&cast.network, key, section.slot(), findings.iter().copied().collect())
+    };
+    let both = [first, second];
+    // What is added to the reports of seats 0 and 1, who have found both.
+    let cases = [
+        (vec![(2, report(2, &both))], true),
+        (vec![(2, report(2, &[first])), (3, report(3, &[second]))], true),
+        (vec![], false),
+        (vec![(2, report(2, &[first])), (3, report(3, &[first]))], false),
+        (vec![(2, report(2, &[second])), (3, report(3, &[second]))], false),
+        (vec![(2, report(2, &[first, Finding::Unfit(cast.address(2))]))], false),
+        (vec![(2, report(1, &both))], false),
+        (vec![(4, report(0, &both))], false),
+        (vec![(2, report(2, &both)), (3, report(0, &[]))], false),
+    ];
+    for (number, (more, accepted)) in cases.into_iter().enumerate() {
+        let reports = [(0, report(0, &both)), (1, report(1, &both))].into_iter().chain(more);
+        let batch = Batch { findings: both.into(), reports: reports.collect(), ..Batch::default() };
+        let expected = if accepted { Ok(()) } else { Err(Invalid::NoEvidence) };
+        assert_eq!(judge(&cast, &section, Change::Batch(batch)), expected, "case {number}");
+    }
+}
+
+#[test]
+fn a_finding_ban_or_petition_is_refused_if_it_fits_no_member() {
+    let (cast, section) = grown(SMALL, 8);
+    let section = next(&cast, &section, ban(&cast, &section, 1));
+    assert_eq!(section.key_of(&cast.address(1)), None);
+    let section = next(&cast, &section, join(&cast, 8, 8, section.generation));
+    let (newcomer, stranger) = (cast.address(8), cast.address(9));
+    let cases = [
+        cast.find(&section, &[Finding::Unreachable(stranger)]),
+        cast.find(&section, &[Finding::Refuses(newcomer)]),
+        cast.find(&section, &[Finding::Unfit(newcomer)]),
+        cast.find(&section, &[Finding::SiblingWaits]),
+        ban(&cast, &section, 9),
+        ban(&cast, &section, 1),
+        grant(Petition::new(&cast.network, &key("node", 9), stranger, 0, LEAVE)),
+    ];
+    for change in cases {
+        let verdict = judge(&cast, &section, change.clone());
+        assert_eq!(verdict, Err(Invalid::NoSuchMember), "{change:?}");
+    }
+}
+
+#[test]
+fn a_petition_is_refused_from_another_key_and_after_the_members_next_change() {
+    let (mut cast, section) = grown(SMALL, 8);
+    let request = cast.join(&section, 8, None);
+    let joined = next(&cast, &section, admit(&request));
+    let sign = |node, since| {
+        grant(Petition::new(&cast.network, &key("node", node), cast.address(8), since, PROMOTE))
+    };
+    let since = joined.generation;
+    assert_eq!(judge(&cast, &joined, sign(1, since)), Err(Invalid::Forged));
+    assert_eq!(judge(&cast, &joined, sign(8, since + 1)), Err(Invalid::Stale));
+    assert!(!joined.is_adult(&cast.address(8)));
+
+    let promoted = next(&cast, &joined, sign(8, since));
+    assert!(promoted.is_adult(&cast.address(8)));
+    assert!(judge(&cast, &promoted, sign(8, promoted.generation)).is_err(), "it is an adult");
+    let refuses = cast.find(&promoted, &[Finding::Refuses(cast.address(8))]);
+    let demoted = next(&cast, &promoted, refuses);
+    assert!(demoted.demoted().eq([&cast.address(8)]));
+    assert_eq!(judge(&cast, &demoted, sign(8, since)), Err(Invalid::Stale));
+}
+
+#[test]
+fn a_join_is_refused_if_too_old_from_the_future_or_from_before_a_departure() {
+    let (cast, mut section) = grown(SMALL, 8);
+    for _ in 0..State::JOIN_WINDOW {
+        section = next(&cast, &section, Change::empty());
+    }
+    let section = next(&cast, &section, wish(&cast, &section, 1, LEAVE));
+    let (now, oldest) = (section.generation, section.generation - State::JOIN_WINDOW);
+    let cases = [
+        (8, oldest, true),
+        (8, oldest - 1, false),
+        (8, now + 1, false),
+        (1, now, true),
+        (1, now - 1, false),
+    ];
+    for (number, seen, accepted) in cases {
+        let expected = if accepted { Ok(()) } else { Err(Invalid::Stale) };
+        let verdict = judge(&cast, &section, join(&cast, number, number, seen));
+        assert_eq!(verdict, expected, "node {number} has seen {seen} of {now}");
+    }
+}
+
+/// With a second address, an elder's key could take two seats, or slip out of its ban.
+#[test]
+fn a_key_gets_no_second_address_while_it_has_a_seat_or_has_lately_left() {
+    let (cast, section) = grown(SMALL, 8);
+    let sits = |n: &u32| section.authority.has(&key("node", *n).public());
+    let (elder, adult) = ((0..8).find(sits).unwrap(), (0..8).find(|n| !sits(n)).unwrap());
+    let leavers = together([elder, adult].map(|n| wish(&cast, &section, n, LEAVE)));
+    let mut section = next(&cast, &section, leavers);
+    let again =
+        |section: &Section, node| judge(&cast, section, join(&cast, 9, node, section.generation));
+    for _ in 0..=State::JOIN_WINDOW {
+        assert_eq!(again(&section, adult), Err(Invalid::KeyInUse));
+        section = next(&cast, &section, Change::empty());
+    }
+    section = next(&cast, &section, Change::empty());
+    assert_eq!((again(&section, adult), again(&section, elder)), (Ok(()), Err(Invalid::KeyInUse)));
+    assert_eq!(judge(&cast, &section, ban(&cast, &section, elder)), Ok(()));
+}
+
+#[test]
+fn no_batch_takes_the_last_adult_and_no_demotion_goes_more_than_one_below_merge_at() {
+    let (cast, root) = grown(SMALL, 24);
+    let [zero, _] = split(&cast, &root);
+    let leave = |left: usize, finding: fn(Address) -> Finding| {
+        let findings = Vec::from_iter(zero.adults().skip(left).map(|(a, _)| finding(*a)));
+        judge(&cast, &zero, cast.find(&zero, &findings))
+    };
+    assert_eq!(leave(1, Finding::Unreachable), Ok(()));
+    assert_eq!(leave(0, Finding::Unreachable), Err(Invalid::TooFewAdults));
+    assert_eq!(leave(4, Finding::Refuses), Ok(()));
+    assert_eq!(leave(3, Finding::Refuses), Err(Invalid::TooFewAdults));
+}
+
+#[test]
+fn a_handover_or_split_is_refused_if_a_ready_is_altered_missing_or_one_too_many() {
+    let mut cast = Cast::new(SMALL);
+    let genesis = Section::genesis(&cast.network);
+    for adults in [5, 24] {
+        let section = cast.grow(&genesis, 1..adults).1;
+        let sound = cast.succession(&section).unwrap();
+        assert_tamper_proof(&sound, |change| judge(&cast, &section, change.clone()).is_ok());
+        for lie in ["missing", "one too many", "another's", "unsigned"] {
+            let mut change = sound.clone();
+            let (Change::Handover { ready } | Change::Split { ready, .. }) = &mut change else {
+                unreachable!()
+            };
+            let newly_seated = ready.iter().filter(|(at, _)| **at != cast.address(0));
+            let said = Vec::from_iter(newly_seated.map(|(at, said)| (*at, *said)));
+            match lie {
+                "missing" => ready.remove(&said[0].0),
+                "one too many" => ready.insert(cast.address(99), said[0].1),
+                "another's" => ready.insert(said[0].0, said[1].1),
+                _ => ready.insert(said[0].0, None),
+            };
+            assert_eq!(judge(&cast, &section, change), Err(Invalid::NotReady), "{lie} of {adults}");
+        }
+    }
+}
+
+#[test]
+fn a_split_leaves_each_child_only_its_own_and_a_merge_loses_none_of_it() {
+    let (cast, root) = grown(SMALL, 30);
+    let mut changes = Vec::new();
+    let mut unfit = Vec::new();
+    for half in split(&cast, &root) {
+        let [liar, slow] = covered(&cast, &half, 0);
+        changes.push(ban(&cast, &root, liar));
+        unfit.push(Finding::Unfit(cast.address(slow)));
+    }
+    let root = next(&cast, &root, together(changes.into_iter().chain([cast.find(&root, &unfit)])));
+    let [zero, one] = split(&cast, &root);
+    for child in [&zero, &one] {
+        assert_eq!([child.banned.len(), child.unfit.len(), child.departures.len()], [1; 3]);
+        let seated = child.authority.seats.iter().map(|seat| &seat.address);
+        let named = child.members.keys().chain(&child.banned).chain(child.unfit.keys());
+        assert!(named.chain(seated).all(|address| child.prefix().covers(address)));
+    }
+    let [outsider] = covered(&cast, &one, 100);
+    let verdict = judge(&cast, &zero, join(&cast, outsider, outsider, zero.generation));
+    assert_eq!(verdict, Err(Invalid::WrongSection));
+
+    // This time the absorber is the one that has come further.
+    let zero = (0..3).fold(pledge(&cast, &zero), |zero, _| next(&cast, &zero, Change::empty()));
+    let sealed = seal(&cast, &one);
+    let merged = next(&cast, &zero, absorb(&cast, &zero, &sealed));
+    let (generation, authority, ancestry) =
+        (zero.generation + 1, merged.authority.clone(), merged.ancestry.clone());
+    assert_eq!(*merged.state, State { generation, authority, ancestry, ..State::clone(&root) });
+    assert_eq!((merged.authority.since, merged.authority.origin), (generation, zero.head()));
+    for side in [&zero, &sealed] {
+        assert_eq!(merged.ancestry.rival_of(side.mark(), Hash([1; 32])), Some(side.head()));
+    }
+}
+
+#[test]
+fn a_key_that_is_on_both_sides_of_a_merge_counts_once() {
+    let (cast, root) = grown(SMALL, 24);
+    let [zero, one] = split(&cast, &root);
+    let ([node], [invite]) = (covered(&cast, &zero, 0), covered(&cast, &one, 100));
+    let one = next(&cast, &one, join(&cast, invite, node, one.generation));
+    let zero = pledge(&cast, &zero);
+    assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one))).members, root.members);
+}
+
+#[test]
+fn a_pledge_is_refused_unless_it_goes_further_up_and_is_asked_for_or_the_section_is_small() {
+    let (cast, root) = grown(SMALL, 60);
+    let [large, _] = split(&cast, &split(&cast, &root)[0]);
+    let shrink = |left: usize| {
+        let gone = Vec::from_iter(large.adults().skip(left).map(|(a, _)| Finding::Unreachable(*a)));
+        next(&cast, &large, cast.find(&large, &gone))
+    };
+    let (enough, small) = (shrink(5), shrink(4));
+    let pledged = next(&cast, &large, pledge_to(&cast, &large, 1));
+    let unasked = |depth| Change::Pledge { depth, reports: BTreeMap::new() };
+    let reports = cast.reports(&large, &[Finding::MergeAsked(1)]);
+    let cases = [
+        (&small, unasked(1), Ok(())),
+        (&small, unasked(0), Err(Invalid::NoEvidence)),
+        (&enough, unasked(1), Err(Invalid::NoEvidence)),
+        (&large, Change::Pledge { depth: 0, reports }, Err(Invalid::NoEvidence)),
+        (&large, pledge_to(&cast, &large, 2), Err(Invalid::NotDue)),
+        (&pledged, pledge_to(&cast, &pledged, 1), Err(Invalid::NotDue)),
+        (&pledged, pledge_to(&cast, &pledged, 0), Ok(())),
+    ];
+    for (number, (section, change, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(judge(&cast, section, change), expected, "case {number}");
+    }
+    assert_eq!(next(&cast, &small, unasked(1)).due_pledge(&SMALL), None);
+}
+
+#[test]
+fn a_seal_is_refused_unless_a_pledged_1_child_has_found_its_sibling_waiting() {
+    let (cast, root) = grown(SMALL, 24);
+    let [zero, one] = split(&cast, &root);
+    let seal = |section: &Section, finding| {
+        judge(&cast, section, Change::Seal { reports: cast.reports(section, &[finding]) })
+    };
+    assert_eq!(seal(&pledge(&cast, &one), Finding::SiblingWaits), Ok(()));
+    assert_eq!(seal(&pledge(&cast, &one), Finding::MergeAsked(0)), Err(Invalid::NoEvidence));
+    assert_eq!(seal(&one, Finding::SiblingWaits), Err(Invalid::NotDue));
+    assert_eq!(seal(&pledge(&cast, &zero), Finding::SiblingWaits), Err(Invalid::NotDue));
+}
+
+#[test]
+fn an_absorb_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal() {
+    let (cast, root) = grown(SMALL, 60);
+    let [zero, one] = split(&cast, &root);
+    let ([a, b], [_, cousin]) = (split(&cast, &zero), split(&cast, &one));
+    let (pledged, sealed) = (pledge(&cast, &a), seal(&cast, &b));
+    let mut shrunk = sealed.clone();
+    Arc::make_mut(&mut shrunk.state).members.pop_first();
+    let mut unsigned = sealed.clone();
+    Arc::make_mut(unsigned.certified.as_mut().unwrap()).certificate.round += 1;
+    let cases = [
+        ("its sibling", sealed.clone(), Ok(())),
+        ("another state", shrunk, Err(Invalid::Forged)),
+        ("no header", Section { certified: None, ..sealed.clone() }, Err(Invalid::Forged)),
+        ("a forged certificate", unsigned, Err(Invalid::Uncertified)),
+        ("only a pledge", pledge(&cast, &b), Err(Invalid::NotDue)),
+        ("a cousin", seal(&cast, &cousin), Err(Invalid::Stale)),
+        ("an uncle", seal(&cast, &one), Err(Invalid::Stale)),
+        (
+            "the last generation",
+            restated(&cast, &sealed, |s| s.generation = Generation::MAX),
+            Err(Invalid::Forged),
+        ),
+    ];
+    for (what, sealed, expected) in cases {
+        assert_eq!(judge(&cast, &pledged, absorb(&cast, &pledged, &sealed)), expected, "{what}");
+    }
+    let reports = cast.reports(&pledged, &[Finding::SiblingSealed(b.head())]);
+    let unreported = Change::Absorb { sealed, reports };
+    assert_eq!(judge(&cast, &pledged, unreported), Err(Invalid::NoEvidence));
+
+    let (one_child, sealed) = (pledge(&cast, &b), restated(&cast, &pledged, |s| s.sealed = true));
+    assert_eq!(judge(&cast, &one_child, absorb(&cast, &one_child, &sealed)), Err(Invalid::Stale));
+}
+
+#[test]
+fn a_merged_section_keeps_the_further_of_its_halves_pledges() {
+    let (cast, root) = grown(SMALL, 60);
+    let [a, b] = split(&cast, &split(&cast, &root)[0]);
+    for (depths, kept) in [([1, 1], None), ([0, 1], Some(0)), ([1, 0], Some(0))] {
+        let a = next(&cast, &a, pledge_to(&cast, &a, depths[0]));
+        let b = next(&cast, &b, pledge_to(&cast, &b, depths[1]));
+        let reports = cast.reports(&b, &[Finding::SiblingWaits]);
+        let sealed = next(&cast, &b, Change::Seal { reports });
+        assert_eq!(next(&cast, &a, absorb(&cast, &a, &sealed)).pledge, kept, "{depths:?}");
+    }
+}

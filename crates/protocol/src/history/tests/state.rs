@@ -1,0 +1,102 @@
+//! What a state says of who holds, who sits, and what is due.
+
+use super::*;
+
+#[test]
+fn the_holders_are_the_five_closest_adults_and_never_a_newcomer() {
+    let (mut cast, section) = grown(SMALL, 9);
+    let join = cast.join(&section, 9, None);
+    let section = next(&cast, &section, admit(&join));
+    for chunk in (0..10).map(|n| cast.address(n)) {
+        let mut adults = Vec::from_iter((0..9).map(|n| (cast.address(n), key("node", n).public())));
+        adults.sort_by_key(|(address, _)| address.distance(&chunk));
+        assert_eq!(section.holders(&chunk), adults[..5]);
+        for count in [0, 8, 9, 10] {
+            assert_eq!(section.closest(&chunk, count), adults[..count.min(9)]);
+        }
+    }
+}
+
+#[test]
+fn a_section_that_is_sealed_or_has_four_adults_takes_no_writes() {
+    let (mut cast, four) = grown(SMALL, 4);
+    let join = cast.join(&four, 4, None);
+    assert!(!next(&cast, &four, admit(&join)).takes_writes());
+    assert!(grown(SMALL, 5).1.takes_writes());
+    let (cast, root) = grown(SMALL, 24);
+    let [_, one] = split(&cast, &root);
+    assert!(pledge(&cast, &one).takes_writes() && !seal(&cast, &one).takes_writes());
+}
+
+#[test]
+fn a_stranger_a_former_member_and_a_former_key_are_not_members() {
+    let (cast, section) = grown(SMALL, 8);
+    let elder = section.authority.seats[0];
+    let (&address, adult) = section.adults().find(|(_, m)| !section.authority.has(&m.key)).unwrap();
+    assert!(section.is_member(&address, &adult.key) && !section.is_member(&address, &elder.key));
+    assert!(section.is_present(&elder) && !section.is_present(&Seat { key: adult.key, ..elder }));
+    assert!(section.knows(&adult.key) && section.keys().contains(&adult.key));
+
+    let gone = [elder.address, address].map(Finding::Unreachable);
+    let section = next(&cast, &section, cast.find(&section, &gone));
+    assert!(!section.is_present(&elder));
+    assert!(section.knows(&elder.key) && section.keys().contains(&elder.key), "it still sits");
+    assert!(!section.knows(&adult.key) && !section.keys().contains(&adult.key));
+}
+
+#[test]
+fn no_split_is_due_while_either_half_lacks_one_adult() {
+    let (cast, root) = grown(SMALL, 24);
+    for half in Prefix::ROOT.children().unwrap() {
+        for (left, due) in [(6, true), (5, false)] {
+            let demoted = root.adults().filter(|(address, _)| half.covers(address)).skip(left);
+            let findings = Vec::from_iter(demoted.map(|(address, _)| Finding::Refuses(*address)));
+            let section = next(&cast, &root, cast.find(&root, &findings));
+            assert_eq!(section.due_split(&SMALL).is_some(), due, "{left} adults in {half:?}");
+        }
+    }
+}
+
+#[test]
+fn only_a_pledge_from_the_same_split_asks_for_a_merge_and_only_a_sibling_finishes_it() {
+    let (cast, root) = grown(SMALL, 60);
+    let [zero, one] = split(&cast, &root);
+    let ([a, b], [_, cousin]) = (split(&cast, &zero), split(&cast, &one));
+    let pledged = |section: &Section, depth| {
+        let reports = cast.reports(section, &[Finding::MergeAsked(depth)]);
+        next(&cast, section, Change::Pledge { depth, reports })
+    };
+    let sealed = seal(&cast, &b);
+    let cases = [
+        (a.clone(), b.clone(), None),
+        (a.clone(), pledged(&b, 1), Some(Finding::MergeAsked(1))),
+        (a.clone(), pledged(&cousin, 1), None),
+        (a.clone(), pledged(&cousin, 0), Some(Finding::MergeAsked(0))),
+        (pledged(&a, 1), pledged(&b, 0), Some(Finding::MergeAsked(0))),
+        (pledged(&a, 1), pledged(&b, 1), None),
+        (pledged(&b, 1), pledged(&a, 1), Some(Finding::SiblingWaits)),
+        (pledged(&b, 0), pledged(&cousin, 0), None),
+        (pledged(&a, 0), seal(&cast, &cousin), None),
+        (pledged(&a, 0), sealed.clone(), Some(Finding::SiblingSealed(sealed.head()))),
+    ];
+    for (number, (own, other, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(own.merge_finding(&other), expected, "case {number}");
+    }
+    assert!(!zero.shares_split(&zero, 1), "it has not split at that depth");
+}
+
+#[test]
+fn a_mark_is_ahead_only_if_it_is_later_and_shares_addresses() {
+    let mark = |bits: &str, generation| Mark { prefix: bits.parse().unwrap(), generation };
+    let cases = [
+        ("0", 6, true),
+        ("", 6, true),
+        ("01", 6, true),
+        ("0", 5, false),
+        ("0", 4, false),
+        ("1", 6, false),
+    ];
+    for (bits, generation, ahead) in cases {
+        assert_eq!(mark(bits, generation).is_ahead_of(mark("0", 5)), ahead, "{bits} {generation}");
+    }
+}
