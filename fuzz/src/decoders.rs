@@ -229,7 +229,6 @@ fn files() -> Vec<Vec<u8>> {
         [codec::encode(&((data.len() + tail.len()) as u64, 0..10u32)), tail].concat(),
         b"\x64bytes=10-19".to_vec(),
         b"# A remark\n@/a b\nhttps://archive.example/a/@/a%20b/?x\n".to_vec(),
-        frame::naming(7),
     ];
     for range in [0..10, 16_000..17_000, 39_990..50_000] {
         let slice = Slice::cut(*address, &data[..], len, &chunk::tree(data), &range).unwrap();
