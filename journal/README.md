@@ -51,6 +51,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [transport.md](transport.md) | Why iroh, and what we had to mend around it. |
 | [relays.md](relays.md) | Reaching nodes behind home routers. |
 | [lanes.md](lanes.md) | Plain TCP between near machines: what it gained, and why it was removed. |
+| [turns.md](turns.md) | Sharing a bandwidth limit among sources. |
 | [congestion.md](congestion.md) | BBR3 against Cubic on home links. |
 | [striping.md](striping.md) | Reading one chunk from all of its copies. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |

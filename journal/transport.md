@@ -88,10 +88,11 @@ What was still weak then, and led to sharing by source ([hostile-input.md](hosti
 One token bucket for each direction, asked before each hundredth of a second's bytes. Strict priority would let readers
 starve repair, so priorities have weights: a full link gives readers three quarters and urgent repair one. Within a
 priority the shortest transfer goes first. With equal shares, ten chunks at 20 KB/s would all take nine minutes and all
-time out; this way the first takes one. Neither alternative was built.
+time out; this way the first takes one. Neither alternative was built. That let one stranger stop all longer reads, so now
+[sources take turns](turns.md).
 
 A download limit is kept by reading slowly, with a stream window of an eighth of a second. Each transfer can run that
-far ahead of the limit, and 4 KiB at least. Agreement never waits, so a flood of probes can exceed a limit.
+far ahead of the limit, and 4 KiB at least. Members' probes and votes never wait, so a flood of those can exceed a limit.
 
 ## A node's memory after a burst
 

@@ -27,7 +27,7 @@
 //! | `tasks` | All that runs: dialling and listening, calls out and in, and staying at a relay. |
 //! | `hub` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
-//! | `stream`, `pacer` | Moving one frame over one QUIC stream, under limits. |
+//! | `stream`, `pacer`, `turns` | Moving one frame over one QUIC stream, under limits that are shared fairly. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
 //! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
@@ -50,6 +50,7 @@ mod sync;
 mod tasks;
 mod tls;
 mod transport;
+mod turns;
 
 pub use config::{Config, Role, listen_near};
 pub use quic::endpoint::BindError;

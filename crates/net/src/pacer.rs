@@ -1,9 +1,11 @@
 //! Keeps one direction of the link to a limit, and shares it out by priority.
 //!
-//! A transfer asks before each piece. [`Priority::Agreement`] and tiny messages never wait, but
-//! their bytes are taken from everyone else. The other priorities share the rest by weight.
-//! Within a priority the transfer with the least left goes first, so that transfers end one by
-//! one and do not all run into their timeouts together.
+//! A transfer asks before each piece. Within the section, [`Priority::Agreement`] and tiny messages
+//! never wait, but their bytes are taken from everyone else. The priorities share the rest by
+//! weight, and within each the sources take [`Turns`].
+//!
+//! A stranger's probes and tiny messages must wait, or a flood of them would leave nothing to share.
+//! They have turns of their own, so that they do not wait for anyone's chunk.
 //!
 //! With or without a limit, repair also keeps to the rate of the uplink's [`Gauge`]. There readers
 //! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
@@ -21,6 +23,7 @@ use crate::frame::SMALL_BYTES;
 use crate::quic::gauge::Gauge;
 use crate::stats::Tally;
 use crate::sync::lock;
+use crate::turns::{Initiator, Piece, Turns, Waiter};
 
 /// Questions and receipts are shorter than this. Holding them up would idle the other direction.
 const TINY_BYTES: usize = 256;
@@ -41,8 +44,7 @@ const OVERHEAD: f64 = 1.05;
 /// What a byte costs: a busy priority gets a share in inverse proportion.
 fn cost(priority: Priority) -> u64 {
     match priority {
-        Priority::Agreement => 0,
-        Priority::Reader => 1,
+        Priority::Agreement | Priority::Reader => 1,
         // A quarter of a link that readers would fill.
         Priority::Urgent => 3,
         // A trickle, so that a challenge still gets an answer.
@@ -67,10 +69,14 @@ impl Rate {
         }
     }
 
-    fn holds_up(&self, priority: Priority, len: usize) -> bool {
+    /// The class in which a transfer waits, if it does.
+    fn class(&self, by: Initiator, priority: Priority, len: usize) -> Option<Priority> {
         match self {
-            Self::Set(_) => priority != Priority::Agreement && len > TINY_BYTES,
-            Self::Gauged(_) => priority > Priority::Reader && len > BULK_BYTES,
+            Self::Set(_) if priority != Priority::Agreement && len > TINY_BYTES => Some(priority),
+            Self::Set(_) => matches!(by, Initiator::Stranger(..)).then_some(Priority::Agreement),
+            Self::Gauged(_) => {
+                (priority > Priority::Reader && len > BULK_BYTES).then_some(priority)
+            }
         }
     }
 
@@ -115,12 +121,11 @@ impl Limit {
     }
 }
 
-struct Ask {
-    priority: Priority,
-    bytes: usize,
-    left: usize,
-    /// None if the bytes have gone already.
-    grant: Option<oneshot::Sender<()>>,
+enum Ask {
+    /// The piece waits in this class until it is granted.
+    Wait(Priority, Piece, oneshot::Sender<()>),
+    /// These bytes have gone already.
+    Gone(usize),
 }
 
 impl Pacer {
@@ -142,14 +147,15 @@ impl Pacer {
     }
 
     /// Starts a transfer of `len` bytes.
-    pub fn transfer(&self, priority: Priority, len: usize) -> Transfer<'_> {
-        Transfer { pacer: self, priority, len, left: len }
+    pub fn transfer(&self, by: Initiator, priority: Priority, len: usize) -> Transfer<'_> {
+        Transfer { pacer: self, by, priority, len, left: len }
     }
 }
 
 /// One message on its way through a [`Pacer`].
 pub struct Transfer<'a> {
     pacer: &'a Pacer,
+    by: Initiator,
     priority: Priority,
     len: usize,
     left: usize,
@@ -158,19 +164,19 @@ pub struct Transfer<'a> {
 impl Transfer<'_> {
     /// Waits for its turn, and says how many of `wanted` bytes may move now.
     pub async fn piece(&mut self, wanted: usize) -> usize {
-        let Self { pacer, priority, len, left } = *self;
-        let waits = |limit: &Limit| limit.rate.holds_up(priority, len);
-        let limits = pacer.limits.iter().filter(|limit| waits(limit));
+        let Self { pacer, by, priority, len, left } = *self;
+        let class = |limit: &Limit| limit.rate.class(by, priority, len);
+        let limits = pacer.limits.iter().filter(|limit| class(limit).is_some());
         let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
         self.left -= bytes;
         // Asking and waiting fail only while the runtime shuts down, when nothing moves any more.
         for limit in &pacer.limits {
-            if waits(limit) {
+            if let Some(class) = class(limit) {
                 let (grant, granted) = oneshot::channel();
-                limit.asks.send(Ask { priority, bytes, left, grant: Some(grant) }).ok();
+                limit.asks.send(Ask::Wait(class, Piece { by, bytes, left, len }, grant)).ok();
                 granted.await.ok();
             } else if limit.rate.counts(bytes) {
-                limit.asks.send(Ask { priority, bytes, left, grant: None }).ok();
+                limit.asks.send(Ask::Gone(bytes)).ok();
             }
         }
         lock(&pacer.tally).add(priority, bytes);
@@ -180,8 +186,7 @@ impl Transfer<'_> {
 
 #[derive(Default)]
 struct Class {
-    /// By bytes left, and then by arrival.
-    waiting: BTreeMap<(usize, u64), (usize, oneshot::Sender<()>)>,
+    waiting: Turns,
     /// Bytes that have gone before their turn.
     gone: usize,
     /// The cost of what it has had. The class that has had least goes next.
@@ -199,8 +204,8 @@ impl Class {
             self.gone -= bytes;
             return Some(bytes);
         }
-        let (_, (bytes, grant)) = self.waiting.pop_first()?;
-        grant.send(()).is_ok().then_some(bytes)
+        let Waiter { piece, grant, .. } = self.waiting.pop()?;
+        grant.send(()).is_ok().then_some(piece.bytes)
     }
 }
 
@@ -244,20 +249,18 @@ impl Schedule {
         }
     }
 
-    fn take(&mut self, Ask { priority, bytes, left, grant }: Ask) {
+    fn take(&mut self, ask: Ask) {
         self.arrivals += 1;
         let (arrival, most) = (self.arrivals, self.rate.bytes_in(MAX_DEBT));
-        match (grant, &self.rate) {
-            (Some(grant), _) => {
-                let waiting = &mut self.wake(priority).waiting;
-                waiting.retain(|_, (_, grant)| !grant.is_closed());
-                waiting.insert((left, arrival), (bytes, grant));
+        match (ask, &self.rate) {
+            (Ask::Wait(class, piece, grant), _) => {
+                self.wake(class).waiting.push(Waiter { piece, arrival, grant });
             }
-            (None, Rate::Gauged(_)) => {
+            (Ask::Gone(bytes), Rate::Gauged(_)) => {
                 let readers = self.wake(Priority::Reader);
                 readers.gone = most.min(readers.gone + bytes);
             }
-            (None, Rate::Set(_)) => {
+            (Ask::Gone(bytes), Rate::Set(_)) => {
                 let cap = self.free_at.max(Instant::now() + MAX_DEBT);
                 self.charge(bytes);
                 self.free_at = self.free_at.min(cap);
@@ -267,7 +270,7 @@ impl Schedule {
 
     /// The class of `priority`, which may have been idle.
     fn wake(&mut self, priority: Priority) -> &mut Class {
-        let saved = if priority == Priority::Reader { self.rate.bytes_in(HEAD_START) } else { 0 };
+        let saved = if priority <= Priority::Reader { self.rate.bytes_in(HEAD_START) } else { 0 };
         let class = self.classes.entry(priority).or_default();
         class.spent = class.spent.max(self.level.saturating_sub(saved as u64));
         class
@@ -292,12 +295,27 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::future::join_all;
+    use sectionstore_protocol::PublicKey;
+    use sectionstore_protocol::io::Source;
     use tokio::time::sleep;
 
     use super::*;
 
-    async fn pass(pacer: &Pacer, priority: Priority, mut len: usize) {
-        let mut transfer = pacer.transfer(priority, len);
+    const MEMBER: Initiator = Initiator::Member(PublicKey([1; 32]));
+
+    /// At source 0, its address is not known.
+    fn stranger(source: u8, key: u8) -> Initiator {
+        let ip = (source > 0).then(|| [10, 0, 0, source].into());
+        Initiator::Stranger(Source::of(ip), PublicKey([key; 32]))
+    }
+
+    async fn pass(pacer: &Pacer, priority: Priority, len: usize) {
+        pass_for(pacer, MEMBER, priority, len).await;
+    }
+
+    async fn pass_for(pacer: &Pacer, by: Initiator, priority: Priority, mut len: usize) {
+        let mut transfer = pacer.transfer(by, priority, len);
         while len > 0 {
             len -= transfer.piece(len).await;
         }
@@ -380,6 +398,78 @@ mod tests {
             biased;
             () = pass(&pacer, Priority::Reader, 100_000) => panic!("the long one ended first"),
             () = pass(&pacer, Priority::Reader, 50_000) => assert!(pacer.tally().reader < 55_000),
+        }
+    }
+
+    /// A limit of 1 MB/s, which 200 keys of `source` have long been filling with transfers of `len`.
+    async fn flooded(source: u8, priority: Priority, len: usize) -> Pacer {
+        let pacer = Pacer::new(Some(1_000_000));
+        for key in 0..200 {
+            let pacer = pacer.clone();
+            tokio::spawn(async move {
+                loop {
+                    pass_for(&pacer, stranger(source, key), priority, len).await;
+                }
+            });
+        }
+        sleep(Duration::from_secs(3)).await;
+        pacer
+    }
+
+    async fn millis(work: impl Future<Output = ()>) -> u128 {
+        let start = Instant::now();
+        tokio::time::timeout(Duration::from_secs(60), work).await.expect("it is not starved");
+        start.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_source_gets_half_of_the_link_whatever_another_asks_for() {
+        for len in [200, 16_384, 1_000_000, 3_000_000] {
+            let pacer = flooded(1, Priority::Reader, len).await;
+            let reads = async {
+                for _ in 0..6 {
+                    pass_for(&pacer, stranger(2, 0), Priority::Reader, 1_000_000).await;
+                }
+            };
+            let took = millis(reads).await;
+            assert!((9_000..14_000).contains(&took), "{took} ms beside {len}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_does_not_share_its_turn_with_strangers_of_unknown_address() {
+        let pacer = flooded(0, Priority::Urgent, 1000).await;
+        assert!(millis(pass(&pacer, Priority::Urgent, 1_000_000)).await < 2200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_strangers_probe_waits_neither_for_chunks_nor_for_anothers_probes() {
+        for (priority, len) in [(Priority::Reader, 1_000_000), (Priority::Agreement, 1000)] {
+            let pacer = flooded(1, priority, len).await;
+            assert!(millis(pass_for(&pacer, stranger(2, 0), Priority::Agreement, 100)).await <= 25);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_whose_stream_stalls_keeps_its_turn() {
+        let pacer = flooded(1, Priority::Reader, 16_384).await;
+        let read = async {
+            let mut transfer = pacer.transfer(stranger(2, 0), Priority::Reader, 1_000_000);
+            for _ in 0..100 {
+                transfer.piece(10_000).await;
+                sleep(Duration::from_millis(15)).await;
+            }
+        };
+        assert!(millis(read).await < 4000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn chunks_for_ten_sources_end_one_by_one() {
+        let pacer = Pacer::new(Some(20_000));
+        let read =
+            |source| millis(pass_for(&pacer, stranger(source, 0), Priority::Reader, 100_000));
+        for (ahead, took) in (0..).zip(join_all((1..=10).map(read)).await) {
+            assert!(took < (ahead + 1) * 5300, "{took} ms behind {ahead}");
         }
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::{Instant, timeout};
 use crate::fault::{ABANDONED, Fault};
 use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
 use crate::pacer::Pacer;
+use crate::turns::Initiator;
 
 /// How long a peer may still keep one frame waiting. Time spent under our own limits is not
 /// counted against it.
@@ -50,11 +51,11 @@ impl Sender {
     }
 
     /// Hands over the whole frame, as fast as `pacer` allows.
-    pub async fn send(&mut self, frame: &Frame, pacer: &Pacer) -> Result<(), Fault> {
+    pub async fn send(&mut self, frame: &Frame, pacer: &Pacer, by: Initiator) -> Result<(), Fault> {
         let Header { priority, .. } = frame.header;
         let rank = -2 * priority as i32 + i32::from(frame.header.len() <= SMALL_BYTES);
         self.stream.set_priority(rank).map_err(|_| Fault::Abandoned)?;
-        let mut transfer = pacer.transfer(priority, Header::BYTES + frame.header.len());
+        let mut transfer = pacer.transfer(by, priority, Header::BYTES + frame.header.len());
         for mut part in frame.parts.clone() {
             while !part.is_empty() {
                 let piece = part.split_to(transfer.piece(part.len()).await);
@@ -110,8 +111,13 @@ impl Receiver {
     }
 
     /// Reads the rest of the stream, as fast as `pacer` allows.
-    pub async fn message<M: Message>(&mut self, header: Header, pacer: &Pacer) -> Result<M, Fault> {
-        let mut transfer = pacer.transfer(header.priority, header.len());
+    pub async fn message<M: Message>(
+        &mut self,
+        header: Header,
+        pacer: &Pacer,
+        by: Initiator,
+    ) -> Result<M, Fault> {
+        let mut transfer = pacer.transfer(by, header.priority, header.len());
         let mut parts = [Vec::new(), Vec::new()];
         for (part, len) in parts.iter_mut().zip([header.message_len, header.payload_len]) {
             part.reserve_exact(len);

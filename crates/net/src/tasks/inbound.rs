@@ -21,6 +21,7 @@ use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::quic::gauge::NEAR;
 use crate::stream::{Receiver, Sender};
 use crate::sync::lock;
+use crate::turns::Initiator;
 
 /// How long a peer that does not read can make us hold a reply. A chunk takes under a minute at
 /// 20 KB/s, and an honest caller gives up sooner.
@@ -112,7 +113,7 @@ impl Caller {
             let sent = async {
                 let is_near = self.line.rtt() < NEAR;
                 let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
-                to.send(&frame, pacer).await?;
+                to.send(&frame, pacer, self.initiator()).await?;
                 self.line.tail.expect(frame.header.priority, self.line.rtt());
                 // QUIC holds the bytes until the caller has them.
                 to.ended().await
@@ -165,7 +166,7 @@ impl Caller {
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.hub.peers.widen(&self.line)?;
         }
-        Ok((from.message(header, &self.hub.download).await?, room))
+        Ok((from.message(header, &self.hub.download, self.initiator()).await?, room))
     }
 
     /// Queues what `wrap` makes for the machine. Only one message of a source waits for the queue
@@ -196,6 +197,10 @@ impl Caller {
         let (room, origin) = (&self.crowd().bytes, self.line.origin);
         let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
         (header.len() > SMALL_BYTES).then(claim).transpose()
+    }
+
+    fn initiator(&self) -> Initiator {
+        Initiator::new(self.line.origin, self.hub.peers.is_member(&self.link.key))
     }
 
     fn crowd(&self) -> &Crowd {

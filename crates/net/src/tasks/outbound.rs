@@ -23,6 +23,7 @@ use crate::peers::link::Link;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
 use crate::stream::{Receiver, Sender};
 use crate::sync::lock;
+use crate::turns::Initiator;
 
 /// By then a note is out of date, and its sender has repeated it if it mattered.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -79,13 +80,13 @@ fn is_glance(request: &Request) -> bool {
 async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault> {
     let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
-    to.send(frame, &hub.upload).await?;
+    to.send(frame, &hub.upload, Initiator::Member(hub.key)).await?;
     line.tail.expect(frame.header.priority, line.rtt());
     let header = from.header(hub.max_message_bytes).await?;
     if header.priority != frame.header.priority {
         return Err(Fault::Malformed);
     }
-    let reply = from.message(header, &hub.download).await?;
+    let reply = from.message(header, &hub.download, Initiator::Member(hub.key)).await?;
     // A peer may answer a long call that it never reads, and we would keep its bytes.
     if frame.header.len() <= SMALL_BYTES {
         to.answered();
@@ -130,7 +131,7 @@ async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) ->
     let frame = &Frame::new(Priority::Agreement, note);
     exchange(hub, link, to, |line| async move {
         let mut to = Sender::new(line.connection.open_uni().await.map_err(|_| Fault::Lost)?);
-        to.send(frame, &hub.upload).await?;
+        to.send(frame, &hub.upload, Initiator::Member(hub.key)).await?;
         to.ended().await
     })
     .await

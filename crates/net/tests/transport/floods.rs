@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use sectionstore_net::{Config, Incoming};
+use sectionstore_protocol::Peer;
 use sectionstore_protocol::wire::{self, Request, Response};
 use tokio::time::timeout;
 
@@ -125,4 +127,49 @@ async fn calls_that_wait_for_the_upload_limit_do_not_keep_the_port_taken() {
     })
     .await;
     until(|| node.transport.stats().dials >= 2).await;
+}
+
+/// Keeps eight of `request` open at `node` for as long as the test runs, once one is answered.
+async fn keep_asking(config: Config, node: &Peer, request: Request) {
+    let (mut flooder, node) = (Party::new(config).await, node.clone());
+    (0..8).for_each(|_| _ = flooder.begin(&node, request.clone()));
+    flooder.result().await.1.unwrap();
+    tokio::spawn(async move {
+        loop {
+            flooder.begin(&node, request.clone());
+            flooder.next().await;
+        }
+    });
+}
+
+#[tokio::test]
+async fn short_reads_under_many_keys_do_not_starve_a_long_one_from_another_source() {
+    let node = Party::new(Config { upload: Some(250_000), ..config(0) }).await.serve();
+    // With a share for each key, the long read would take 21 s.
+    join_all((0..20).map(|number| keep_asking(flooder(number), &node, read(1000)))).await;
+    let reply = Party::node(1).await.call(&node, read(250_000)).await.unwrap();
+    assert!(reply.response == Response::Whole(bytes(250_000)));
+}
+
+#[tokio::test]
+async fn short_reads_do_not_starve_a_long_one_of_another_key_at_the_same_source() {
+    let node = Party::new(Config { upload: Some(250_000), ..config(0) }).await.serve();
+    keep_asking(flooder(0), &node, read(16_384)).await;
+    let reply = Party::new(flooder(1)).await.call(&node, read(250_000)).await.unwrap();
+    assert!(reply.response == Response::Whole(bytes(250_000)));
+}
+
+#[tokio::test]
+async fn short_writes_do_not_starve_a_long_one() {
+    let node = Party::new(Config { download: Some(250_000), ..config(0) }).await.serve();
+    keep_asking(flooder(0), &node, write(16_384)).await;
+    assert_eq!(Party::node(1).await.call(&node, write(250_000)).await.unwrap().response, PONG);
+}
+
+#[tokio::test]
+async fn a_strangers_probes_do_not_use_up_a_limit() {
+    let node = Party::new(Config { upload: Some(10_000), ..config(0) }).await.serve();
+    keep_asking(flooder(0), &node, Request::Ping).await;
+    let reply = Party::node(1).await.call(&node, read(10_000)).await.unwrap();
+    assert!(reply.response == Response::Whole(bytes(10_000)));
 }
