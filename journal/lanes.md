@@ -98,3 +98,18 @@ of the 12 cores here, so a gateway alone should do more; not measured. At 6 s a 
   `endless_new_keys_replace_the_endpoint_and_no_call_fails` failed in 48 runs of 60, and in none after the fix.
 - **noq's `received_reset` leaves its waker behind** if the stream has already finished, which would leak a task for each call.
   A debug assertion showed it, in `calls_get_their_own_bytes_while_others_on_lanes_are_cancelled`. We read the stream instead.
+
+## Removing them (6d35a22)
+
+A lane needed a private address and a round trip under 20 ms, so no volunteer's home ever had one. But every local test and benchmark did, and so
+measured a path that users do not take. Lanes were also 400 lines, an unencrypted port on each node, and three of our bugs.
+
+`TMPDIR=/dev/shm taskset -c 0-11 lab loopback reads --seconds 5 --records 300 --binary …`, with release builds, three times in turn. **The machine was
+busy**, with a load of 100 on 32 cores, so only the processor time is to be trusted. No read failed.
+
+| | 32 readers, MB/s | their CPU s a GiB | of which the gateway's | one reader, p50 ms | p99 |
+|---|---|---|---|---|---|
+| 0.2.0, with lanes | 1,636; 1,549; 1,593 | 3.1; 3.5; 3.1 | 1.2; 1.3; 1.2 | 4.6; 4.1; 4.6 | 20; 11; 15 |
+| without | 729; 657; 638 | 7.7; 6.7; 6.4 | 3.2; 3.0; 2.8 | 8.8; 8.4; 7.1 | 17; 23; 31 |
+
+So a byte on loopback costs a little over twice the processor time, as rows 3 and 9 of the first trial said it would.
