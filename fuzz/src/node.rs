@@ -42,6 +42,7 @@ pub fn accepted(input: &[u8]) -> usize {
     let events = std::iter::from_fn(|| node(&mut replay).poll_event());
     let heads = events.filter_map(|event| match event {
         Event::Accepted(section) => Some(section.head()),
+        Event::VotingFailed(error) => panic!("{error}"),
         Event::Rivals(_) => panic!("a false alarm"),
         _ => None,
     });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sectionstore_net::{BindError, Incoming, Transport};
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::node::{Boot, Event, Health, Node, Standing};
+use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::{Address, Time};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
@@ -223,6 +223,13 @@ impl<T: Tap> Driver<T> {
                 self.report(|status| (status.standing, status.refusal) = (standing, None));
             }
             Event::JoinRefused(refusal) => self.refused(&refusal.to_string()),
+            Event::VotingFailed(error) => {
+                error!("the node could not vote: {error}; please report this");
+                self.report(|status| {
+                    status.voting_errors += 1;
+                    status.voting_error = Some(error);
+                });
+            }
             Event::Rivals(rivals) => {
                 let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
                 let alarm = format!("the certified entries {accepted} and {rival} are rivals");
@@ -265,12 +272,27 @@ impl<T: Tap> Driver<T> {
             warn!(is_stranded, lacks_quorum, "the node's health has changed");
             self.report(|status| status.health = health);
         }
+        self.follow_stall();
         if sweep {
             memory::give_back();
         }
         let differs = |s: &Status| s.leaving || s.custody != self.node.custody();
         if sweep || differs(&self.status.borrow()) {
             self.report(|_| {});
+        }
+    }
+
+    fn follow_stall(&mut self) {
+        let stall = self.node.stall(self.now());
+        if stall != self.status.borrow().stall {
+            match stall {
+                Some(why @ (Stall::CatchingUp | Stall::Recalling)) => {
+                    info!("not voting yet: {why}")
+                }
+                Some(why) => warn!("the elder is held up: {why}"),
+                None => info!("the elder is no longer held up"),
+            }
+            self.report(|status| status.stall = stall);
         }
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use sectionstore_net::Stats;
-use sectionstore_protocol::node::{Health, Standing};
+use sectionstore_protocol::node::{Health, Stall, Standing};
 use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::wire::custody;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,12 @@ pub struct Status {
     pub capacity: Option<u64>,
     /// Whether it hears from those that it needs.
     pub health: Health,
+    /// While it has a seat: why it does not vote, or why its votes decide nothing.
+    pub stall: Option<Stall>,
+    /// How many errors have kept it from voting or proposing since it started.
+    pub voting_errors: u64,
+    /// The last of them.
+    pub voting_error: Option<String>,
     /// Whether it has been asked to leave.
     pub leaving: bool,
     /// While it is handing over: the chunks that others have yet to take.

@@ -1,7 +1,7 @@
 //! A node's figures for Prometheus. `docs/volunteers.md` lists them.
 
 use sectionstore_node::Status;
-use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::node::{Stall, Standing};
 
 use crate::metrics::Page;
 
@@ -12,6 +12,16 @@ pub fn describe(status: &Status, page: &mut Page) {
     page.gauge("elder", "Whether it has a seat", *standing == Standing::Elder);
     page.gauge("generation", "The generation that it has reached", status.generation);
     page.gauge("quorum_lost", "Whether too many elders are silent", health.lacks_quorum);
+    for (name, help, stall) in [
+        ("elder_catching_up", "Whether it has a seat, and is behind", Stall::CatchingUp),
+        ("elder_recalling", "Whether it is asking how it voted before a restart", Stall::Recalling),
+        ("elder_abstaining", "Whether it abstains until the next entry", Stall::Abstaining),
+        ("elder_awaiting_disk", "Whether its votes wait for its disk", Stall::Disk),
+        ("elder_awaiting_quorum", "Whether an entry is overdue", Stall::NoQuorum),
+    ] {
+        page.gauge(name, help, status.stall == Some(stall));
+    }
+    page.counter("voting_errors", "Errors that kept it from voting", status.voting_errors);
     page.gauge("cut_off", "Whether half of its neighbours are silent", health.is_stranded);
     page.gauge("forks_seen", "Whether it has seen rival histories", status.rivals.is_some());
     page.gauge("chunks", "Chunks on its disk", custody.chunks);

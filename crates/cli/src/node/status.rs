@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::HumanDuration;
 use sectionstore_node::Status;
-use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::node::{Stall, Standing};
 use serde::Serialize;
 
 use super::start_command;
@@ -56,7 +56,8 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
     } else {
         let disk = rustix::fs::statvfs(dir).context("cannot look at the disk")?;
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-        [of_history(&status), of_place(&status), of_reach(&status), of_disk(&status, free)]
+        let seat = of_seat(&status);
+        [of_history(&status), of_place(&status), seat, of_reach(&status), of_disk(&status, free)]
             .into_iter()
             .flatten()
             .collect()
@@ -101,6 +102,22 @@ fn of_place(status: &Status) -> Option<Problem> {
     } else {
         None
     }
+}
+
+fn of_seat(status: &Status) -> Option<Problem> {
+    if let Some(error) = &status.voting_error {
+        let what = format!("An error has kept the node from voting: {error}.");
+        return Some(problem(what, "Report this with the node's log, and then restart it."));
+    }
+    let stall = status.stall?;
+    let advice = match stall {
+        // Every start passes through these. If they last, the node's silent peers are reported.
+        Stall::CatchingUp | Stall::Recalling => return None,
+        Stall::Abstaining => "This passes. It happens when a folder is restored from a backup.",
+        Stall::Disk => "Check that its disk works and has room.",
+        Stall::NoQuorum => "Keep the node running. If this lasts an hour, tell the steward.",
+    };
+    Some(problem(format!("The node is an elder, but {stall}."), advice))
 }
 
 fn is_reachable(status: &Status) -> bool {
@@ -170,7 +187,7 @@ impl Report {
     }
 
     fn role(&self) -> String {
-        let Status { standing, custody, leaving, .. } = &self.status;
+        let Status { standing, custody, leaving, stall, .. } = &self.status;
         match standing {
             _ if *leaving => format!("leaving: {}", super::leave::step(&self.status)),
             Standing::Starting => "starting, and catching up with its section".into(),
@@ -179,6 +196,7 @@ impl Report {
                 format!("a newcomer, with {} still to fetch", count(custody.wanted, "chunk"))
             }
             Standing::Adult => "an adult: it stores chunks and serves them".into(),
+            Standing::Elder if let Some(stall) = stall => format!("an elder, but {stall}"),
             Standing::Elder => "an elder: it stores chunks, serves them and votes".into(),
             Standing::Left | Standing::Banned => "stopping".into(),
         }

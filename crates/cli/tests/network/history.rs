@@ -103,3 +103,26 @@ fn s14_a_small_section_merges_with_a_sibling_that_has_split() {
     wait_until("one section", || Ok(network.settle()?.sections.len() == 1)).unwrap();
     assert_whole(&network, load);
 }
+
+#[test]
+fn an_elder_that_is_held_up_says_why_in_its_status_and_its_log() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let elders = network.settle()?.elders();
+    let elders: Vec<_> = elders.iter().map(|elder| network.node(elder).unwrap()).collect();
+    elders[1..3].iter().try_for_each(|node| network.kill(node))?;
+    network.restart(&elders[..1])?;
+    let status = |format: &[&str]| -> Result<String> {
+        let mut command = network.command();
+        command.args(["node", "status", "--dir"]).arg(&elders[0].dir).args(format);
+        Ok(String::from_utf8(command.output()?.stdout)?)
+    };
+    let why = "waits for a quorum of elders to say how it has voted";
+    wait_until("the reason", || Ok(status(&[])?.contains(why)))?;
+    let json: serde_json::Value = serde_json::from_str(&status(&["--json"])?)?;
+    assert_eq!(json["stall"], "recalling");
+    let log = network.dir().join("logs").join(format!("node-{}.log", elders[0].index));
+    assert!(std::fs::read_to_string(log)?.contains(why));
+
+    network.restart(&elders[1..3])?;
+    wait_until("it to vote again", || Ok(status(&[])?.contains("serves them and votes")))
+}

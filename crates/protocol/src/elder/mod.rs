@@ -20,6 +20,7 @@ use agenda::Agenda;
 use envoy::Envoy;
 use laggards::Laggards;
 use leavers::Leavers;
+use serde::{Deserialize, Serialize};
 use throttle::Throttles;
 use voter::{Voter, VoterEvent};
 
@@ -52,6 +53,27 @@ pub enum Need {
     /// Fetch the section of this address afresh, first from this node of it, and call
     /// [`Elder::handle_located`].
     Locate(Address, Option<PublicKey>),
+    /// Tell the owner of this error.
+    Failed(String),
+}
+
+/// Why an elder does not vote, or why its votes decide nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Stall {
+    #[error("it is catching up with its section")]
+    CatchingUp,
+    #[error("it has restarted, and waits for a quorum of elders to say how it has voted")]
+    Recalling,
+    #[error(
+        "it abstains until the next entry, as it may have cast votes that it does not remember"
+    )]
+    Abstaining,
+    #[error("its votes are waiting for its disk")]
+    Disk,
+    #[error("it has voted, and waits for a quorum of elders to agree")]
+    NoQuorum,
 }
 
 /// A node's duties while its key has a seat.
@@ -133,6 +155,11 @@ impl Elder {
     /// The drafts that are known for the next entry.
     pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
         self.voter.drafts()
+    }
+
+    /// Why this elder does not vote, or why its votes decide nothing.
+    pub fn stall(&self, now: Time) -> Option<Stall> {
+        self.voter.stall(now)
     }
 
     /// The contact that came with the pending join of `address`.
@@ -332,6 +359,7 @@ impl Elder {
             match self.voter.poll_event() {
                 Some(VoterEvent::Decided(entry)) => return Some(Need::Decided(entry)),
                 Some(VoterEvent::Behind(key, mark)) => return Some(Need::Behind(key, mark)),
+                Some(VoterEvent::Failed(error)) => return Some(Need::Failed(error)),
                 Some(VoterEvent::Equivocation(evidence)) => {
                     // The voter may already be banned, or belong to the other child of a split.
                     self.stirred |= self.agenda.add_ban(cx.network, cx.section, *evidence).is_ok();

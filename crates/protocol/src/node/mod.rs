@@ -48,6 +48,7 @@ use crate::crypto::Nonces;
 use crate::custody::Custody;
 use crate::disk::{DiskOp, DiskResult};
 use crate::elder::Elder;
+pub use crate::elder::Stall;
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
@@ -315,6 +316,14 @@ impl Node {
     pub fn health(&self) -> Health {
         let lacks_quorum = self.liveness.lacks_quorum(&self.chain.section.authority);
         Health { is_stranded: self.liveness.is_stranded(), lacks_quorum }
+    }
+
+    /// While it has a seat: why it does not vote, or why its votes decide nothing.
+    pub fn stall(&self, now: Time) -> Option<Stall> {
+        match &self.elder {
+            Some(elder) if !self.chain.is_superseded() => elder.stall(now),
+            _ => self.chain.is_seated().then_some(Stall::CatchingUp),
+        }
     }
 
     /// While it is handing over before it leaves: the chunks that others have yet to take.

@@ -69,4 +69,6 @@ pub enum Event {
     JoinRefused(Refusal),
     /// It has seen two certified histories.
     Rivals(Rivals),
+    /// An error has kept it from voting or proposing in one slot. That is a bug, or a damaged journal.
+    VotingFailed(String),
 }

@@ -41,6 +41,7 @@ impl Node {
                 Some(Need::Locate(address, asker)) => {
                     self.chain.locate(now, &self.routes, address, 0, asker)
                 }
+                Some(Need::Failed(error)) => self.events.push_back(Event::VotingFailed(error)),
                 None => break,
             }
         }

@@ -140,6 +140,7 @@ impl World {
                 }
             }
             Event::JoinRefused(why) => self.tell(format_args!("{host:?} is not admitted: {why}")),
+            Event::VotingFailed(error) => panic!("{host:?} could not vote: {error}"),
             Event::Rivals(_) => require(Err(Violation::FalseAlarm(host))),
         }
     }

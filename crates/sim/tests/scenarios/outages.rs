@@ -2,6 +2,7 @@
 
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::history::{Vote, VoteKind};
+use sectionstore_protocol::node::Stall;
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Address, Hash, Prefix};
 use sectionstore_sim::liar::Willing;
@@ -253,4 +254,34 @@ fn a_fifth_holder_that_answers_an_offer_late_gets_the_chunk_from_the_writer() {
     world.run_for(secs(1));
     assert!(world.succeeded(write) && world.disk(late).has(&address));
     assert_eq!(world.fetched_chunks(), 0);
+}
+
+#[test]
+fn an_elder_says_why_it_is_held_up() {
+    let mut world = one_section(11, 4, 8);
+    let (sitting, plain) = (elders(&world), adults(&world));
+    // A process's clock may start anywhere, so it is asked at the time of its next wake-up.
+    let stall = |w: &World, node| {
+        let node = w.node(node).unwrap();
+        node.stall(node.poll_timeout().unwrap())
+    };
+    assert!(world.nodes().into_iter().all(|node| stall(&world, node).is_none()));
+
+    world.kill(sitting[0]);
+    world.slow_disk(sitting[1], Some(secs(120)));
+    world.leave(plain[0]);
+    world.run_for(secs(20));
+    assert_eq!(stall(&world, sitting[1]), Some(Stall::Disk));
+    assert_eq!(stall(&world, sitting[2]), Some(Stall::NoQuorum));
+    assert_eq!(stall(&world, plain[1]), None);
+
+    world.kill(sitting[1]);
+    world.restart(sitting[2]);
+    assert_eq!(stall(&world, sitting[2]), Some(Stall::CatchingUp));
+    world.run_for(secs(20));
+    assert_eq!(stall(&world, sitting[2]), Some(Stall::Recalling));
+
+    world.slow_disk(sitting[1], None);
+    sitting[..2].iter().for_each(|node| world.restart(*node));
+    world.run_until("all vote", secs(60), |w| sitting.iter().all(|node| stall(w, *node).is_none()));
 }

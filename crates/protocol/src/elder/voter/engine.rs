@@ -26,9 +26,9 @@ const PROPOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Beyond this, waiting longer helps no network that could store anything.
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Malachite found one of its own invariants broken. It must not be asked to vote again.
+/// Why the engine must not be asked to vote again in this slot, in words for the node's owner.
 #[derive(Debug)]
-pub struct Broken;
+pub struct Broken(pub String);
 
 /// What the engine has done.
 pub enum Output {
@@ -100,11 +100,16 @@ impl Engine {
     /// Applies one input.
     pub fn apply(&mut self, cx: &Context, input: &Input) -> Result<Vec<Output>, Broken> {
         let round = bft::Round::from(self.host.round);
+        let empty = || Broken("a certificate has no votes".into());
         let input = match input {
             Input::Proposal { proposal, valid } => self.propose(cx, proposal, *valid)?,
             Input::Vote(vote) => consensus::Input::Vote(to_bft(vote)),
-            Input::Polka(votes) => consensus::Input::PolkaCertificate(polka(votes).ok_or(Broken)?),
-            Input::Skip(votes) => consensus::Input::RoundCertificate(skip(votes).ok_or(Broken)?),
+            Input::Polka(votes) => {
+                consensus::Input::PolkaCertificate(polka(votes).ok_or_else(empty)?)
+            }
+            Input::Skip(votes) => {
+                consensus::Input::RoundCertificate(skip(votes).ok_or_else(empty)?)
+            }
             Input::Value(draft) => {
                 self.host.wants_value = false;
                 let value = self.host.keep(draft);
@@ -149,8 +154,7 @@ impl Engine {
             metrics: &(),
             with: effect => Ok::<_, Infallible>(host.perform(cx, effect))
         );
-        debug_assert!(result.is_ok(), "Malachite failed: {result:?}");
-        result.map_err(|_| Broken)
+        result.map_err(|error| Broken(format!("Malachite failed: {error}")))
     }
 }
 

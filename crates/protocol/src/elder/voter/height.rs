@@ -13,6 +13,7 @@ use super::engine::{Broken, Engine, Output};
 use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
 use crate::consensus::{Input, Logged, Message, Step};
+use crate::elder::Stall;
 use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
 use crate::{PublicKey, Time};
@@ -31,6 +32,8 @@ const TICK: Duration = Duration::from_secs(1);
 const TICKS_PER_PACE: u32 = 10;
 /// ...up to this. A section may be without its quorum for days.
 const SLOWEST_TICK: Duration = Duration::from_secs(5);
+/// A height takes a second or two, even with a few dead proposers. The owner hears of a longer one.
+const STALLED_AFTER: Duration = Duration::from_secs(15);
 
 enum Phase {
     Asleep(Alarm),
@@ -52,6 +55,7 @@ struct Running {
     engine: Engine,
     /// What we have published in this round, besides our votes.
     published: Vec<Message>,
+    started: Time,
     ticks: u32,
     next_tick: Time,
 }
@@ -62,15 +66,20 @@ pub struct Height {
     phase: Phase,
     quiet_until: Time,
     precommitted: bool,
+    /// What has made us abstain, until the owner has been told.
+    error: Option<Broken>,
 }
 
 impl Height {
     /// The height after `cx.section`, as far as `logged` had taken it.
     pub fn new(cx: &mut Context, log: &mut Log, logged: Vec<Logged>) -> Self {
         let (inbox, phase) = (Inbox::new(cx.section), Phase::Asleep(Alarm::Off));
-        let mut height = Self { inbox, phase, quiet_until: cx.now + PAUSE, precommitted: false };
-        if !logged.is_empty() && height.replay(cx, log, logged).is_err() {
-            height.phase = Phase::Abstaining;
+        let quiet_until = cx.now + PAUSE;
+        let mut height = Self { inbox, phase, quiet_until, precommitted: false, error: None };
+        if !logged.is_empty()
+            && let Err(error) = height.replay(cx, log, logged)
+        {
+            (height.phase, height.error) = (Phase::Abstaining, Some(error));
         }
         height
     }
@@ -98,6 +107,22 @@ impl Height {
     /// Whether we are sure to have precommitted no value, and know of no decision.
     pub fn is_open(&self) -> bool {
         !self.precommitted && matches!(self.phase, Phase::Asleep(_) | Phase::Running(_))
+    }
+
+    /// Why we do not vote in this height, or why it does not end.
+    pub fn stall(&self, now: Time, log: &Log) -> Option<Stall> {
+        match &self.phase {
+            Phase::Abstaining => Some(Stall::Abstaining),
+            Phase::Running(running) if now - running.started >= STALLED_AFTER => {
+                Some(if log.is_syncing() { Stall::Disk } else { Stall::NoQuorum })
+            }
+            _ => None,
+        }
+    }
+
+    /// The error that has made us abstain, once.
+    pub fn take_error(&mut self) -> Option<String> {
+        self.error.take().map(|error| error.0)
     }
 
     /// Takes an elder's message for this slot.
@@ -203,13 +228,19 @@ impl Height {
     fn start(&mut self, cx: &mut Context, log: &mut Log) {
         match self.running(cx) {
             Ok(running) => self.phase = Phase::Running(running),
-            Err(Broken) => self.abstain(cx, log),
+            Err(error) => self.fail(cx, log, error),
         }
     }
 
     fn running(&self, cx: &Context) -> Result<Box<Running>, Broken> {
         let engine = Engine::start(cx, self.slot(), self.inbox.proposers.clone())?;
-        Ok(Box::new(Running { engine, published: Vec::new(), ticks: 0, next_tick: cx.now + TICK }))
+        let (started, next_tick) = (cx.now, cx.now + TICK);
+        Ok(Box::new(Running { engine, published: Vec::new(), started, ticks: 0, next_tick }))
+    }
+
+    fn fail(&mut self, cx: &mut Context, log: &mut Log, error: Broken) {
+        self.error = Some(error);
+        self.abstain(cx, log);
     }
 
     fn abstain(&mut self, cx: &mut Context, log: &mut Log) {
@@ -236,11 +267,14 @@ impl Height {
                     outputs.extend(self.step(cx, &input)?);
                 }
                 Logged::Cast(vote) => cast.push(vote),
-                Logged::Abstained => return Err(Broken),
+                Logged::Abstained => {
+                    self.phase = Phase::Abstaining;
+                    return Ok(());
+                }
             }
         }
         if !own_votes(&outputs).eq(cast) {
-            return Err(Broken);
+            return Err(Broken("the write-ahead log replays to other votes than it holds".into()));
         }
         if let Some(Output::Decided(entry)) = outputs.into_iter().find(is_decision) {
             log.decide(cx, entry);
@@ -253,7 +287,10 @@ impl Height {
         if !matches!(self.phase, Phase::Running(_)) {
             return;
         }
-        let Ok(outputs) = self.step(cx, &input) else { return self.abstain(cx, log) };
+        let outputs = match self.step(cx, &input) {
+            Ok(outputs) => outputs,
+            Err(error) => return self.fail(cx, log, error),
+        };
         log.record(Logged::Input(input));
         own_votes(&outputs).for_each(|vote| log.record(Logged::Cast(vote)));
         if !outputs.iter().all(is_decision) {

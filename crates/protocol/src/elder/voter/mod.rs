@@ -38,6 +38,7 @@ use recall::Recall;
 
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
+use crate::elder::Stall;
 use crate::history::{Change, Draft, Entry, Equivocation, Mark};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
@@ -55,6 +56,8 @@ pub enum VoterEvent {
     Equivocation(Box<Equivocation>),
     /// This elder says that it is in a later generation.
     Behind(PublicKey, Mark),
+    /// Something that should never happen has kept this elder from voting or proposing.
+    Failed(String),
 }
 
 /// One elder's part in deciding entries.
@@ -165,7 +168,10 @@ impl Voter {
     pub fn offer(&mut self, cx: &mut Context, change: Option<Change>) {
         if self.wants_change() {
             let draft = change.map(|change| cx.section.draft(cx.network, change.into()));
-            debug_assert!(!matches!(draft, Some(Err(_))), "offered an invalid change: {draft:?}");
+            if let Some(Err(invalid)) = &draft {
+                let error = format!("its own proposal is invalid: {invalid}");
+                self.events.push_back(VoterEvent::Failed(error));
+            }
             self.height.offer(cx, &mut self.log, draft.and_then(Result::ok));
             self.advance(cx);
         }
@@ -179,6 +185,11 @@ impl Voter {
     /// The seats that can be reached, but have cast no vote in several heights.
     pub fn silent(&self) -> Vec<Address> {
         self.attendance.silent(&self.absent)
+    }
+
+    /// Why this elder does not vote, or why its votes decide nothing.
+    pub fn stall(&self, now: Time) -> Option<Stall> {
+        if self.may_sign() { self.height.stall(now, &self.log) } else { Some(Stall::Recalling) }
     }
 
     /// The drafts that are known for this slot.
@@ -296,6 +307,7 @@ impl Voter {
             }
             self.height.advance(cx, &mut self.log, &self.absent);
         }
+        self.events.extend(self.height.take_error().map(VoterEvent::Failed));
         let evidence = [self.aftermath.take_evidence(), self.height.ballots().take_evidence()];
         self.events
             .extend(evidence.into_iter().flatten().map(Box::new).map(VoterEvent::Equivocation));

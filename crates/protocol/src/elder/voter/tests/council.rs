@@ -58,6 +58,8 @@ pub struct Council {
     /// Every entry that anyone has decided, by parent and hash.
     pub entries: BTreeMap<Hash, BTreeMap<Hash, Entry>>,
     pub messages_sent: usize,
+    /// The voters' errors, if the test expects any.
+    pub errors: Option<Vec<String>>,
     /// What honest elders have been seen to vote.
     pub votes: BTreeMap<(PublicKey, Slot, u32, VoteKind), Option<Hash>>,
     events: BTreeMap<(Time, u64), (usize, u32, Event)>,
@@ -101,6 +103,7 @@ impl Council {
             cut: Box::new(|_, _, _| false),
             entries: BTreeMap::new(),
             messages_sent: 0,
+            errors: None,
             votes: BTreeMap::new(),
             events: BTreeMap::new(),
             callers: BTreeMap::new(),
@@ -312,6 +315,10 @@ impl Council {
                 assert!(evidence.verify(&self.cast.network));
                 self.elders[i].caught.insert(evidence.voter());
             }
+            VoterEvent::Failed(error) => match &mut self.errors {
+                Some(errors) => errors.push(error),
+                None => panic!("{error}"),
+            },
             VoterEvent::Behind(key, _) => self.catch_up(i, self.find(i, key)),
         }
     }

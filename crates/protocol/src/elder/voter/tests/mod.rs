@@ -9,6 +9,7 @@ use council::Council;
 
 use crate::Hash;
 use crate::consensus::{Input, Logged, Message, Proposal};
+use crate::elder::Stall;
 use crate::history::{Change, Draft, SignedVote, Vote, VoteKind};
 use crate::wire::{Confirmation, Notice, Refusal, Response};
 
@@ -22,6 +23,10 @@ fn finishes(council: &mut Council, goal: u64, millis: u64) -> bool {
 fn is_precommit(notice: &Notice) -> bool {
     matches!(notice, Notice::Consensus(Message::Votes(votes))
         if votes.iter().any(|signed| signed.vote.kind == VoteKind::Precommit))
+}
+
+fn stall(council: &Council, i: usize) -> Option<Stall> {
+    council.elders[i].voter.as_ref().unwrap().stall(council.now)
 }
 
 fn votes_by(council: &Council, i: usize) -> usize {
@@ -263,6 +268,7 @@ fn s13_an_elder_with_an_old_disk_abstains_where_it_has_voted() {
         council.run(MINUTE);
         assert_eq!(council.elders[1].answers, [Response::Refused(Refusal::Busy)]);
         assert_eq!(council.elders[1].disk.votes, [Logged::Abstained]);
+        assert_eq!(stall(&council, 1), Some(Stall::Abstaining));
 
         council.cut = Box::new(|_, _, _| false);
         let (before, goal) = (votes_by(&council, 1), council.give_work(0..4, 2));
@@ -280,6 +286,7 @@ fn a_restarted_elder_signs_nothing_without_a_quorums_answers() {
     let goal = council.give_work(0..2, 1);
     council.run(MINUTE);
     assert_eq!(votes_by(&council, 0), 0);
+    assert_eq!([0, 1].map(|i| stall(&council, i)), [Stall::Recalling, Stall::NoQuorum].map(Some));
     council.start(2, true);
     assert!(finishes(&mut council, goal, MINUTE));
 }
@@ -289,10 +296,25 @@ fn a_log_that_replays_to_other_votes_makes_the_elder_abstain() {
     let (mut council, _) = stuck_after_precommitting();
     let log = &mut council.elders[1].disk.votes;
     log.retain(|logged| !matches!(logged, Logged::Input(Input::Proposal { .. })));
+    council.errors = Some(Vec::new());
     council.start(1, false);
     council.ask_to_confirm(1, NONCE);
     council.run(MINUTE);
     assert_eq!(council.elders[1].answers, [Response::Refused(Refusal::Busy)]);
+    assert!(matches!(&council.errors.unwrap()[..], [error] if error.contains("other votes")));
+}
+
+#[test]
+fn an_error_of_the_engines_reaches_the_owner() {
+    let (mut council, _) = stuck_after_precommitting();
+    // We know of no input on which Malachite itself fails. This one fails in the same call.
+    council.elders[1].disk.votes.push(Logged::Input(Input::Polka(Vec::new())));
+    council.errors = Some(Vec::new());
+    council.start(1, false);
+    council.run(1000);
+    assert_eq!(stall(&council, 1), Some(Stall::Abstaining));
+    let errors = council.errors.unwrap();
+    assert!(matches!(&errors[..], [error] if error.contains("has no votes")), "{errors:?}");
 }
 
 #[test]
