@@ -17,6 +17,8 @@ mod round;
 mod speeds;
 mod stragglers;
 mod stripes;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
