@@ -64,4 +64,5 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [overload.md](overload.md) | A gateway past its capacity. |
 | [page.md](page.md) | The network's page. |
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
+| [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |

@@ -199,3 +199,9 @@ holds 14, and the test failed: 5 of the 40 writes after the section had grown we
 
 `full_disks_refuse_a_write_clearly_and_keep_what_they_have` had the same cause: in whole blocks, the sample collection that `dev` saves no longer fits
 in 100 kB, so the network did not start. Its nodes now have 200 kB. The file that must be refused is the same, and so is every assertion. **Not yet checked either.**
+
+## One harness
+
+Not yet checked by a reviewer. The runs of `cli/tests/checker.rs` and of `plants/run` moved from `checker` to `lab` with every limit, time, seed and
+random draw as it was. Their chunks have the same lengths, but take their bytes from the lab's generator. Node keys are new in each run,
+so no run ever depended on those bytes. A listing of a node's chunks now fails on an unexpected error, where it used to skip the file.

@@ -72,7 +72,7 @@ def sim_scale():
 
 
 def fleet_run(name, title):
-    """A run of `checker fleet`: each line is a phase, or ten seconds without a name."""
+    """A run of `lab fleet`: each line is a phase, or ten seconds without a name."""
     rows = json_lines(f"{name}.jsonl")
     steps = [row for row in rows if not row["name"]]
     minutes = [(step["from_s"] + 5) / 60 for step in steps]

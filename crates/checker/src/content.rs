@@ -1,8 +1,10 @@
-//! Chunks that can be made again from their seed, so that a record need not hold them.
+//! Test data that can be made again from its seed, so that a record need not hold it.
 //!
 //! The lowest seeds make *pages*: full chunks of a network with small ones, so that a few in a row
 //! are a file. The end of a page's seed changes only its last bytes, so it is cheap to look for a
 //! page in a given part of the address space.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use sectionstore_protocol::Address;
@@ -15,16 +17,38 @@ pub const PAGE_BYTES: usize = 16 << 10;
 /// The seeds from here on make chunks of [`CHUNK_KIB`], so that a few in a row are a file.
 pub const FIRST_FULL: u64 = u64::MAX << 40;
 
+/// Each block has a generator of its own, so that a range costs no more than its length.
+const BLOCK_BYTES: u64 = 4096;
+
+/// Makes `range` of the endless bytes of `seed` a block at a time, in a buffer that stays in the
+/// processor's cache.
+pub fn each_block(seed: u64, range: Range<u64>, mut take: impl FnMut(&[u8])) {
+    let mixed = fastrand::Rng::with_seed(seed).u64(..);
+    let mut block = [0; BLOCK_BYTES as usize];
+    for index in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
+        fastrand::Rng::with_seed(mixed.wrapping_add(index)).fill(&mut block);
+        let within = |at: u64| at.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES) as usize;
+        take(&block[within(range.start)..within(range.end)]);
+    }
+}
+
+/// The same in one piece.
+pub fn slice(seed: u64, range: Range<u64>) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+    each_block(seed, range, |part| bytes.extend_from_slice(part));
+    bytes
+}
+
 /// The chunk of `seed`. It starts with its own length, so that [`is_in`] needs only the file.
 pub fn bytes(seed: u64) -> Bytes {
     let page = u32::try_from(seed >> u16::BITS).ok();
-    let mut rng = fastrand::Rng::with_seed(page.map_or(seed, u64::from));
+    let body = page.map_or(seed, u64::from);
+    let mut rng = fastrand::Rng::with_seed(body);
     // One in 16 may span several of the ranges that verify alone.
     let longest = if rng.u8(..16) == 0 { CHUNK_KIB << 10 } else { 8 << 10 };
     let lengths = if seed < FIRST_FULL { 64..=longest } else { CHUNK_KIB << 10..=CHUNK_KIB << 10 };
-    let mut bytes = vec![0; page.map_or_else(|| rng.usize(lengths), |_| PAGE_BYTES)];
-    rng.fill(&mut bytes);
-    let length = bytes.len() as u32;
+    let length = page.map_or_else(|| rng.usize(lengths), |_| PAGE_BYTES) as u32;
+    let mut bytes = slice(body, 0..length.into());
     bytes[..4].copy_from_slice(&length.to_le_bytes());
     if page.is_some() {
         bytes[PAGE_BYTES - 2..].copy_from_slice(&(seed as u16).to_le_bytes());
@@ -46,10 +70,12 @@ pub fn file(seeds: impl IntoIterator<Item = u64>) -> Bytes {
     Vec::from_iter(seeds.into_iter().map(bytes)).concat().into()
 }
 
+/// The address of a chunk with these `bytes`.
 pub fn hash(bytes: &[u8]) -> Address {
     Address(blake3::hash(bytes).into())
 }
 
+/// The address of the chunk of `seed`.
 pub fn address(seed: u64) -> Address {
     hash(&bytes(seed))
 }

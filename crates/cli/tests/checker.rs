@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use clap::Parser;
 use sectionstore_checker::judge::{Check, REPAIR_MS, judge, measure};
-use sectionstore_checker::kit::Kit;
-use sectionstore_checker::plan::Plan;
 use sectionstore_checker::record::{
     self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
 };
-use sectionstore_checker::run::{Options, run};
+use sectionstore_lab::kit::Kit;
+use sectionstore_lab::plan::Plan;
+use sectionstore_lab::run::{Options, run};
 use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Finding, Header};
 use sectionstore_protocol::{Address, Hash, Signature};
 

@@ -1,12 +1,10 @@
 //! Copies, counted from the files on disk.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 
 use anyhow::Result;
-use walkdir::WalkDir;
 
-use crate::{Address, Map, Node};
+use crate::{Address, Map, Node, disks};
 
 /// Which nodes had which chunks at one moment.
 #[derive(Clone, Debug, Default)]
@@ -17,17 +15,8 @@ impl Census {
     pub fn take(nodes: &[Node]) -> Result<Self> {
         let mut census = Self::default();
         for node in nodes {
-            for entry in WalkDir::new(node.dir.join("chunks")) {
-                let entry = match entry {
-                    // The node is starting, or deleting under our feet.
-                    Err(e) if e.io_error().is_some_and(|e| e.kind() == ErrorKind::NotFound) => {
-                        continue;
-                    }
-                    entry => entry?,
-                };
-                if let Ok(chunk) = entry.file_name().to_string_lossy().parse() {
-                    census.0.entry(chunk).or_default().insert(node.address);
-                }
+            for chunk in disks::files(&node.dir)?.into_keys() {
+                census.0.entry(chunk.into()).or_default().insert(node.address);
             }
         }
         Ok(census)

@@ -1,14 +1,23 @@
-//! The `lab` command: load for any gateway, and the project's figures from real processes.
+//! The `lab` command: load, faults and figures on real processes. See `docs/lab.md`.
 
-use std::fs;
 use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::{env, fs, process};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use sectionstore_lab::faults::{Fault, Phase};
+use sectionstore_checker::judge::judge;
+use sectionstore_checker::record;
+use sectionstore_lab::faults::timeline::{Fault, Phase};
 use sectionstore_lab::figures::Figure;
-use sectionstore_lab::{Gateway, Load, Network, Routes, Victims, Workload};
+use sectionstore_lab::kit::{self, Kit};
+use sectionstore_lab::plan::Plan;
+use sectionstore_lab::{Gateway, Load, Network, Routes, Victims, Workload, machine, run};
+
+/// Set for the run that is inside the namespaces.
+const ISOLATED: &str = "SECTIONSTORE_LAB_ISOLATED";
 
 #[derive(Parser)]
 #[command(about)]
@@ -27,8 +36,47 @@ enum Command {
     /// Runs a command while the nodes of a local network are behind home links
     #[cfg(target_os = "linux")]
     Homes(sectionstore_lab::homes::Homes),
-    /// Plays one machine's share of a plan for thousands of nodes, which `checker` founds and judges
-    Fleet(Box<sectionstore_checker::plan::Plan>),
+    /// Record a network on this machine under faults and load, and have the checker judge it
+    Run(Box<run::Options>),
+    /// Play one machine's share of a plan: thousands of nodes, on any number of machines
+    Fleet(Box<Plan>),
+    /// On several machines: found the network, in a folder to copy to each of them
+    Found {
+        /// The folder to make
+        #[arg(long)]
+        kit: PathBuf,
+        /// The IP address and port of node 0
+        #[arg(long)]
+        founder: SocketAddr,
+        /// Flags for `steward init`
+        #[arg(long, default_value = kit::PARAMETERS, allow_hyphen_values = true)]
+        parameters: String,
+        /// How many nodes can ever join
+        #[arg(long, default_value_t = kit::INVITES)]
+        invites: usize,
+    },
+    /// On several machines: run this one's nodes, also again after a power cut
+    Host(machine::Host),
+    /// On several machines: run the load, on one that no power cut hits
+    Clients(machine::Clients),
+    /// On several machines: record that a partition or another fault has just ended
+    Healed {
+        /// The folder of the record
+        #[arg(long)]
+        out: PathBuf,
+    },
+    /// On several machines: record this one's disks, within 180 s of the last fault
+    Census {
+        /// The folder of the record
+        #[arg(long)]
+        out: PathBuf,
+        /// The folder of the nodes' disks
+        #[arg(long)]
+        data: PathBuf,
+        /// The same number on every machine
+        #[arg(long, default_value_t = 1)]
+        round: u32,
+    },
     #[command(flatten)]
     Figure(Figure),
 }
@@ -76,7 +124,7 @@ fn main() -> Result<()> {
     let cli = Cli::parse();
     let binary = match cli.binary {
         Some(binary) => binary,
-        None => std::env::current_exe()?.with_file_name("sectionstore"),
+        None => env::current_exe()?.with_file_name("sectionstore"),
     };
     match cli.command {
         Command::Load(args) => load(binary, *args),
@@ -84,9 +132,36 @@ fn main() -> Result<()> {
         Command::Homes(homes) => {
             homes.run(&binary).map(|carried| println!("{}", serde_json::json!(carried)))
         }
+        Command::Run(options) => judged_run(&options),
         Command::Fleet(plan) => plan.play(),
+        Command::Found { kit, founder, parameters, invites } => {
+            Kit::found(&binary, &kit, founder, &parameters, invites).map(drop)
+        }
+        Command::Host(host) => host.run(),
+        Command::Clients(clients) => clients.run(),
+        Command::Healed { out } => machine::fault_ended(&out),
+        Command::Census { out, data, round } => machine::census(&out, &data, round),
         Command::Figure(figure) => figure.measure(&binary).map(|json| println!("{json:#}")),
     }
+}
+
+fn judged_run(options: &run::Options) -> Result<()> {
+    if options.isolate && env::var_os(ISOLATED).is_none() {
+        return isolate();
+    }
+    run::run(options)?;
+    let verdict = judge(&record::read(&options.out.join("record"))?, 0)?;
+    print!("{verdict}");
+    ensure!(verdict.violations.is_empty(), "the run has failed: see the violations");
+    Ok(())
+}
+
+/// Runs this command again as the first process of new namespaces, so that all ends with it.
+fn isolate() -> Result<()> {
+    let mut unshare = process::Command::new("unshare");
+    unshare.env(ISOLATED, "1").args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]);
+    let error = unshare.arg(env::current_exe()?).args(env::args_os().skip(1)).exec();
+    Err(error).context("cannot run unshare")
 }
 
 fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {

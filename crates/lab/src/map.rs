@@ -35,6 +35,12 @@ impl Address {
     }
 }
 
+impl From<sectionstore_protocol::Address> for Address {
+    fn from(address: sectionstore_protocol::Address) -> Self {
+        Self(address.0)
+    }
+}
+
 impl FromStr for Address {
     type Err = anyhow::Error;
 

@@ -12,6 +12,7 @@ use rustix::process::Signal;
 use serde::Deserialize;
 
 use crate::lease::Lease;
+use crate::process::output;
 use crate::{
     Address, Census, Content, Gateway, Map, Process, Record, Routes, Section, lock, wait_for,
     wait_for_repair,
@@ -27,14 +28,14 @@ pub struct Dev {
     /// Lets HTTP clients write.
     pub token: String,
     /// The gateways.
-    pub gateways: Vec<GatewayProcess>,
+    pub gateways: Vec<DevGateway>,
     /// Every node that was ever started.
     pub nodes: Vec<Node>,
 }
 
 /// A gateway's process.
 #[derive(Clone, Debug, Deserialize)]
-pub struct GatewayProcess {
+pub struct DevGateway {
     /// Where it listens.
     pub url: String,
     /// Its process id.
@@ -126,11 +127,7 @@ impl Network {
 
     /// Runs the binary to its end, and gives its standard output if it succeeds.
     pub fn run(&self, args: &[&str]) -> Result<String> {
-        let output = self.command().args(args).output();
-        let output = output.with_context(|| format!("cannot run {}", self.binary.display()))?;
-        let [out, err] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-        ensure!(output.status.success(), "`{}` failed: {out}{err}", args.join(" "));
-        Ok(out.into_owned())
+        output(self.command().args(args))
     }
 
     fn run_dev(&self, words: &str) -> Result<()> {
@@ -307,13 +304,6 @@ impl Network {
         let indexes: String = nodes.iter().map(|node| format!(" {}", node.index)).collect();
         self.churn();
         self.run_dev(&format!("restart{indexes}"))
-    }
-
-    /// Stops every process, and brings the network back with these further `options` of `dev`.
-    pub fn relaunch(&self, options: &str) -> Result<()> {
-        self.run_dev("down")?;
-        self.churn();
-        self.run_dev(&format!("--detach {options}"))
     }
 
     /// Starts `count` new nodes.

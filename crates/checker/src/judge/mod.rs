@@ -114,7 +114,7 @@ pub fn judge(events: &[Event], skew: Millis) -> Result<Verdict> {
 }
 
 /// Whether `census` finds nothing amiss, in a network that has stopped changing.
-pub(crate) fn is_settled(events: &[Event], census: &Census) -> bool {
+pub fn is_settled(events: &[Event], census: &Census) -> bool {
     Facts::gather(events, 0).is_ok_and(|facts| {
         let mut verdict = Verdict::default();
         let chains = Chains::replay(&facts);

@@ -2,14 +2,10 @@
 //!
 //! A command prints its figures as JSON. It fails if a promise is broken, but not if it is slow.
 
-mod churn;
+mod crowded;
 mod flood;
 mod loopback;
 mod membership;
-mod repair;
-mod storm;
-mod traffic;
-mod windows;
 
 use std::path::Path;
 use std::time::Duration;
@@ -18,8 +14,8 @@ use anyhow::{Result, ensure};
 pub use flood::Flood;
 use serde_json::{Value, json};
 
-use crate::load::{Report, percentile};
-use crate::{Gateway, Load, Network, Node, Record};
+use crate::load::percentile;
+use crate::{Gateway, Network, Node, Record};
 
 /// One measurement.
 #[derive(clap::Subcommand)]
@@ -30,14 +26,8 @@ pub enum Figure {
     Removal(membership::Removal),
     /// Measures the memory and CPU of idle nodes
     Idle(membership::Idle),
-    /// Kills and adds a node every second under load, then shrinks the network until sections merge
-    Churn(churn::Churn),
-    /// Kills many loaded nodes on home links within a minute, and times the repair
-    Storm(storm::Storm),
-    /// Counts the bytes moved by a split, and by a node that is away for a while
-    Moves(repair::Moves),
     /// Times the start of a node with many chunks, and measures its memory in a storm
-    Crowded(repair::Crowded),
+    Crowded(crowded::Crowded),
     /// Floods one elder and the gateway from strangers, and times honest reads meanwhile
     Flood(Flood),
     /// Measures reads and writes on 16 nodes, calm and with frozen ones, or those of another store
@@ -51,10 +41,7 @@ impl Figure {
             Self::Ready(ready) => ready.measure(binary),
             Self::Removal(removal) => on(binary, &removal.dev, |n| removal.measure(n)),
             Self::Idle(idle) => on(binary, &idle.dev, |n| idle.measure(n)),
-            Self::Churn(churn) => on(binary, &churn.dev(), |n| churn.measure(n)),
-            Self::Storm(storm) => on(binary, &storm.dev(), |n| storm.measure(n)),
-            Self::Moves(moves) => on(binary, &moves.dev(), |n| moves.measure(n)),
-            Self::Crowded(crowded) => on(binary, repair::Crowded::DEV, |n| crowded.measure(n)),
+            Self::Crowded(crowded) => on(binary, crowded::Crowded::DEV, |n| crowded.measure(n)),
             Self::Flood(flood) => on(binary, &flood.dev, |n| flood.measure(n)),
             Self::Loopback(loopback) => loopback.measure(binary),
         }
@@ -88,18 +75,6 @@ fn spread(mut values: Vec<f64>) -> Value {
 /// `read` for each node that has not been killed.
 fn each<T>(network: &Network, read: impl Fn(&Node) -> Result<T>) -> Result<Vec<T>> {
     network.nodes()?.iter().map(read).collect()
-}
-
-fn peak_rss_mib(network: &Network) -> Result<Value> {
-    each(network, |node| node.process().peak_rss_mib()).map(spread)
-}
-
-/// Ends `load`, shows its report, and fails if a promise was broken.
-fn finish(load: Load) -> Result<Report> {
-    let (report, _) = load.finish()?;
-    eprintln!("{report}");
-    ensure!(report.violations.is_empty(), "a read broke a promise");
-    Ok(report)
 }
 
 /// Fails unless every record can be read.

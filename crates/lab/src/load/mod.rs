@@ -1,10 +1,12 @@
-//! The load generator.
+//! The load generator. It measures; the loads of `recorded` and `files` are for the checker to judge.
 //!
 //! Requests arrive on a seeded schedule that does not wait for answers, and each is timed from
 //! when it was due to its last byte. So a store that stalls for a second is charged for every
 //! reader who came in that second. The load runs in the background while its owner names the
 //! phases and causes the faults.
 
+pub(crate) mod files;
+pub(crate) mod recorded;
 mod report;
 #[cfg(test)]
 mod tests;

@@ -5,12 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sectionstore_checker::record::Kind;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::{Address, PublicKey};
 
 use crate::fleet::Fleet;
 use crate::kit::ZONES;
-use crate::record::Kind;
 
 pub struct Victims<'a> {
     pub rng: &'a mut fastrand::Rng,

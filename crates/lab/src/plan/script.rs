@@ -5,10 +5,10 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use sectionstore_checker::record::Millis;
 
 use super::Plan;
 use crate::kit::ZONES;
-use crate::record::Millis;
 
 pub const HELP: &str = "\
 The phases, each as KIND[=NUMBER]:SECONDS. A killed node is gone for good.

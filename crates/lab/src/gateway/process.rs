@@ -10,32 +10,28 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, RANGE};
-use hyper::{Request, StatusCode};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
+use http_body_util::BodyExt;
+use hyper::StatusCode;
+use sectionstore_checker::content;
+use sectionstore_checker::record::Answer;
 use sectionstore_client::testing::Memory;
 use sectionstore_protocol::{Grant, Ticket};
 use tokio::time::timeout;
 
-use crate::content;
-use crate::record::Answer;
-use crate::shell::Process;
+use super::{Gateway, Routes, text};
+use crate::process::Child;
 
 const TOKEN: &str = "the-checkers-gateway-token";
 /// Longer than any of the gateway's own time limits.
 const PATIENCE: Duration = Duration::from_secs(90);
 
-pub struct Gateway {
-    client: Client<HttpConnector, Full<Bytes>>,
-    url: String,
+pub struct GatewayProcess {
+    http: Gateway,
     chunk_bytes: usize,
-    pub process: Process,
+    pub process: Child,
 }
 
-impl Gateway {
+impl GatewayProcess {
     /// It has no cache, and keeps its map in the folder `map` in `out`.
     pub fn start(
         binary: &Path,
@@ -65,23 +61,20 @@ impl Gateway {
         command.args(["--cache-mib", &cache_mib.to_string()]).stdin(OwnedFd::from(listener));
         command.args(["--ticket", &ticket.to_string(), "--grant", &grant.to_string()]);
         command.arg("--map-dir").arg(out.join(map)).stdout(log.try_clone()?).stderr(log);
-        let client = Client::builder(TokioExecutor::new()).build_http();
+        let http = Gateway::new(&url, Some(TOKEN), Routes::default());
         let chunk_bytes = ticket.genesis.params.chunk_bytes();
-        Ok(Self { client, url, chunk_bytes, process: Process::spawn(&mut command)? })
+        Ok(Self { http, chunk_bytes, process: Child::spawn(&mut command)? })
     }
 
     /// Its Prometheus metrics.
     pub async fn metrics(&self) -> Result<String> {
-        let response = self.client.get(format!("{}/metrics", self.url).parse()?);
-        let body = timeout(PATIENCE, response).await??.collect().await?.to_bytes();
-        Ok(String::from_utf8(body.into())?)
+        let response = self.http.send(self.http.request("/metrics"), Bytes::new());
+        Ok(text(timeout(PATIENCE, response).await??).await?)
     }
 
     pub async fn write(&self, bytes: Bytes) -> Result<()> {
-        let request = Request::post(format!("{}/upload", self.url))
-            .header(AUTHORIZATION, format!("Bearer {TOKEN}"))
-            .body(bytes.into())?;
-        let status = timeout(PATIENCE, self.client.request(request)).await??.status();
+        let response = self.http.send(self.http.upload_request(""), bytes);
+        let status = timeout(PATIENCE, response).await??.status();
         ensure!(status.is_success(), "{status}");
         Ok(())
     }
@@ -89,12 +82,9 @@ impl Gateway {
     /// Reads the file that is `bytes`, without having been told its link.
     pub async fn read(&self, bytes: &[u8], range: Option<Range<u32>>) -> Result<Answer> {
         let link = Memory::new(self.chunk_bytes).publisher().put_stream(bytes).await?;
-        let mut request = Request::get(format!("{}/a/{link}", self.url));
-        if let Some(range) = range {
-            request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-        }
-        let request = request.body(Full::default())?;
-        let mut response = timeout(PATIENCE, self.client.request(request)).await??;
+        let range = range.map(|range| range.start.into()..range.end.into());
+        let request = self.http.read_request(&link.to_string(), range.as_ref())?;
+        let mut response = timeout(PATIENCE, self.http.send(request, Bytes::new())).await??;
         match response.status() {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
             StatusCode::NOT_FOUND => return Ok(Answer::NotFound),

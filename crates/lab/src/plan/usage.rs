@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use crate::record::{Event, Millis, Recorder, Span, Usage};
+use sectionstore_checker::record::{Event, Millis, Span, Usage};
+
+use crate::process::{Process, number_after};
+use crate::recorder::Recorder;
 
 /// How often a share looks. A node's own counters are at most this old.
 pub const EVERY_MS: Millis = 10_000;
@@ -11,24 +14,22 @@ pub const EVERY_MS: Millis = 10_000;
 /// One look at a process.
 pub struct Look {
     pub who: String,
-    pub pid: u32,
+    pub pid: i32,
     pub levels: Vec<(&'static str, f64)>,
     pub counters: Vec<(&'static str, f64)>,
 }
 
 impl Look {
-    pub fn at(who: &str, pid: u32) -> Self {
-        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
-        let stat = read("stat");
-        // After the name come the user and the system time in hundredths, and later the threads.
-        let fields = numbers(stat.rsplit(')').next().unwrap_or_default());
-        let field = |index: usize| fields.get(index).copied().unwrap_or(0.0);
-        let pss_kib = after(&read("smaps_rollup"), "Pss:");
+    pub fn at(who: &str, process: Process) -> Self {
+        let [pss, threads] = [process.pss_mib(), process.threads()].map(Result::unwrap_or_default);
         Self {
             who: who.into(),
-            pid,
-            levels: vec![("pss_mib", pss_kib / 1024.0), ("threads", field(17))],
-            counters: vec![("cpu_percent", field(11) + field(12))],
+            pid: process.0,
+            levels: vec![("pss_mib", pss), ("threads", threads)],
+            counters: vec![(
+                "cpu_percent",
+                process.cpu().unwrap_or_default().as_secs_f64() * 100.0,
+            )],
         }
     }
 
@@ -38,7 +39,7 @@ impl Look {
         let ticks = numbers(read("stat").lines().next().unwrap_or_default());
         let idle: f64 = ticks.iter().skip(4).take(2).sum();
         let busy = ticks.iter().take(9).sum::<f64>() - idle;
-        let free_mib = after(&read("meminfo"), "MemAvailable:") / 1024.0;
+        let free_mib = number_after(&read("meminfo"), "MemAvailable:").unwrap_or(0.0) / 1024.0;
         let counters = vec![("cpu_percent", busy), ("idle_percent", idle)];
         Self { who: who.into(), pid: 0, levels: vec![("free_mib", free_mib)], counters }
     }
@@ -48,17 +49,11 @@ fn numbers(text: &str) -> Vec<f64> {
     text.split_whitespace().map(|word| word.parse().unwrap_or(0.0)).collect()
 }
 
-/// The number on the line that starts with `label`.
-pub fn after(text: &str, label: &str) -> f64 {
-    let rest = text.lines().find_map(|line| line.strip_prefix(label));
-    numbers(rest.unwrap_or_default()).first().copied().unwrap_or(0.0)
-}
-
 /// Turns looks into [`Usage`].
 #[derive(Default)]
 pub struct Meter {
     time: Millis,
-    counters: BTreeMap<u32, Vec<(&'static str, f64)>>,
+    counters: BTreeMap<i32, Vec<(&'static str, f64)>>,
 }
 
 impl Meter {

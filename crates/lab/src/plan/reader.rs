@@ -1,4 +1,4 @@
-//! A gateway's share: reads of records, and the checker's usual [`Load`] beside them.
+//! A gateway's share: reads of records, and the usual [`RecordedLoad`] beside them.
 //!
 //! A record is [`PAGES`] pages in a row, so its link follows from its number. Reads arrive at
 //! random whether or not earlier ones are answered, and are timed from when they were due. Most are
@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use sectionstore_checker::content;
+use sectionstore_checker::record::{Answer, Event, Millis, Read, Span, now};
 use sectionstore_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -17,11 +19,11 @@ use tokio::time::sleep;
 use super::script::Kind;
 use super::usage::{self, Look, Meter};
 use super::{Plan, Share, until};
-use crate::content;
-use crate::gateway::Gateway;
-use crate::load::{CLIENTS, Load};
+use crate::gateway::GatewayProcess;
+use crate::load::recorded::{CLIENTS, RecordedLoad};
 use crate::observer::Observer;
-use crate::record::{Answer, Event, Millis, Read, Recorder, Span, now};
+use crate::process::number_after;
+use crate::recorder::Recorder;
 
 const PAGES: usize = 3;
 /// The crawler's share of the reads.
@@ -37,7 +39,7 @@ const OLD_MAP: &str = "old-map";
 
 struct Reader<'a> {
     share: &'a Share<'a>,
-    load: Arc<Load>,
+    load: Arc<RecordedLoad>,
     rng: fastrand::Rng,
     /// How many there are so far.
     records: usize,
@@ -54,7 +56,7 @@ pub fn play(share: &Share) -> Result<()> {
         let observer = Observer::new(connect().await?, kit.ticket.clone(), share.recorder.clone());
         let mut rng = fastrand::Rng::with_seed(!share.plan.seed ^ share.number as u64);
         let (gateway, recorder) = (share.gateway("map")?, share.recorder.clone());
-        let load = Load::new(clients, gateway, kit.grant.clone(), recorder, rng.u64(..));
+        let load = RecordedLoad::new(clients, gateway, kit.grant.clone(), recorder, rng.u64(..));
         let meter = tokio::spawn(measure(load.clone(), share.recorder.clone(), share.start));
         let under_way = Arc::new(Semaphore::new(UNDER_WAY));
         let (mut reader, mut is_loaded) =
@@ -100,8 +102,14 @@ impl Share<'_> {
         Ok(())
     }
 
-    fn gateway(&self, map: &str) -> Result<Gateway> {
-        Gateway::start(&self.plan.paths.binary, &self.out, map, &self.kit.ticket, &self.kit.grant)
+    fn gateway(&self, map: &str) -> Result<GatewayProcess> {
+        GatewayProcess::start(
+            &self.plan.paths.binary,
+            &self.out,
+            map,
+            &self.kit.ticket,
+            &self.kit.grant,
+        )
     }
 }
 
@@ -170,7 +178,7 @@ impl Reader<'_> {
     }
 }
 
-async fn measure(load: Arc<Load>, recorder: Recorder, start: Millis) {
+async fn measure(load: Arc<RecordedLoad>, recorder: Recorder, start: Millis) {
     let mut meter = Meter::default();
     loop {
         let wait = usage::EVERY_MS - now().saturating_sub(start) % usage::EVERY_MS;
@@ -183,8 +191,9 @@ async fn measure(load: Arc<Load>, recorder: Recorder, start: Millis) {
                 continue;
             }
         };
-        let mut look = Look::at("Gateway", gateway.process.0.id());
-        let count = |name| (name, usage::after(&metrics, &format!("sectionstore_{name}_total ")));
+        let mut look = Look::at("Gateway", gateway.process.process());
+        let total = |name| number_after(&metrics, &format!("sectionstore_{name}_total "));
+        let count = |name| (name, total(name).unwrap_or(0.0));
         look.counters.extend(["messages", "corrections", "hedges", "fetched_bytes"].map(count));
         let line = meter.record(vec![look, Look::at_machine("Reader")], &recorder);
         eprintln!("{} s:{line}", now().saturating_sub(start) / 1000);

@@ -1,4 +1,4 @@
-//! Seeded faults, and the timeline of them that a load runs through.
+//! Seeded faults on a network of `dev`, and the timeline of them that a load runs through.
 
 use std::collections::BTreeSet;
 use std::str::FromStr;
@@ -16,18 +16,16 @@ pub struct Victims<'a> {
     network: &'a Network,
     rng: Rng,
     frozen: Vec<Node>,
-    /// Whether to pass over a node that would be one more than f of its section's sitting elders
-    /// to be down at once.
-    pub keep_quorum: bool,
-    /// How many nodes were passed over for that.
+    /// How many nodes were passed over, as each would have been one more than f of its section's
+    /// sitting elders to be down at once.
     pub skipped: usize,
 }
 
 impl<'a> Victims<'a> {
-    /// Starts out keeping every quorum.
+    /// They leave every section a quorum.
     pub fn new(network: &'a Network, seed: u64) -> Self {
         let rng = Rng::with_seed(seed);
-        Self { network, rng, frozen: Vec::new(), keep_quorum: true, skipped: 0 }
+        Self { network, rng, frozen: Vec::new(), skipped: 0 }
     }
 
     /// A running node that is `eligible`, at random; none if the one drawn must be passed over.
@@ -41,7 +39,7 @@ impl<'a> Victims<'a> {
             section.elders.contains(&node.address)
                 && section.elders.difference(&up).count() >= section.tolerated()
         };
-        let skip = self.keep_quorum && map.sections.iter().any(needed);
+        let skip = map.sections.iter().any(needed);
         self.skipped += usize::from(skip);
         Ok((!skip).then_some(node))
     }

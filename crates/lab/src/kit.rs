@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use sectionstore_checker::content::CHUNK_KIB;
 use sectionstore_protocol::{Address, Grant, Invite, Network, Ticket};
 
-use crate::content::CHUNK_KIB;
-use crate::shell::output;
+use crate::process::output;
 
 /// With 7 elders, at most two from each zone sit, so the loss of one zone leaves a quorum.
 pub(crate) const ZONES: usize = 5;

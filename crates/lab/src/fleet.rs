@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
+use sectionstore_checker::record::{Event, now};
 use sectionstore_protocol::{Address, Invite, Ticket};
 
 use crate::disks::Status;
 use crate::kit::Kit;
 use crate::logs::Follower;
-use crate::record::{Event, Recorder, now};
-use crate::shell::{Process, output};
+use crate::process::{Child, output};
+use crate::recorder::Recorder;
 
 /// The size of a node's own disk, of which a run fills a small part.
 pub const DISK_BYTES: u64 = 1 << 30;
@@ -44,7 +45,7 @@ pub struct Node {
     pub clock: Option<PathBuf>,
     /// The liars' binary and the kind of liar.
     pub liar: Option<(PathBuf, String)>,
-    pub process: Option<Process>,
+    pub process: Option<Child>,
     log: PathBuf,
 }
 
@@ -58,7 +59,7 @@ impl Node {
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        self.process.iter().try_for_each(|process| process.signal(signal))
+        self.process.iter().try_for_each(|process| process.process().signal(signal))
     }
 }
 
@@ -133,7 +134,7 @@ impl Fleet {
         }
         let log = File::options().append(true).open(&node.log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        self.node(index).process = Some(Process::spawn(&mut command)?);
+        self.node(index).process = Some(Child::spawn(&mut command)?);
         Ok(())
     }
 

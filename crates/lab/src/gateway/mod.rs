@@ -4,6 +4,8 @@
 //! *violation* breaks promise 2: a wrong byte, a body that ends cleanly at the wrong length, or
 //! "not found" for a saved record.
 
+mod process;
+
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -21,6 +23,7 @@ use hyper_util::rt::TokioExecutor;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
+pub(crate) use self::process::GatewayProcess;
 use crate::Content;
 use crate::s3::S3;
 
@@ -155,11 +158,7 @@ impl Gateway {
             self.in_time(async { text(self.send(request, body).await?).await }).await?;
             return Ok(Record { link: name, content });
         }
-        let route = self.routes.upload_route.replace("{name}", &name);
-        let mut request = self.request(&route).method(&self.routes.upload_method);
-        if let Some(token) = &self.token {
-            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
-        }
+        let mut request = self.upload_request(&name);
         if self.routes.multipart {
             request = request.header(CONTENT_TYPE, format!("multipart/form-data; boundary={name}"));
             let part =
@@ -186,13 +185,7 @@ impl Gateway {
         record: &Record,
         range: Option<Range<u64>>,
     ) -> Result<(), Failure> {
-        let mut request = self.request(&match &self.routes.s3 {
-            Some(s3) => s3.get_url(&self.url, &record.link).map_err(miss)?,
-            None => self.routes.read_route.replace("{link}", &record.link),
-        });
-        if let Some(range) = &range {
-            request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-        }
+        let request = self.read_request(&record.link, range.as_ref())?;
         let whole = 0..record.content.len;
         self.in_time(async {
             let response = self.send(request, Bytes::new()).await?;
@@ -205,6 +198,28 @@ impl Gateway {
             }
         })
         .await
+    }
+
+    fn upload_request(&self, name: &str) -> Builder {
+        let route = self.routes.upload_route.replace("{name}", name);
+        let request = self.request(&route).method(&self.routes.upload_method);
+        match &self.token {
+            Some(token) => request.header(AUTHORIZATION, format!("Bearer {token}")),
+            None => request,
+        }
+    }
+
+    fn read_request(&self, link: &str, range: Option<&Range<u64>>) -> Result<Builder, Failure> {
+        let request = self.request(&match &self.routes.s3 {
+            Some(s3) => s3.get_url(&self.url, link).map_err(miss)?,
+            None => self.routes.read_route.replace("{link}", link),
+        });
+        Ok(match range {
+            Some(Range { start, end }) => {
+                request.header(RANGE, format!("bytes={start}-{}", end - 1))
+            }
+            None => request,
+        })
     }
 
     fn request(&self, route: &str) -> Builder {

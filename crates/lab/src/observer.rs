@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use sectionstore_checker::record::{Event, now};
 use sectionstore_client::Client;
 use sectionstore_protocol::history::{Change, Entry, Section};
 use sectionstore_protocol::wire::{Call, Request, Response};
@@ -16,7 +17,7 @@ use sectionstore_protocol::{Address, Hash, Prefix, Ticket};
 use tokio::time::{sleep, timeout};
 
 use crate::lock;
-use crate::record::{Event, Recorder, now};
+use crate::recorder::Recorder;
 
 const POLL: Duration = Duration::from_millis(500);
 /// How long one silent node may hold up a look at all the others.

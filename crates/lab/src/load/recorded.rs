@@ -12,17 +12,21 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use sectionstore_checker::content;
+use sectionstore_checker::content::{CHUNK_KIB, FIRST_FULL};
+use sectionstore_checker::record::{
+    Acknowledgment, Answer, Event, Proof, Read, Span, Written, now,
+};
 use sectionstore_client::{Client, Error, Source};
 use sectionstore_protocol::Grant;
 use sectionstore_protocol::chunk::Chunk;
 use tokio::sync::Semaphore;
 use tokio::time::{interval, sleep};
 
-use crate::content::{CHUNK_KIB, FIRST_FULL};
-use crate::gateway::Gateway;
+use crate::gateway::GatewayProcess;
+use crate::lock;
 use crate::observer::Observer;
-use crate::record::{Acknowledgment, Answer, Event, Proof, Read, Recorder, Span, Written, now};
-use crate::{content, lock};
+use crate::recorder::Recorder;
 
 /// The first half are busy, and the others are sleepers.
 pub const CLIENTS: usize = 6;
@@ -36,9 +40,9 @@ pub const TRIES: usize = 3;
 /// Writes that show that all of a dozen sections take them again.
 const PROBES: usize = 64;
 
-pub struct Load {
+pub struct RecordedLoad {
     clients: Vec<Client>,
-    gateway: Mutex<Arc<Gateway>>,
+    gateway: Mutex<Arc<GatewayProcess>>,
     grant: Grant,
     recorder: Recorder,
     chunks: Mutex<Chunks>,
@@ -54,10 +58,10 @@ struct Chunks {
     swept: usize,
 }
 
-impl Load {
+impl RecordedLoad {
     pub fn new(
         clients: Vec<Client>,
-        gateway: Gateway,
+        gateway: GatewayProcess,
         grant: Grant,
         recorder: Recorder,
         seed: u64,
@@ -69,12 +73,12 @@ impl Load {
         Arc::new(Self { clients, gateway, grant, recorder, chunks, running, under_way })
     }
 
-    pub fn gateway(&self) -> Arc<Gateway> {
+    pub fn gateway(&self) -> Arc<GatewayProcess> {
         lock(&self.gateway).clone()
     }
 
     /// The old one ends when its last request does.
-    pub fn replace_gateway(&self, gateway: Gateway) {
+    pub fn replace_gateway(&self, gateway: GatewayProcess) {
         *lock(&self.gateway) = gateway.into();
     }
 

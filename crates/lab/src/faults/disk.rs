@@ -14,7 +14,7 @@ use sectionstore_protocol::Address;
 
 use crate::disks;
 use crate::fleet::{DISK_BYTES, Node, copy};
-use crate::shell::{Process, output};
+use crate::process::{Child, output};
 
 fn backup(node: &Node) -> PathBuf {
     node.disk.with_extension("backup")
@@ -42,7 +42,7 @@ pub fn wipe(node: &Node) -> Result<()> {
 /// Damages a tenth of the chunk files, and says which.
 pub fn corrupt(node: &Node, rng: &mut fastrand::Rng) -> Result<BTreeSet<Address>> {
     let mut damaged = BTreeSet::new();
-    for (chunk, path) in disks::files(&node.dir()) {
+    for (chunk, path) in disks::files(&node.dir())? {
         if rng.u8(..10) > 0 {
             continue;
         }
@@ -83,12 +83,12 @@ fn resize(node: &Node, bytes: u64) -> Result<()> {
 }
 
 /// Holds up each of the node's system `calls` by `delay`, until the result is dropped.
-pub fn slow(node: &Node, calls: &str, delay: Duration) -> Result<Process> {
-    let pid = node.process.as_ref().context("the node has ended")?.0.id();
+pub fn slow(node: &Node, calls: &str, delay: Duration) -> Result<Child> {
+    let pid = node.process.as_ref().context("the node has ended")?.process().0;
     let inject = format!("inject={calls}:delay_enter={}", delay.as_micros());
     let mut command = Command::new("strace");
     command.args(["-f", "-o", "/dev/null", "-p", &pid.to_string(), "-e", calls, "-e", &inject]);
-    let mut strace = Process::spawn(command.stderr(Stdio::piped()))?;
+    let mut strace = Child::spawn(command.stderr(Stdio::piped()))?;
     let mut said = String::new();
     BufReader::new(strace.0.stderr.as_mut().context("no pipe")?).read_line(&mut said)?;
     ensure!(said.contains("attached"), "cannot slow a disk: {said}");

@@ -11,6 +11,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use sectionstore_checker::record::{
+    Acknowledgment, Census, Event, Kind, Millis, Span, Written, now,
+};
 use sectionstore_client::Client;
 use sectionstore_protocol::{Address, Peer, PublicKey, Reach};
 use tokio::runtime::Handle;
@@ -19,12 +22,12 @@ use tokio::task::JoinHandle;
 use super::script::{Kind as Doing, LAST_ZONE, Step};
 use super::usage::{self, Look, Meter};
 use super::{Share, until};
+use crate::Process;
 use crate::disks::{self, Status};
 use crate::fleet::{Fleet, Node};
 use crate::kit::ZONES;
-use crate::load::{TRIES, prove};
+use crate::load::recorded::{TRIES, prove};
 use crate::observer::Observer;
-use crate::record::{Acknowledgment, Census, Event, Kind, Millis, Span, Written, now};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Adults of this host that a new node's ticket names.
@@ -286,7 +289,7 @@ impl Host<'_> {
         self.fleet.reap()?;
         let meter = self.meter.clone();
         let nodes =
-            self.fleet.running().flat_map(|(_, n)| Some((n.dir(), n.process.as_ref()?.0.id())));
+            self.fleet.running().flat_map(|(_, n)| Some((n.dir(), n.process.as_ref()?.process())));
         let (nodes, recorder) = (Vec::from_iter(nodes), self.share.recorder.clone());
         let (seconds, waiting) = ((now() - self.share.start) / 1000, self.waiting.len());
         self.work.push(Handle::current().spawn_blocking(move || {
@@ -307,9 +310,9 @@ fn peer(node: &Node) -> Option<(PublicKey, u16)> {
     Some((status.key().ok().filter(|_| is_adult)?, node.port))
 }
 
-fn look((dir, pid): (PathBuf, u32)) -> Option<Look> {
+fn look((dir, process): (PathBuf, Process)) -> Option<Look> {
     let status = Status::read(&dir)?;
-    let mut look = Look::at(status.standing.as_str()?, pid);
+    let mut look = Look::at(status.standing.as_str()?, process);
     let net = |name| (name, status.net[name].as_f64().unwrap_or(0.0));
     look.levels.push(net("connections"));
     look.counters.extend(["bytes_sent", "bytes_received", "dials", "calls", "notes"].map(net));

@@ -19,14 +19,15 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use sectionstore_checker::content::{self, PAGE_BYTES};
+use sectionstore_checker::record::{Event, Millis, Span, now};
 use sectionstore_protocol::Address;
 use tokio::runtime::Runtime;
 
 pub use self::script::Phase;
-use crate::content::{self, PAGE_BYTES};
 use crate::kit::Kit;
 use crate::machine::{Paths, Place};
-use crate::record::{Event, Millis, Recorder, Span, now};
+use crate::recorder::Recorder;
 
 /// What all machines do, and which part of it is this one's.
 #[derive(Debug, clap::Parser)]

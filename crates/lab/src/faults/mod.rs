@@ -1,8 +1,9 @@
 //! Does faults to a fleet, undoes them, and records both.
 
 mod disk;
+pub mod timeline;
 mod victims;
-pub mod wire;
+pub(crate) mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use sectionstore_checker::record::{Event, Fault, Kind, Millis, Span, now};
 use sectionstore_protocol::{Address, PublicKey};
 
 use self::victims::Victims;
@@ -19,8 +21,8 @@ use crate::disks::Status;
 use crate::fleet::Fleet;
 use crate::kit::ZONES;
 use crate::observer::Observer;
-use crate::record::{Event, Fault, Kind, Millis, Recorder, Span, now};
-use crate::shell::Process;
+use crate::process::Child;
+use crate::recorder::Recorder;
 
 /// A rolled-back elder counts among the f for this long, by when its section has moved on.
 const ROLLED_BACK_MS: Millis = 60_000;
@@ -30,19 +32,17 @@ const WITHHOLDERS: [&str; 3] = ["corrupter", "pretender", "refuser"];
 const UNRELIABLE: [&str; 2] = ["trickler", "willing"];
 const SYNCS: &str = "fsync,fdatasync";
 
-impl Kind {
-    /// Whether it needs root, and namespaces of the run's own.
-    pub(crate) fn needs_isolation(self) -> bool {
-        self >= Self::Partition
-    }
-
-    /// Whether it leaves the victim's process and disk alone, so that other faults can have those.
-    fn mixes(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWay | Self::Loss | Self::Delay | Self::Clock)
-    }
+/// Whether a fault needs root, and namespaces of the run's own.
+pub(crate) fn needs_isolation(kind: Kind) -> bool {
+    kind >= Kind::Partition
 }
 
-pub struct Faults {
+/// Whether it leaves the victim's process and disk alone, so that other faults can have those.
+fn mixes(kind: Kind) -> bool {
+    matches!(kind, Kind::Partition | Kind::OneWay | Kind::Loss | Kind::Delay | Kind::Clock)
+}
+
+pub(crate) struct Faults {
     pub fleet: Fleet,
     /// Whether a node that has finished leaving is replaced, instead of coming back.
     pub leavers_stay_away: bool,
@@ -63,7 +63,7 @@ struct Active {
     nodes: Vec<usize>,
     until: Millis,
     /// Ending these ends the fault.
-    helpers: Vec<Process>,
+    helpers: Vec<Child>,
 }
 
 impl Faults {
@@ -180,7 +180,7 @@ impl Faults {
         for Active { id, kind, nodes, helpers, .. } in due {
             let start = now();
             drop(helpers);
-            if kind.mixes() && kind != Kind::Clock {
+            if mixes(kind) && kind != Kind::Clock {
                 self.wire.set(id, Vec::new())?;
             }
             nodes.into_iter().try_for_each(|index| self.heal(kind, index))?;
@@ -190,7 +190,7 @@ impl Faults {
     }
 
     fn victims(&mut self, kind: Kind) -> Vec<usize> {
-        let exclusive = self.active.iter().filter(|fault| !fault.kind.mixes());
+        let exclusive = self.active.iter().filter(|fault| !mixes(fault.kind));
         let taken: BTreeSet<_> = exclusive.flat_map(|fault| &fault.nodes).collect();
         let free = self.fleet.running().filter(|(index, node)| {
             !taken.contains(index) && node.liar.is_none() && Status::read(&node.dir()).is_some()
@@ -226,7 +226,7 @@ impl Faults {
         index: usize,
         until: Millis,
         damaged: &mut BTreeSet<Address>,
-    ) -> Result<Option<Process>> {
+    ) -> Result<Option<Child>> {
         if kind == Kind::Join {
             return self.fleet.add(index).map(|()| None);
         }
@@ -254,7 +254,7 @@ impl Faults {
                 node.clock.iter().try_for_each(|clock| set_clock(clock, seconds))?;
             }
             _ => {
-                ensure!(!kind.mixes(), "{kind:?} is no fault of one node");
+                ensure!(!mixes(kind), "{kind:?} is no fault of one node");
                 node.process = None;
             }
         }

@@ -18,7 +18,7 @@ use sectionstore_protocol::Ticket;
 use tokio::net::UdpSocket;
 
 use crate::lock;
-use crate::shell::output;
+use crate::process::output;
 
 const DETOUR: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// From a home link's round trip to a congested one's.

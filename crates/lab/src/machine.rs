@@ -12,16 +12,17 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use sectionstore_checker::record::{Event, Kind, now};
 use sectionstore_client::Client;
 use tokio::runtime::Runtime;
 
 use crate::disks;
 use crate::fleet::{Fleet, Site};
-use crate::gateway::Gateway;
+use crate::gateway::GatewayProcess;
 use crate::kit::Kit;
-use crate::load::{CLIENTS, Load};
+use crate::load::recorded::{CLIENTS, RecordedLoad};
 use crate::observer::Observer;
-use crate::record::{Event, Kind, Recorder, now};
+use crate::recorder::Recorder;
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -31,7 +32,7 @@ pub(crate) struct Paths {
     /// The `sectionstore` binary to check
     #[arg(long, default_value = "target/release/sectionstore")]
     pub binary: PathBuf,
-    /// The folder from `checker found`
+    /// The folder from `lab found`
     #[arg(long)]
     pub kit: PathBuf,
     /// The folder for the record and the logs
@@ -135,8 +136,8 @@ impl Clients {
             for _ in 0..CLIENTS {
                 clients.push(Client::connect(&ticket, None).await?);
             }
-            let gateway = Gateway::start(binary, out, "map", &ticket, &kit.grant)?;
-            let load = Load::new(clients, gateway, kit.grant, recorder, self.seed);
+            let gateway = GatewayProcess::start(binary, out, "map", &ticket, &kit.grant)?;
+            let load = RecordedLoad::new(clients, gateway, kit.grant, recorder, self.seed);
             eprintln!("the load starts, on {} sections", observer.sections().len());
             load.start(self.rate, observer.clone());
             tokio::time::sleep(Duration::from_secs(self.seconds)).await;

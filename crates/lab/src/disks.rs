@@ -7,14 +7,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, test_kill_process};
+use sectionstore_checker::content;
+use sectionstore_checker::record::{Census, Disk, Span, now};
 use sectionstore_protocol::{Address, PublicKey};
 use serde::Deserialize;
 use walkdir::WalkDir;
 
-use crate::content;
-use crate::record::{Census, Disk, Span, now};
-
-/// What the checker needs of a node's `status.json`.
+/// What a run needs of a node's `status.json`.
 #[derive(Deserialize)]
 pub struct Status {
     pid: i32,
@@ -40,9 +39,19 @@ impl Status {
 }
 
 /// The chunk files in a node's folder. Some may be gone by the time they are opened.
-pub fn files(dir: &Path) -> BTreeMap<Address, PathBuf> {
-    let entries = WalkDir::new(dir.join("chunks")).into_iter().flatten();
-    entries.filter_map(|e| Some((e.file_name().to_str()?.parse().ok()?, e.into_path()))).collect()
+pub fn files(dir: &Path) -> Result<BTreeMap<Address, PathBuf>> {
+    let mut files = BTreeMap::new();
+    for entry in WalkDir::new(dir.join("chunks")) {
+        let entry = match entry {
+            // The node is starting, or deleting under our feet.
+            Err(e) if e.io_error().is_some_and(|e| e.kind() == ErrorKind::NotFound) => continue,
+            entry => entry?,
+        };
+        if let Ok(chunk) = entry.file_name().to_string_lossy().parse() {
+            files.insert(chunk, entry.into_path());
+        }
+    }
+    Ok(files)
 }
 
 /// Hashes every chunk file in those of `dirs` whose nodes run.
@@ -52,7 +61,7 @@ pub fn census(round: u32, dirs: impl IntoIterator<Item = PathBuf>) -> Result<Cen
     for dir in dirs {
         let Some(status) = Status::read(&dir).filter(Status::is_running) else { continue };
         let (mut sound, mut damaged) = (BTreeSet::new(), BTreeSet::new());
-        for (chunk, path) in files(&dir) {
+        for (chunk, path) in files(&dir)? {
             match fs::read(&path) {
                 Ok(file) if content::is_in(&chunk, &file) => sound.insert(chunk),
                 Ok(_) => damaged.insert(chunk),

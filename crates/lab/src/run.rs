@@ -18,21 +18,22 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use sectionstore_checker::judge::{self, REPAIR_MS};
+use sectionstore_checker::record::{Event, Kind, Millis, now};
 use sectionstore_client::Client;
 use sectionstore_protocol::Ticket;
 use tokio::runtime::{Handle, Runtime};
 
-use crate::faults::Faults;
 use crate::faults::wire::{self, Ports, Wire};
-use crate::files::{CACHE_MIB, Files};
+use crate::faults::{Faults, needs_isolation};
 use crate::fleet::{Fleet, Site, free_port};
-use crate::gateway::Gateway;
-use crate::judge::{self, REPAIR_MS};
+use crate::gateway::GatewayProcess;
 use crate::kit::{self, Kit};
-use crate::load::{CLIENTS, Load};
+use crate::load::files::{CACHE_MIB, Files};
+use crate::load::recorded::{CLIENTS, RecordedLoad};
 use crate::observer::Observer;
-use crate::record::{Event, Kind, Millis, Recorder, now};
-use crate::{disks, shell};
+use crate::recorder::Recorder;
+use crate::{disks, process};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const TICK: Duration = Duration::from_millis(200);
@@ -107,7 +108,7 @@ pub struct Options {
 
 impl Options {
     fn kinds(&self) -> Result<Vec<Kind>> {
-        let is_possible = |kind: &Kind| self.isolate || !kind.needs_isolation();
+        let is_possible = |kind: &Kind| self.isolate || !needs_isolation(*kind);
         ensure!(self.faults.iter().all(is_possible), "some of those faults need --isolate");
         let is_chosen = |kind: &Kind| self.faults.is_empty() || self.faults.contains(kind);
         Ok(Kind::value_variants().iter().copied().filter(is_possible).filter(is_chosen).collect())
@@ -121,7 +122,7 @@ struct Run<'a> {
     deck: Vec<Kind>,
     rng: fastrand::Rng,
     faults: Faults,
-    load: Arc<Load>,
+    load: Arc<RecordedLoad>,
     files: Option<Arc<Files>>,
     observer: Observer,
     recorder: Recorder,
@@ -132,17 +133,17 @@ struct Run<'a> {
 pub fn run(options: &Options) -> Result<()> {
     ensure!(!options.out.join("record").exists(), "{:?} has a record already", options.out);
     if options.isolate {
-        shell::output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
+        process::output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
     }
-    let data = tempfile::Builder::new().prefix("sectionstore-checker-").tempdir()?;
+    let data = tempfile::Builder::new().prefix("sectionstore-lab-").tempdir()?;
     if options.isolate {
-        shell::output(Command::new("mount").args(["-t", "tmpfs", "data"]).arg(data.path()))?;
+        process::output(Command::new("mount").args(["-t", "tmpfs", "data"]).arg(data.path()))?;
     }
     let runtime = Runtime::new()?;
     let _entered = runtime.enter();
     let result = Run::start(options, data.path().into()).and_then(Run::rounds);
     if options.isolate {
-        shell::output(Command::new("umount").arg("--lazy").arg(data.path()))?;
+        process::output(Command::new("umount").arg("--lazy").arg(data.path()))?;
     }
     result
 }
@@ -179,15 +180,18 @@ impl<'a> Run<'a> {
         let ticket = observer.ticket();
         let clients = (0..CLIENTS).map(|_| connect(options, &ticket));
         let (clients, ports) = clients.collect::<Result<(Vec<_>, Vec<_>)>>()?;
-        let gateway = Gateway::start(&options.binary, &options.out, "map", &ticket, &kit.grant)?;
+        let gateway =
+            GatewayProcess::start(&options.binary, &options.out, "map", &ticket, &kit.grant)?;
         let mut rng = fastrand::Rng::with_seed(options.seed);
-        let load = Load::new(clients, gateway, kit.grant.clone(), recorder.clone(), rng.u64(..));
+        let load =
+            RecordedLoad::new(clients, gateway, kit.grant.clone(), recorder.clone(), rng.u64(..));
         let (wire, seed) = (Wire::new(spared, script), rng.u64(..));
         let mut faults = Faults::new(fleet, wire, ports, observer.clone(), recorder.clone(), seed);
         faults.leavers_stay_away = options.leavers_stay_away;
         let Options { binary, out, .. } = options;
-        let caching = (options.file_rate > 0)
-            .then(|| Gateway::with_cache(binary, out, "files-map", &ticket, &kit.grant, CACHE_MIB));
+        let caching = (options.file_rate > 0).then(|| {
+            GatewayProcess::with_cache(binary, out, "files-map", &ticket, &kit.grant, CACHE_MIB)
+        });
         let files = caching.transpose()?.map(|it| Files::new(it, load.clone(), recorder.clone()));
         Ok(Self { options, kinds, deck: Vec::new(), rng, faults, load, files, observer, recorder })
     }

@@ -8,14 +8,17 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use sectionstore_checker::content::{self, CHUNK_KIB, FIRST_FULL};
+use sectionstore_checker::record::{
+    Acknowledgment, Answer, Event, Millis, Read, Span, Written, now,
+};
 use tokio::task::JoinSet;
 use tokio::time::interval;
 
-use crate::content::{self, CHUNK_KIB, FIRST_FULL};
-use crate::gateway::Gateway;
-use crate::load::{Load, TRIES, some_range};
+use crate::gateway::GatewayProcess;
+use crate::load::recorded::{RecordedLoad, TRIES, some_range};
 use crate::lock;
-use crate::record::{Acknowledgment, Answer, Event, Millis, Read, Recorder, Span, Written, now};
+use crate::recorder::Recorder;
 
 /// Some two dozen files, so that reads both hit and miss.
 pub const CACHE_MIB: u32 = 16;
@@ -25,15 +28,15 @@ const RECENT: usize = 8;
 const SWEPT_AT_ONCE: usize = 8;
 
 pub struct Files {
-    gateway: Gateway,
-    load: Arc<Load>,
+    gateway: GatewayProcess,
+    load: Arc<RecordedLoad>,
     recorder: Recorder,
     /// The seeds of each file that has been saved.
     saved: Mutex<Vec<Vec<u64>>>,
 }
 
 impl Files {
-    pub fn new(gateway: Gateway, load: Arc<Load>, recorder: Recorder) -> Arc<Self> {
+    pub fn new(gateway: GatewayProcess, load: Arc<RecordedLoad>, recorder: Recorder) -> Arc<Self> {
         Arc::new(Self { gateway, load, recorder, saved: Mutex::default() })
     }
 

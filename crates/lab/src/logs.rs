@@ -8,9 +8,10 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use sectionstore_checker::record::{Accepted, Event, Millis, Span, now};
 use sectionstore_protocol::{Address, Prefix};
 
-use crate::record::{Accepted, Event, Millis, Recorder, Span, now};
+use crate::recorder::Recorder;
 
 /// How exactly the time of an acceptance is known.
 const POLL: Duration = Duration::from_millis(100);
