@@ -5,6 +5,7 @@
 //! page in a given part of the address space.
 
 use std::ops::Range;
+use std::thread;
 
 use bytes::Bytes;
 use sectionstore_protocol::Address;
@@ -16,6 +17,11 @@ pub const PAGE_BYTES: usize = 16 << 10;
 
 /// The seeds from here on make chunks of [`CHUNK_KIB`], so that a few in a row are a file.
 pub const FIRST_FULL: u64 = u64::MAX << 40;
+
+/// The length of a *scan*: a full chunk of a network with the default size.
+pub const SCAN_BYTES: usize = 1 << 20;
+/// The seeds of scans, just above those of pages.
+pub const SCANS: Range<u64> = 1 << 48..(1 << 48) + (1 << 32);
 
 /// Each block has a generator of its own, so that a range costs no more than its length.
 const BLOCK_BYTES: u64 = 4096;
@@ -39,18 +45,28 @@ pub fn slice(seed: u64, range: Range<u64>) -> Vec<u8> {
     bytes
 }
 
+/// The length of the chunk of `seed`.
+pub fn length(seed: u64) -> usize {
+    if seed < SCANS.start {
+        PAGE_BYTES
+    } else if SCANS.contains(&seed) {
+        SCAN_BYTES
+    } else if seed >= FIRST_FULL {
+        CHUNK_KIB << 10
+    } else {
+        // One in 16 may span several of the ranges that verify alone.
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let longest = if rng.u8(..16) == 0 { CHUNK_KIB << 10 } else { 8 << 10 };
+        rng.usize(64..=longest)
+    }
+}
+
 /// The chunk of `seed`. It starts with its own length, so that [`is_in`] needs only the file.
 pub fn bytes(seed: u64) -> Bytes {
-    let page = u32::try_from(seed >> u16::BITS).ok();
-    let body = page.map_or(seed, u64::from);
-    let mut rng = fastrand::Rng::with_seed(body);
-    // One in 16 may span several of the ranges that verify alone.
-    let longest = if rng.u8(..16) == 0 { CHUNK_KIB << 10 } else { 8 << 10 };
-    let lengths = if seed < FIRST_FULL { 64..=longest } else { CHUNK_KIB << 10..=CHUNK_KIB << 10 };
-    let length = page.map_or_else(|| rng.usize(lengths), |_| PAGE_BYTES) as u32;
-    let mut bytes = slice(body, 0..length.into());
+    let (is_page, length) = (seed < SCANS.start, length(seed) as u32);
+    let mut bytes = slice(if is_page { seed >> u16::BITS } else { seed }, 0..length.into());
     bytes[..4].copy_from_slice(&length.to_le_bytes());
-    if page.is_some() {
+    if is_page {
         bytes[PAGE_BYTES - 2..].copy_from_slice(&(seed as u16).to_le_bytes());
     }
     bytes.into()
@@ -78,6 +94,19 @@ pub fn hash(bytes: &[u8]) -> Address {
 /// The address of the chunk of `seed`.
 pub fn address(seed: u64) -> Address {
     hash(&bytes(seed))
+}
+
+/// The addresses of many chunks, on all cores: a large network's scans are tens of gigabytes.
+pub fn addresses(seeds: &[u64]) -> Vec<Address> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let mut addresses = vec![Address([0; 32]); seeds.len()];
+    let each = seeds.len() / cores + 1;
+    thread::scope(|scope| {
+        for (seeds, part) in seeds.chunks(each).zip(addresses.chunks_mut(each)) {
+            scope.spawn(move || part.iter_mut().zip(seeds).for_each(|(a, s)| *a = address(*s)));
+        }
+    });
+    addresses
 }
 
 /// Whether `file` starts with the whole of `chunk`.

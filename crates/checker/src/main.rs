@@ -54,7 +54,11 @@ fn verdict(
         events.extend(record::read(path)?);
     }
     if let Some(path) = figures {
-        fs::write(path, format!("{:#}", judge::measure(&events)?))?;
+        let figures = judge::measure(&events)?;
+        fs::write(path, format!("{figures:#}"))?;
+        for (name, figure) in figures["repair"].as_object().into_iter().flatten() {
+            println!("from the first fault on, {name}: {figure}");
+        }
     }
     let verdict = judge::judge(&events, skew_ms)?;
     print!("{verdict}");

@@ -80,6 +80,17 @@ pub enum Event {
     Lost(usize),
     /// The storms are over. What follows is judged too, but does not make up for idle storms.
     Trials(Millis),
+    Holdings(Holdings),
+}
+
+/// How the names of a running node's chunk files have changed since the last look, a second ago.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Holdings {
+    pub node: Address,
+    pub at: Millis,
+    pub gained: Vec<Address>,
+    pub lost: Vec<Address>,
 }
 
 /// What some processes of one machine have used.
@@ -115,6 +126,8 @@ pub enum Acknowledgment {
     Link,
     /// From the library, in a bulk load that keeps only a sample of its proofs.
     Bulk,
+    /// None: the lab has put its files straight on the disks of its closest nodes.
+    Planted,
 }
 
 /// The library's proof, without the section: the judge works that out from the history.

@@ -1,5 +1,5 @@
 //! One short run of the checker on real processes. Its record is then doctored in one way for each
-//! check, to show that each can fail. And two short plans for a fleet.
+//! check, to show that each can fail. And three short plans for a fleet.
 
 #![allow(clippy::unwrap_used)]
 
@@ -218,6 +218,34 @@ fn a_fleet_is_judged_without_a_lost_host_and_no_less_strictly() {
     out.disable_cleanup(false);
 }
 
+#[test]
+fn a_planted_fleet_of_homes_keeps_the_promises_and_its_repair_is_timed() {
+    let mut out = play(
+        "--hosts 18 --reads 2 --rate 4 --phases grow=16:2,plant=8:25,idle:15,\
+         storm=1+1:1,calm:25,off=1:20,wipe=1+1:2,calm:70,census:2,finish:8",
+    );
+    let read = |share| record::read(&out.path().join(format!("{share}/record"))).unwrap();
+    let mut events = Vec::from_iter((0..19).flat_map(read));
+    let verdict = judge(&events, 0).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}");
+    let repair = measure(&events).unwrap()["repair"].take();
+    let number = |path| repair.pointer(path).and_then(|number| number.as_u64());
+    assert!(number("/last_fault_to_five_holders_s").is_some(), "{repair}");
+    assert!(number("/moved_until_end/stored_bytes") > Some(1 << 20), "{repair}");
+    assert!(number("/read_ms/count") > Some(100), "{repair}");
+    assert_eq!(number("/read_ms/misses"), Some(0), "{repair}");
+
+    // If nodes had fetched nothing after the first fault, the repair would never have ended.
+    let first = events.iter().filter_map(|event| match event {
+        Event::Fault(fault) => Some(fault.span.start),
+        _ => None,
+    });
+    let first = first.min().unwrap();
+    events.retain(|event| !matches!(event, Event::Holdings(look) if look.at > first));
+    assert!(measure(&events).unwrap()["repair"]["last_fault_to_five_holders_s"].is_null());
+    out.disable_cleanup(false);
+}
+
 /// Plays all shares of `plan`, in a folder that stays unless the test passes.
 fn play(plan: &str) -> tempfile::TempDir {
     let mut out = tempfile::tempdir().unwrap();
@@ -225,8 +253,10 @@ fn play(plan: &str) -> tempfile::TempDir {
     eprintln!("if this fails, the records and the logs are in {:?}", out.path());
     let (binary, dir) = (env!("CARGO_BIN_EXE_sectionstore"), out.path().to_str().unwrap());
     let founder = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let parameters = "--elders 4 --split-at 8 --merge-at 7 --chunk-kib 16";
-    Kit::found(binary.as_ref(), &out.path().join("kit"), founder, parameters, 30).unwrap();
+    let chunk_kib = if plan.contains("plant") { 1024 } else { 16 };
+    let parameters = format!("--elders 4 --split-at 8 --merge-at 7 --chunk-kib {chunk_kib}");
+    let kit = Kit::found(binary.as_ref(), &out.path().join("kit"), founder, &parameters, 30);
+    kit.unwrap().list_scans(32).unwrap();
     let port = founder.port();
     let line = format!("fleet --kit {dir}/kit --out {dir} --data {dir}/data --port {port} {plan}");
     Plan::parse_from(line.split(' ').chain(["--binary", binary])).play().unwrap();

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use sectionstore_checker::content::CHUNK_KIB;
+use sectionstore_checker::content::{self, CHUNK_KIB, SCANS};
 use sectionstore_protocol::{Address, Grant, Invite, Network, Ticket};
 
 use crate::process::output;
@@ -70,6 +70,20 @@ impl Kit {
             grant: read("grant")?.trim().parse()?,
             invites: read("invites")?.lines().map(str::parse).collect::<Result<_, _>>()?,
         })
+    }
+
+    /// Lists the addresses of the first `count` scans, so that no host has to make them all.
+    pub fn list_scans(&self, count: u32) -> Result<()> {
+        let addresses = content::addresses(&Vec::from_iter(SCANS.take(count as usize)));
+        Ok(fs::write(self.dir.join("scans"), Vec::from_iter(addresses.iter().flat_map(|a| a.0)))?)
+    }
+
+    /// The first `count` of those.
+    pub(crate) fn scans(&self, count: usize) -> Result<Vec<Address>> {
+        let list = fs::read(self.dir.join("scans")).unwrap_or_default();
+        let scans = list.as_chunks().0.get(..count);
+        let scans = scans.with_context(|| format!("found the network with `--scans {count}`"))?;
+        Ok(scans.iter().copied().map(Address).collect())
     }
 
     /// The address of node `index`.

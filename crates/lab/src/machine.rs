@@ -52,13 +52,16 @@ pub(crate) struct Place {
     /// The first node's port
     #[arg(long, default_value_t = 10_000)]
     pub port: u16,
+    /// Further options of `sectionstore node`, such as '--capacity 10GB'
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    node_flags: String,
 }
 
 impl Place {
     /// For nodes that share the machine's disk and clock.
     pub fn site(&self, binary: PathBuf, out: PathBuf, first_port: u16) -> Site {
-        let (data, ip) = (self.data.clone(), self.ip);
-        Site { binary, data, out, ip, first_port, own_disks: false, faketime: None }
+        let (data, ip, flags) = (self.data.clone(), self.ip, self.node_flags.clone());
+        Site { binary, data, out, ip, first_port, own_disks: false, faketime: None, flags }
     }
 }
 

@@ -54,6 +54,9 @@ enum Command {
         /// How many nodes can ever join
         #[arg(long, default_value_t = kit::INVITES)]
         invites: usize,
+        /// How many chunks of 1 MiB a fleet can plant
+        #[arg(long, default_value_t = 0)]
+        scans: u32,
     },
     /// On several machines: run this one's nodes, also again after a power cut
     Host(machine::Host),
@@ -134,8 +137,8 @@ fn main() -> Result<()> {
         }
         Command::Run(options) => judged_run(&options),
         Command::Fleet(plan) => plan.play(),
-        Command::Found { kit, founder, parameters, invites } => {
-            Kit::found(&binary, &kit, founder, &parameters, invites).map(drop)
+        Command::Found { kit, founder, parameters, invites, scans } => {
+            Kit::found(&binary, &kit, founder, &parameters, invites)?.list_scans(scans)
         }
         Command::Host(host) => host.run(),
         Command::Clients(clients) => clients.run(),

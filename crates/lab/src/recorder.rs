@@ -26,8 +26,18 @@ impl Recorder {
 
     /// Records a fault on `nodes` that began at `start`, and is over.
     pub fn passed(&self, kind: Kind, nodes: BTreeSet<Address>, start: Millis) {
+        self.undone(self.began(kind, nodes, start));
+    }
+
+    /// Records a fault on `nodes` that began at `start`, and gives its id.
+    pub fn began(&self, kind: Kind, nodes: BTreeSet<Address>, start: Millis) -> u64 {
         let (id, span) = (fastrand::u64(..), Span { start, end: start });
         self.add(Event::Fault(Fault { id, kind, nodes, chunks: BTreeSet::new(), span }));
+        id
+    }
+
+    /// Records that the fault `id` has just been undone.
+    pub fn undone(&self, id: u64) {
         self.add(Event::Undone(id, Span::since(now())));
     }
 

@@ -171,7 +171,8 @@ impl<'a> Run<'a> {
         let script = data.join("rules");
         let (binary, out, own_disks) =
             (options.binary.clone(), options.out.clone(), options.isolate);
-        let site = Site { binary, data, out, ip: LOOPBACK, first_port, own_disks, faketime };
+        let (ip, flags) = (LOOPBACK, String::new());
+        let site = Site { binary, data, out, ip, first_port, own_disks, faketime, flags };
         let mut fleet = Fleet::new(site, kit.clone(), recorder.clone())?;
         let (client, spared) = connect(options, &kit.ticket)?;
         let observer = Observer::start(client, kit.ticket.clone(), recorder.clone());

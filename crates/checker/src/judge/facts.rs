@@ -74,6 +74,7 @@ impl<'a> Facts<'a> {
         accepted.retain(|accepted| !liars.contains(&accepted.node));
         let never = Span { start: Millis::MAX, end: Millis::MAX };
         let with_end = |fault: &'a Fault| (fault, undone.get(&fault.id).copied().unwrap_or(never));
+        let chunks = content::addresses(&Vec::from_iter(saved.keys().copied()));
         Ok(Self {
             network: Network::new(genesis.context("no record names the network")?)?,
             first_accepted: first_accepted(&accepted),
@@ -84,7 +85,11 @@ impl<'a> Facts<'a> {
             skew,
             entries,
             accepted,
-            saved: saved.into_iter().map(|(seed, w)| (seed, (w, content::address(seed)))).collect(),
+            saved: saved
+                .into_iter()
+                .zip(chunks)
+                .map(|((seed, w), chunk)| (seed, (w, chunk)))
+                .collect(),
             liars,
             withholders,
             unreliable,

@@ -59,6 +59,7 @@ fn figure(event: &Event) -> Option<String> {
             Ok(Acknowledgment::Proof(_)) => "writes: saved with a proof".into(),
             Ok(Acknowledgment::Link) => "writes: saved by the gateway".into(),
             Ok(Acknowledgment::Bulk) => "writes: saved in bulk".into(),
+            Ok(Acknowledgment::Planted) => "writes: planted on the disks".into(),
             Err(error) => format!("writes: error: {error:.60}"),
         },
         Event::Read(read) => {

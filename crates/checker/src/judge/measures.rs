@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use super::chains::{Chains, kind, parents};
 use super::facts::Facts;
 use super::outages::Outages;
-use crate::record::{Answer, Event, Millis, Read, Span, Usage, Written};
+use super::repair;
+use crate::record::{Acknowledgment, Answer, Event, Millis, Read, Span, Usage, Written};
 
 const STEP_MS: Millis = 10_000;
 /// Changes of authority that are accepted this close together were being decided at once.
@@ -37,6 +38,7 @@ pub fn measure(events: &[Event]) -> Result<Value> {
         match event {
             Event::Phase(name, span) => drop(phases.insert(span.start, (name, *span))),
             Event::Read(read) if !read.rest.is_empty() => records.push((read.span.start, read)),
+            Event::Write(Written { outcome: Ok(Acknowledgment::Planted), .. }) => {}
             Event::Write(write) => writes.push((write.span.start, write)),
             Event::Usage(used) => usage.push((used.span.start.midpoint(used.span.end), used)),
             _ => {}
@@ -56,7 +58,16 @@ pub fn measure(events: &[Event]) -> Result<Value> {
     let ((_, first), (_, last)) = phases.first().zip(phases.last()).context("no fleet's record")?;
     let row = |name: &str, span: Span| run.row(name, span, first.start);
     let steps = (first.start..last.end).step_by(STEP_MS as usize);
+    let repair =
+        repair::measure(&facts, &chains, &run.outages, last.end).map(|(start, mut all)| {
+            let mut since = row("", Span { start, end: last.end });
+            for figure in ["read_ms", "write_ms", "history"] {
+                all[figure] = since[figure].take();
+            }
+            all
+        });
     Ok(json!({
+        "repair": repair,
         "phases": Vec::from_iter(phases.iter().map(|(name, span)| row(name, *span))),
         "steps": Vec::from_iter(steps.map(|start| row("", Span { start, end: start + STEP_MS }))),
         "without_quorum": run.without_quorum(Span { start: first.start, end: last.end }),

@@ -8,6 +8,7 @@ mod figures;
 mod measures;
 mod operations;
 mod outages;
+mod repair;
 mod section;
 mod shares;
 

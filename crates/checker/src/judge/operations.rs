@@ -46,7 +46,7 @@ pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
                 None => violate(Check::Currency, "its generation is in no chain".into()),
             },
             Err(error) if write.due => violate(Check::Recovery, error.clone()),
-            Ok(Acknowledgment::Link | Acknowledgment::Bulk) | Err(_) => {}
+            Ok(Acknowledgment::Link | Acknowledgment::Bulk | Acknowledgment::Planted) | Err(_) => {}
         }
     }
     let copies = facts.censuses.values().next_back().map(|last| copies(facts, last));
@@ -62,7 +62,7 @@ pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
 }
 
 fn name(facts: &Facts, seed: u64, span: Span) -> String {
-    let chunk = content::address(seed);
+    let chunk = facts.saved.get(&seed).map_or_else(|| content::address(seed), |(_, chunk)| *chunk);
     format!("{chunk} from {} to {}", facts.clock(span.start), facts.clock(span.end))
 }
 

@@ -47,7 +47,7 @@ impl Outages {
         section.members.keys().any(|member| self.is_out(member, time))
     }
 
-    fn is_out(&self, node: &Address, time: Millis) -> bool {
+    pub fn is_out(&self, node: &Address, time: Millis) -> bool {
         self.of(node).any(|out| (out.start..out.end).contains(&time))
     }
 

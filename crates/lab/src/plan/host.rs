@@ -9,10 +9,10 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use sectionstore_checker::record::{
-    Acknowledgment, Census, Event, Kind, Millis, Span, Written, now,
+    Acknowledgment, Census, Event, Holdings, Kind, Millis, Span, Written, now,
 };
 use sectionstore_client::Client;
 use sectionstore_protocol::{Address, Peer, PublicKey, Reach};
@@ -21,7 +21,7 @@ use tokio::task::JoinHandle;
 
 use super::script::{Kind as Doing, LAST_ZONE, Step};
 use super::usage::{self, Look, Meter};
-use super::{Share, until};
+use super::{Phase, Share, plant, until};
 use crate::Process;
 use crate::disks::{self, Status};
 use crate::fleet::{Fleet, Node};
@@ -42,6 +42,8 @@ const NODES_PER_PROBE: usize = 3;
 const CENSUS_THREADS: usize = 32;
 /// A dead elder is replaced within a few of these.
 const KILL_AGAIN_MS: Millis = 3000;
+/// How often the disks are listed, once they have been planted.
+const WATCH_MS: Millis = 1000;
 
 struct Host<'a> {
     share: &'a Share<'a>,
@@ -59,6 +61,11 @@ struct Host<'a> {
     observer: Option<Observer>,
     meter: Arc<Mutex<Meter>>,
     next_look: Millis,
+    /// The nodes that are switched off: until when, the fault's id, and the index.
+    off: Vec<(Millis, u64, usize)>,
+    /// The chunk files that each node was last seen with, and when to look again.
+    holdings: BTreeMap<usize, BTreeSet<Address>>,
+    next_watch: Millis,
 }
 
 pub fn play(share: &Share) -> Result<()> {
@@ -78,6 +85,9 @@ pub fn play(share: &Share) -> Result<()> {
         observer: None,
         meter: Arc::default(),
         next_look: start,
+        off: Vec::new(),
+        holdings: BTreeMap::new(),
+        next_watch: Millis::MAX,
     };
     sleep(until(start));
     host.play()
@@ -90,24 +100,28 @@ impl Host<'_> {
         for ((phase, span), round) in share.phases().zip(1..) {
             match phase.kind {
                 Doing::Fill => self.fill(0..pages, false)?,
+                Doing::Plant => self.prepare_scans(),
                 Doing::Census => {
                     self.census(round);
-                    self.collect_history(span.start, false)?;
+                    self.collect_history((phase, span))?;
                 }
                 Doing::Finish => {
                     self.fill(pages..pages + share.plan.nodes() / NODES_PER_PROBE, true)?;
-                    // Late, for the entries that the last writes name.
-                    self.collect_history(span.end - phase.millis / 4, true)?;
+                    self.collect_history((phase, span))?;
                 }
                 _ => {}
             }
             while now() < span.end {
-                self.tick()?;
+                self.tick(phase)?;
+                self.watch()?;
                 if now() >= self.next_look {
                     self.next_look += usage::EVERY_MS;
                     self.measure(phase.to_string())?;
                 }
                 sleep(TICK.min(until(span.end)));
+            }
+            if phase.kind == Doing::Plant {
+                self.plant(span)?;
             }
             if phase.kind == Doing::Cut {
                 let zone = self.fleet.running().filter(|(index, _)| index % ZONES == LAST_ZONE);
@@ -115,14 +129,71 @@ impl Host<'_> {
                 share.recorder.passed(Kind::Outside, nodes, span.start);
             }
         }
+        self.finish_work()
+    }
+
+    fn finish_work(&mut self) -> Result<()> {
         self.work.drain(..).try_for_each(|work| Handle::current().block_on(work)?)
     }
 
-    fn tick(&mut self) -> Result<()> {
+    fn prepare_scans(&mut self) {
+        let Share { plan, kit, number, .. } = self.share;
+        let (nodes, scans) = (plan.nodes(), plan.scans(kit.network.params().copies()));
+        for index in (*number..nodes).step_by(plan.hosts) {
+            let (kit, disk) = (kit.clone(), self.fleet.site.data.join(index.to_string()));
+            self.work.push(Handle::current().spawn_blocking(move || {
+                let start = now();
+                plant::prepare(&kit, index, nodes, scans, &disk)?;
+                eprintln!("the scans of node {index} are made, in {} s", (now() - start) / 1000);
+                Ok(())
+            }));
+        }
+    }
+
+    /// All hosts do this at one time, or the first nodes would send their scans to the others.
+    fn plant(&mut self, span: Span) -> Result<()> {
+        self.finish_work()?;
+        eprintln!("planting, {} s late", now().saturating_sub(span.end) / 1000);
+        ensure!(self.waiting.is_empty(), "some nodes have yet to start: give `grow` more time");
+        self.fleet.reap()?;
+        self.fleet.nodes.values_mut().for_each(|node| node.process = None);
+        for index in Vec::from_iter(self.fleet.nodes.keys().copied()) {
+            let node = self.fleet.node(index);
+            plant::move_in(&node.disk, &node.dir())?;
+            self.fleet.start(index)?;
+        }
+        self.next_watch = now();
+        Ok(())
+    }
+
+    fn watch(&mut self) -> Result<()> {
+        if now() < self.next_watch {
+            return Ok(());
+        }
+        self.next_watch = now() + WATCH_MS;
+        for (index, node) in self.fleet.running() {
+            let has = BTreeSet::from_iter(disks::files(&node.dir())?.into_keys());
+            let had = self.holdings.entry(index).or_default();
+            if has != *had {
+                let [gained, lost] = [&has - &*had, &*had - &has].map(Vec::from_iter);
+                let holdings = Holdings { node: node.address, at: now(), gained, lost };
+                self.share.recorder.add(Event::Holdings(holdings));
+                *had = has;
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self, phase: Phase) -> Result<()> {
+        let due = Vec::from_iter(self.off.extract_if(.., |(until, ..)| *until <= now()));
+        for (_, fault, index) in due {
+            self.fleet.start(index)?;
+            self.share.recorder.undone(fault);
+        }
         while let Some((_, step)) = self.steps.pop_front_if(|(time, _)| *time <= now()) {
             match step {
                 Step::Join(index) => self.waiting.push_back(index),
-                Step::Kill(zone) => self.kill(zone)?,
+                _ => self.hit(step)?,
             }
         }
         let nodes = &self.fleet.nodes;
@@ -134,6 +205,10 @@ impl Host<'_> {
             self.refresh_ticket();
             self.fleet.add(index)?;
             self.joining.insert(index);
+            if phase.joins > 0 {
+                let joiner = [self.fleet.node(index).address].into();
+                self.share.recorder.passed(Kind::Join, joiner, now());
+            }
         }
         Ok(())
     }
@@ -171,7 +246,8 @@ impl Host<'_> {
     }
 
     /// The founder is spared, as the gateways' tickets name only it.
-    fn kill(&mut self, zone: Option<usize>) -> Result<()> {
+    fn hit(&mut self, step: Step) -> Result<()> {
+        let zone = if let Step::Kill(zone) = step { zone } else { None };
         for index in self.shuffled() {
             if index == 0
                 || zone.is_some_and(|zone| index % ZONES != zone)
@@ -181,15 +257,32 @@ impl Host<'_> {
             }
             let (start, node) = (now(), self.fleet.node(index));
             node.process = None;
-            self.share.recorder.passed(Kind::Replace, [node.address].into(), start);
-            let disk = node.disk.clone();
-            self.work.push(Handle::current().spawn_blocking(|| Ok(fs::remove_dir_all(disk)?)));
+            let (recorder, victim) = (&self.share.recorder, [node.address].into());
+            match step {
+                Step::Off(until) => {
+                    let fault = recorder.began(Kind::Kill, victim, start);
+                    self.off.push((self.share.start + until, fault, index));
+                }
+                Step::Wipe => {
+                    let fault = recorder.began(Kind::EmptyDisk, victim, start);
+                    fs::remove_dir_all(node.dir())?;
+                    self.refresh_ticket();
+                    self.fleet.start(index)?;
+                    self.share.recorder.undone(fault);
+                }
+                _ => {
+                    recorder.passed(Kind::Replace, victim, start);
+                    let disk = node.disk.clone();
+                    let remove = || Ok(fs::remove_dir_all(disk)?);
+                    self.work.push(Handle::current().spawn_blocking(remove));
+                }
+            }
             return Ok(());
         }
         eprintln!("a kill is put off, as no node may die");
         let later = now() + KILL_AGAIN_MS;
         let place = self.steps.partition_point(|(time, _)| *time <= later);
-        self.steps.insert(place, (later, Step::Kill(zone)));
+        self.steps.insert(place, (later, step));
         Ok(())
     }
 
@@ -262,26 +355,17 @@ impl Host<'_> {
         }));
     }
 
-    /// Fetches the history of this host's slice and the next one's, `at` that time. After the
-    /// `last`, it is complete.
-    fn collect_history(&mut self, at: Millis, last: bool) -> Result<()> {
+    /// Fetches the history of this host's slice and the next one's.
+    fn collect_history(&mut self, phase: (Phase, Span)) -> Result<()> {
         let Share { plan, number, .. } = *self.share;
-        let recorder = self.share.recorder.clone();
+        if plan.has_homes() {
+            return Ok(());
+        }
         let slices = [number, (number + 1) % plan.hosts].map(|host| plan.slice(host));
-        let new = Observer::new(self.scout()?, self.fleet.ticket.clone(), recorder.clone());
+        let recorder = self.share.recorder.clone();
+        let new = Observer::new(self.scout()?, self.fleet.ticket.clone(), recorder);
         let observer = self.observer.get_or_insert(new).clone();
-        self.work.push(tokio::spawn(async move {
-            tokio::time::sleep(until(at)).await;
-            let start = now();
-            for slice in slices {
-                observer.collect(slice).await;
-            }
-            eprintln!("the history is fetched, in {} s", (now() - start) / 1000);
-            if last {
-                recorder.add(Event::End(start));
-            }
-            Ok(())
-        }));
+        self.work.push(self.share.collect_history(observer, slices.into(), phase));
         Ok(())
     }
 

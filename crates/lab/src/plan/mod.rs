@@ -4,9 +4,10 @@
 //! nodes, their faults, and a slice of the address space to fill. A *reader*'s is a gateway and
 //! load. The phases follow each other by the clock, from a common start, and each share writes a
 //! record of its own. Any one of those may be lost: each names the whole plan, and two hosts fetch
-//! the history of each slice.
+//! the history of each slice. If each host is a home with one node, the gateways fetch it instead.
 
 mod host;
+mod plant;
 mod reader;
 mod script;
 mod usage;
@@ -19,14 +20,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sectionstore_checker::content::{self, PAGE_BYTES};
+use sectionstore_checker::content::{self, PAGE_BYTES, SCAN_BYTES};
 use sectionstore_checker::record::{Event, Millis, Span, now};
 use sectionstore_protocol::Address;
 use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
 
+use self::script::Kind;
 pub use self::script::Phase;
 use crate::kit::Kit;
 use crate::machine::{Paths, Place};
+use crate::observer::Observer;
 use crate::recorder::Recorder;
 
 /// What all machines do, and which part of it is this one's.
@@ -48,7 +52,7 @@ pub struct Plan {
     /// Machines that run a gateway and its load
     #[arg(long, default_value_t = 1, value_parser = at_least_one)]
     gateways: usize,
-    /// The phases, each as KIND[=NUMBER]:SECONDS
+    /// The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS
     #[arg(long, required = true, value_delimiter = ',', long_help = script::HELP)]
     phases: Vec<Phase>,
     /// Decides who joins and leaves when, and what is read
@@ -87,8 +91,16 @@ impl Plan {
     /// Plays this machine's shares to the end. Share N's record is `N/record` under `--out`.
     pub fn play(&self) -> Result<()> {
         let kit = Arc::new(Kit::open(&self.paths.kit)?);
-        let is_fit = kit.network.params().chunk_bytes() == PAGE_BYTES;
-        ensure!(is_fit, "found the network with `--chunk-kib 16` among its parameters");
+        let plants = Vec::from_iter(self.phases.iter().map(|phase| phase.kind == Kind::Plant));
+        let bytes = if plants.contains(&true) { SCAN_BYTES } else { PAGE_BYTES };
+        let is_fit = kit.network.params().chunk_bytes() == bytes;
+        ensure!(
+            is_fit,
+            "found the network with `--chunk-kib {}` among its parameters",
+            bytes >> 10
+        );
+        ensure!(plants.iter().enumerate().all(|(nth, is)| !is || nth == 1), "plant comes second");
+        kit.scans(self.scans(kit.network.params().copies()))?;
         let joins = self.joins();
         ensure!(joins <= kit.invites.len(), "found the network with `--invites {joins}`");
         let all = 0..self.hosts + self.gateways;
@@ -121,6 +133,11 @@ impl Plan {
         u16::try_from(usize::from(self.place.port) + host * apart).context("give a lower --port")
     }
 
+    /// Whether each host has one node at most, so that dozens would fetch the same history.
+    fn has_homes(&self) -> bool {
+        self.hosts >= self.joins()
+    }
+
     /// The addresses that `host` fills.
     fn slice(&self, host: usize) -> RangeInclusive<Address> {
         let edge = |host: usize| ((host as u128) << u64::BITS) / self.hosts as u128;
@@ -145,6 +162,30 @@ impl Share<'_> {
         self.plan.phases.iter().scan(self.start, |end, phase| {
             let start = std::mem::replace(end, *end + phase.millis);
             Some((*phase, Span { start, end: *end }))
+        })
+    }
+
+    /// Starts to fetch the history of `slices`: so far in a `census`, or to its end in `finish`.
+    fn collect_history(
+        &self,
+        observer: Observer,
+        slices: Vec<RangeInclusive<Address>>,
+        (phase, span): (Phase, Span),
+    ) -> JoinHandle<Result<()>> {
+        let (recorder, is_last) = (self.recorder.clone(), phase.kind == Kind::Finish);
+        // Late, for the entries that the last writes name.
+        let at = if is_last { span.end - phase.millis / 4 } else { span.start };
+        tokio::spawn(async move {
+            tokio::time::sleep(until(at)).await;
+            let start = now();
+            for slice in slices {
+                observer.collect(slice).await;
+            }
+            eprintln!("the history is fetched, in {} s", (now() - start) / 1000);
+            if is_last {
+                recorder.add(Event::End(start));
+            }
+            Ok(())
         })
     }
 

@@ -1,6 +1,6 @@
 //! A gateway's share: reads of records, and the usual [`RecordedLoad`] beside them.
 //!
-//! A record is [`PAGES`] pages in a row, so its link follows from its number. Reads arrive at
+//! A record is [`PAGES`] pages or two scans in a row, so its link follows from its number. Reads arrive at
 //! random whether or not earlier ones are answered, and are timed from when they were due. Most are
 //! of popular records, and a crawler reads any. The gateway has no cache.
 
@@ -9,9 +9,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use sectionstore_checker::content;
-use sectionstore_checker::record::{Answer, Event, Millis, Read, Span, now};
+use sectionstore_checker::content::{self, SCANS};
+use sectionstore_checker::record::{
+    Acknowledgment, Answer, Event, Millis, Read, Span, Written, now,
+};
 use sectionstore_client::Client;
+use sectionstore_protocol::Address;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -26,6 +29,8 @@ use crate::process::number_after;
 use crate::recorder::Recorder;
 
 const PAGES: usize = 3;
+/// The scans in a record, which is then as long as the mean one that readers open.
+const SCANS_EACH: usize = 2;
 /// The crawler's share of the reads.
 const CRAWLED: f64 = 0.2;
 /// The record of rank k is read in proportion to 1/k^SKEW.
@@ -43,6 +48,7 @@ struct Reader<'a> {
     rng: fastrand::Rng,
     /// How many there are so far.
     records: usize,
+    is_planted: bool,
     under_way: Arc<Semaphore>,
 }
 
@@ -60,11 +66,16 @@ pub fn play(share: &Share) -> Result<()> {
         let meter = tokio::spawn(measure(load.clone(), share.recorder.clone(), share.start));
         let under_way = Arc::new(Semaphore::new(UNDER_WAY));
         let (mut reader, mut is_loaded) =
-            (Reader { share, load, rng, records: 0, under_way }, false);
+            (Reader { share, load, rng, records: 0, is_planted: false, under_way }, false);
+        let mut histories = Vec::new();
         for ((phase, span), nth) in phases {
+            if share.plan.has_homes() && matches!(phase.kind, Kind::Census | Kind::Finish) {
+                let all = vec![Address([0; 32])..=Address([u8::MAX; 32])];
+                histories.push(share.collect_history(observer.clone(), all, (phase, span)));
+            }
             let wants_load = !matches!(
                 phase.kind,
-                Kind::Idle | Kind::Survey | Kind::Rush | Kind::Cold | Kind::Finish
+                Kind::Idle | Kind::Plant | Kind::Survey | Kind::Rush | Kind::Cold | Kind::Finish
             );
             match (std::mem::replace(&mut is_loaded, wants_load), wants_load) {
                 (false, true) => reader.load.start(share.plan.rate, observer.clone()),
@@ -80,6 +91,7 @@ pub fn play(share: &Share) -> Result<()> {
                 Kind::Fill => {
                     reader.records = share.plan.pages(kit.network.params().copies()) / PAGES
                 }
+                Kind::Plant => reader.note_scans(span),
                 Kind::Survey => share.survey().await?,
                 Kind::Cold => reader.rush(span).await?,
                 Kind::Rush if share.number < phase.number => reader.rush(span).await?,
@@ -90,7 +102,7 @@ pub fn play(share: &Share) -> Result<()> {
             sleep(until(span.end)).await;
         }
         meter.abort();
-        Ok(())
+        try_join_all(histories).await?.into_iter().collect()
     })
 }
 
@@ -114,6 +126,17 @@ impl Share<'_> {
 }
 
 impl Reader<'_> {
+    /// The hosts plant them, and the first gateway tells the judge.
+    fn note_scans(&mut self, span: Span) {
+        let Share { plan, kit, number, recorder, .. } = self.share;
+        let scans = plan.scans(kit.network.params().copies());
+        (self.records, self.is_planted) = (scans / SCANS_EACH, true);
+        for seed in SCANS.take(scans).filter(|_| *number == 0) {
+            let outcome = Ok(Acknowledgment::Planted);
+            recorder.add(Event::Write(Written { seed, span, due: false, outcome }));
+        }
+    }
+
     async fn arrivals(&mut self, span: Span) {
         let mut due = span.start as f64;
         loop {
@@ -159,10 +182,12 @@ impl Reader<'_> {
         let pages: [_; PAGES] = std::array::from_fn(|nth| plan.page(record * PAGES + nth));
         let (gateway, recorder) = (self.load.gateway(), self.share.recorder.clone());
         let permit = self.under_way.clone().try_acquire_owned();
+        let scans = self.is_planted.then(|| SCANS.skip(record * SCANS_EACH).take(SCANS_EACH));
         async move {
-            let seeds = pages.map(|page| page());
+            let seeds: Vec<_> =
+                scans.map_or_else(|| pages.map(|page| page()).into(), Vec::from_iter);
             let answer = match &permit {
-                Ok(_) => gateway.read(&content::file(seeds), None).await,
+                Ok(_) => gateway.read(&content::file(seeds.iter().copied()), None).await,
                 Err(_) => Ok(Answer::Error("too many reads under way".into())),
             };
             recorder.add(Event::Read(Read {

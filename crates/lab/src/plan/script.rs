@@ -11,14 +11,19 @@ use super::Plan;
 use crate::kit::ZONES;
 
 pub const HELP: &str = "\
-The phases, each as KIND[=NUMBER]:SECONDS. A killed node is gone for good.
+The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS. A killed node is gone for good.
 
   grow=N   nodes join until there are N, while one is killed for every 40 that join
   idle     no load
   fill=N   pages of 16 KiB are saved, until each node has about N
+  plant=N  instead of that, scans of 1 MiB go straight to the disks, until each node has
+           about N. Then all nodes restart, and their disks are watched from there on. It
+           must be the second phase, after `grow`. There is no load
   calm     load, which also runs in all that follow here, and in `grow` after the first
   churn=N  N nodes are killed, and as many join
-  storm=N  N nodes are killed
+  storm=N  N nodes are killed; with storm=N+J, J nodes join meanwhile
+  off=N    N nodes are switched off at once, and come back with their disks at the end
+  wipe=N   N nodes start again with empty disks; with wipe=N+J, J nodes join meanwhile
   loss=N   N nodes of the last zone are killed at once
   cut      the time in which you cut the last zone off, and bring it back
   census   the disks are counted, and the history is fetched. One must follow the last
@@ -42,9 +47,12 @@ pub enum Kind {
     Grow,
     Idle,
     Fill,
+    Plant,
     Calm,
     Churn,
     Storm,
+    Off,
+    Wipe,
     Loss,
     Cut,
     Census,
@@ -60,6 +68,8 @@ pub enum Kind {
 pub struct Phase {
     pub(super) kind: Kind,
     pub(super) number: usize,
+    /// Nodes that join beside a storm or a wipe.
+    pub(super) joins: usize,
     pub(super) millis: Millis,
 }
 
@@ -67,21 +77,30 @@ impl FromStr for Phase {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        use Kind::{Churn, Fill, Grow, Loss, Rush, Storm};
-        let (what, seconds) = text.split_once(':').context("write KIND[=NUMBER]:SECONDS")?;
+        use Kind::{Churn, Fill, Grow, Loss, Off, Plant, Rush, Storm, Wipe};
+        let (what, seconds) =
+            text.split_once(':').context("write KIND[=NUMBER[+JOINS]]:SECONDS")?;
         let (kind, number) = what.split_once('=').unwrap_or((what, "0"));
+        let (number, joins) = number.split_once('+').unwrap_or((number, "0"));
+        let joins = joins.parse()?;
         let (kind, number) =
             (Kind::from_str(kind, false).map_err(anyhow::Error::msg)?, number.parse()?);
-        let is_counted = matches!(kind, Grow | Fill | Churn | Storm | Loss | Rush);
+        let is_counted =
+            matches!(kind, Grow | Fill | Plant | Churn | Storm | Off | Wipe | Loss | Rush);
         ensure!(is_counted == (number > 0), "see --help for the phases that take a number");
-        Ok(Self { kind, number, millis: u64::from(seconds.parse::<u32>()?) * 1000 })
+        ensure!(joins == 0 || matches!(kind, Storm | Wipe), "only storm and wipe take joins");
+        Ok(Self { kind, number, joins, millis: u64::from(seconds.parse::<u32>()?) * 1000 })
     }
 }
 
 impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&format!("{:?}", self.kind).to_lowercase())?;
-        if self.number > 0 { write!(f, "={}", self.number) } else { Ok(()) }
+        match (self.number, self.joins) {
+            (0, _) => Ok(()),
+            (number, 0) => write!(f, "={number}"),
+            (number, joins) => write!(f, "={number}+{joins}"),
+        }
     }
 }
 
@@ -92,6 +111,10 @@ pub enum Step {
     Join(usize),
     /// Kills any one, or one of this zone.
     Kill(Option<usize>),
+    /// Switches any one off, until this time after the start.
+    Off(Millis),
+    /// Starts any one again with an empty disk.
+    Wipe,
 }
 
 impl Plan {
@@ -99,8 +122,11 @@ impl Plan {
     pub(super) fn moves(&self) -> impl Iterator<Item = (Millis, usize, Step)> {
         let (mut rng, mut moves) = (fastrand::Rng::with_seed(self.seed), Vec::new());
         let (mut start, mut joined, mut killed) = (0, 0, 0);
-        for &Phase { kind, number, millis } in &self.phases {
-            let (joins, kills) = match kind {
+        // The nodes on each host that a fault can count on, as a host may have only one. Those
+        // that join beside a storm or a wipe may be fetching their shares for long.
+        let mut able = vec![0_usize; self.hosts];
+        for &Phase { kind, number, joins, millis } in &self.phases {
+            let (joins, hits) = match kind {
                 Kind::Grow => {
                     let nodes = joined - killed;
                     let growth = number.saturating_sub(nodes);
@@ -109,25 +135,45 @@ impl Plan {
                     (growth + kills, kills)
                 }
                 Kind::Churn => (number, number),
-                Kind::Storm | Kind::Loss => (0, number),
+                Kind::Storm | Kind::Loss | Kind::Off | Kind::Wipe => (joins, number),
                 _ => (0, 0),
             };
             let time = |nth: usize, of: usize| start + millis * nth as u64 / of as u64;
             for (nth, index) in (joined..joined + joins).enumerate() {
                 moves.push((time(nth, joins), index % self.hosts, Step::Join(index)));
             }
-            for nth in 0..kills {
+            let mut left = able.clone();
+            for nth in 0..hits {
                 // The host of a node that was drawn from all, or from all of the zone.
-                let index = rng.usize(..self.hosts * ZONES);
-                moves.push(match kind {
+                let is_any = kind == Kind::Loss || left.iter().all(|nodes| *nodes == 0);
+                let index = loop {
+                    let index = rng.usize(..self.hosts * ZONES);
+                    if is_any || left[index % self.hosts] > 0 {
+                        break index;
+                    }
+                };
+                let (at, host) = (time(nth, hits), index % self.hosts);
+                let (at, host, step) = match kind {
                     Kind::Loss => {
                         let host = (index - index % ZONES + LAST_ZONE) % self.hosts;
                         (start, host, Step::Kill(Some(LAST_ZONE)))
                     }
-                    _ => (time(nth, kills), index % self.hosts, Step::Kill(None)),
-                });
+                    Kind::Off => (start, host, Step::Off(start + millis)),
+                    Kind::Wipe => (at, host, Step::Wipe),
+                    _ => (at, host, Step::Kill(None)),
+                };
+                left[host] = left[host].saturating_sub(1);
+                moves.push((at, host, step));
+            }
+            if kind != Kind::Off {
+                able = left;
+            }
+            if matches!(kind, Kind::Grow | Kind::Churn) {
+                // The founder is spared.
+                (joined.max(1)..joined + joins).for_each(|index| able[index % self.hosts] += 1);
             }
             (start, joined) = (start + millis, joined + joins);
+            let kills = if matches!(kind, Kind::Off | Kind::Wipe) { 0 } else { hits };
             killed = joined.min(killed + kills);
         }
         moves.sort_by_key(|(time, ..)| *time);
@@ -149,8 +195,40 @@ impl Plan {
         self.most(Kind::Fill) * self.nodes() / copies
     }
 
+    /// How many scans are planted, with so many `copies` of each.
+    pub(super) fn scans(&self, copies: usize) -> usize {
+        self.most(Kind::Plant) * self.nodes() / copies
+    }
+
     fn most(&self, kind: Kind) -> usize {
         let phases = self.phases.iter().filter(|phase| phase.kind == kind);
         phases.map(|phase| phase.number).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::Parser;
+
+    use super::*;
+
+    #[test]
+    fn with_one_node_on_each_host_every_fault_finds_another_node_and_spares_the_founder() {
+        for seed in 0..100 {
+            let line = format!(
+                "fleet --kit k --out o --data d --hosts 29 --seed {seed} \
+                 --phases grow=20:9,storm=9+6:60,off=6:100,wipe=1+3:3"
+            );
+            let plan = Plan::parse_from(line.split(' '));
+            let hosts = |is: fn(&Step) -> bool| {
+                BTreeSet::from_iter(plan.moves().filter(|(.., s)| is(s)).map(|(_, host, _)| host))
+            };
+            let lasting = hosts(|step| matches!(step, Step::Kill(_) | Step::Wipe));
+            let away = hosts(|step| matches!(step, Step::Kill(_) | Step::Off(_)));
+            assert_eq!((lasting.len(), away.len(), plan.joins()), (10, 15, 29));
+            assert!(lasting.union(&away).all(|host| (1..20).contains(host)));
+        }
     }
 }
