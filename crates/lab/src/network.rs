@@ -308,7 +308,12 @@ impl Network {
 
     /// Starts `count` new nodes.
     pub fn add(&self, count: usize) -> Result<()> {
+        self.add_with(count, "")
+    }
+
+    /// The same with `options` of `dev add`, such as `"--capacity 10MB"`.
+    pub fn add_with(&self, count: usize, options: &str) -> Result<()> {
         self.churn();
-        self.run_dev(&format!("add {count}"))
+        self.run_dev(&format!("add {count} {options}"))
     }
 }

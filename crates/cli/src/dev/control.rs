@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::POLL;
 use super::roster::{Home, Node};
+use crate::limits::Limits;
 
 /// A socket's path holds only about 100 bytes, so both sides move into the network's folder.
 const SOCKET: &str = "dev.sock";
@@ -24,7 +25,7 @@ pub enum Request {
     /// Starts the gateways, whose pages show this link.
     Open { collection: Option<String> },
     /// Starts new nodes, and gives them.
-    Add { count: usize, zone: Option<Zone> },
+    Add { count: usize, zone: Option<Zone>, limits: Limits },
     /// Starts these nodes again, and gives them.
     Restart { indexes: Vec<usize>, wipe: bool },
     /// Ends every process, and then the keeper.

@@ -23,6 +23,7 @@ use super::control::{self, Answer, Request};
 use super::process;
 use super::roster::{Gateway, Home, Node, Roster};
 use crate::console::note;
+use crate::limits::Limits;
 use crate::signals::Interrupts;
 use crate::steward::Steward;
 use crate::{gateway, secret};
@@ -69,7 +70,11 @@ impl Keeper {
     async fn serve(&mut self, listener: UnixListener, owner: Option<u32>) -> Result<()> {
         let mut children = signal(SignalKind::child())?;
         // A new network lists no node yet, and has only its founder.
-        self.start_nodes(&Vec::from_iter(0..self.roster.nodes.len().max(1)), None)?;
+        self.start_nodes(
+            &Vec::from_iter(0..self.roster.nodes.len().max(1)),
+            None,
+            Limits::default(),
+        )?;
         while self.home.roster().exists()
             && owner.is_none_or(|owner| owner == std::os::unix::process::parent_id())
         {
@@ -109,8 +114,8 @@ impl Keeper {
             Request::Open { collection } => {
                 self.start_gateways(collection.as_deref()).map(|()| Vec::new())
             }
-            Request::Add { count, zone } => {
-                self.start_nodes(&Vec::from_iter(known..known + count), zone)
+            Request::Add { count, zone, limits } => {
+                self.start_nodes(&Vec::from_iter(known..known + count), zone, limits)
             }
             Request::Restart { mut indexes, wipe } => {
                 indexes.sort_unstable();
@@ -126,17 +131,22 @@ impl Keeper {
                     }
                 }
                 self.look_around()?;
-                self.start_nodes(&indexes, None)
+                self.start_nodes(&indexes, None, Limits::default())
             }
         }
     }
 
-    fn start_nodes(&mut self, indexes: &[usize], zone: Option<Zone>) -> Result<Vec<Node>> {
-        indexes.iter().map(|index| self.start_node(*index, zone)).collect()
+    fn start_nodes(
+        &mut self,
+        indexes: &[usize],
+        zone: Option<Zone>,
+        limits: Limits,
+    ) -> Result<Vec<Node>> {
+        indexes.iter().map(|index| self.start_node(*index, zone, limits)).collect()
     }
 
-    /// Starts a node that does not run: a listed one, or the next.
-    fn start_node(&mut self, index: usize, zone: Option<Zone>) -> Result<Node> {
+    /// Starts a node that does not run: a listed one, or the next, which gets `zone` and `limits`.
+    fn start_node(&mut self, index: usize, zone: Option<Zone>, limits: Limits) -> Result<Node> {
         let path = self.home.invite(index);
         let invite = if path.exists() {
             Invite { ticket: self.steward.ticket.clone(), ..fs::read_to_string(&path)?.parse()? }
@@ -147,10 +157,13 @@ impl Keeper {
 
         let (dir, log) = (self.home.node(index), self.home.log(&format!("node-{index}")));
         let mut command = process::command(&self.program, &log)?;
-        command.args(["node", "--listen", "127.0.0.1:0"]).args(self.roster.settings.limits.flags());
+        let limits = self.roster.nodes.get(index).map_or(limits, |listed| listed.limits);
+        command.args(["node", "--listen", "127.0.0.1:0"]);
+        command.args(limits.or(self.roster.settings.limits).flags());
         command.arg("--dir").arg(&dir).arg("--invite").arg(path);
         let address = invite.invitation().address(&self.steward.network).to_string();
-        let node = Node { index, process: process::start(&mut command, dir, log)?, address };
+        let node =
+            Node { index, process: process::start(&mut command, dir, log)?, address, limits };
         match self.roster.nodes.get_mut(index) {
             Some(listed) => *listed = node.clone(),
             None => self.roster.nodes.push(node.clone()),

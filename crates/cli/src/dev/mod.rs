@@ -22,6 +22,7 @@ use serde_json::json;
 use self::control::Request;
 use self::roster::{Home, Roster};
 use crate::console::{Console, note};
+use crate::limits::Limits;
 
 /// Between looks at a lock, a process or a file. Too short to notice, and looking is cheap.
 const POLL: Duration = Duration::from_millis(20);
@@ -44,7 +45,7 @@ struct Place {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Start new nodes
+    /// Start new nodes. Limits that are given here come before the network's
     Add {
         /// How many
         #[arg(value_name = "N")]
@@ -57,6 +58,8 @@ enum Command {
         wait: bool,
         #[command(flatten)]
         place: Place,
+        #[command(flatten)]
+        limits: Limits,
     },
     /// Kill these nodes if they run, and start them again
     Restart {
@@ -84,10 +87,10 @@ impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         match self.command {
             None => self.up.run(console).await,
-            Some(Command::Add { count, zone, wait, place }) => {
+            Some(Command::Add { count, zone, wait, place, limits }) => {
                 let home = Home::open(&place.dir)?;
-                let mut nodes =
-                    control::ask(&home, &Request::Add { count: count.into(), zone }).await?;
+                let request = Request::Add { count: count.into(), zone, limits };
+                let mut nodes = control::ask(&home, &request).await?;
                 if wait {
                     ready::grow(&home, &mut nodes, count.into()).await?;
                     ready::settle(&home, &nodes).await?;

@@ -13,6 +13,7 @@ use tokio::time::{Duration, Instant, sleep, timeout};
 use super::control::{self, Request};
 use super::roster::{Home, Node, Process, Roster, State, last_words};
 use crate::console;
+use crate::limits::Limits;
 
 /// Far longer than any one step of growing takes, also on a busy laptop.
 const STALL: Duration = Duration::from_secs(120);
@@ -46,7 +47,8 @@ pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()
         let room = if adults == 0 { 0 } else { JOINERS.saturating_sub(waiting.len()) };
         let count = room.min(total.saturating_sub(nodes.len()));
         if count > 0 {
-            let added = control::ask(home, &Request::Add { count, zone: None }).await?;
+            let request = Request::Add { count, zone: None, limits: Limits::default() };
+            let added = control::ask(home, &request).await?;
             waiting.extend_from_slice(&added);
             nodes.extend(added);
         }

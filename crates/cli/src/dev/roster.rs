@@ -117,6 +117,9 @@ pub struct Node {
     #[serde(flatten)]
     pub process: Process,
     pub address: String,
+    /// Those that `dev add` gave it. They come before the network's.
+    #[serde(default)]
+    pub limits: Limits,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -89,6 +89,19 @@ fn commands_overlap_and_nodes_disturbed_from_outside_stay_so() -> Result<()> {
 }
 
 #[test]
+fn added_nodes_keep_their_own_capacity_through_a_restart() -> Result<()> {
+    let network = start("--nodes 1 --elders 1 --gateways 0 --capacity 2GB");
+    network.add_with(1, "--capacity 1GB")?;
+    network.add(1)?;
+    network.restart(&network.nodes()?)?;
+    for (node, capacity) in network.nodes()?.iter().zip([2e9, 1e9, 2e9]) {
+        wait_until("its status", || Ok(node.status()?["pid"] == node.pid))?;
+        assert_eq!(node.status()?["capacity"], capacity as u64);
+    }
+    Ok(())
+}
+
+#[test]
 fn new_and_wiped_nodes_join_after_all_the_first_ones_have_gone() -> Result<()> {
     let network = start("--nodes 5 --elders 4 --gateways 0");
     let (first, shell) = (network.nodes()?, Shell::of(&network));
