@@ -39,8 +39,13 @@ pub struct Console {
 impl Console {
     /// Prints a result, as `json` for scripts or as `text` for people.
     pub fn report(self, json: &impl Serialize, text: impl Display) -> Result<()> {
-        let output = if self.json { serde_json::to_string(json)? } else { text.to_string() };
-        match writeln!(io::stdout(), "{}", output.trim_end()) {
+        let mut out = io::BufWriter::new(io::stdout());
+        // An audit's JSON may be larger than memory.
+        let written = match self.json {
+            true => serde_json::to_writer(&mut out, json).map_err(io::Error::from),
+            false => out.write_all(text.to_string().trim_end().as_bytes()),
+        };
+        match written.and_then(|()| writeln!(out)).and_then(|()| out.flush()) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
             written => written.context("cannot write the result"),
         }

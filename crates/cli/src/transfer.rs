@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::TryStreamExt;
 use indicatif::HumanDuration;
@@ -19,6 +19,8 @@ use crate::last_put::LastPut;
 const STANDARD_STREAM: &str = "-";
 /// A night's transfer writes a few thousand lines.
 const LOG_EVERY_SECONDS: u64 = 10;
+/// As empty folders, so many take 1 GB of disk, and they can be deleted again in a minute.
+const MAX_FILES: u64 = 250_000;
 
 #[derive(clap::Args)]
 pub struct Put {
@@ -65,6 +67,28 @@ impl Put {
     }
 }
 
+/// A few chunks can stand for millions of files, so a link that holds many needs the user's word.
+#[derive(clap::Args)]
+pub struct FileLimit {
+    /// Refuse a link that holds more files and folders than this
+    #[arg(long, value_name = "N", env = "SECTIONSTORE_MAX_FILES", default_value_t = MAX_FILES)]
+    max_files: u64,
+}
+
+impl FileLimit {
+    /// A link states its total, and a folder that holds more than it states is refused when it is read.
+    pub fn check(&self, link: &Link) -> Result<()> {
+        let (entries, most) = (link.entries(), self.max_files);
+        ensure!(
+            entries <= most,
+            "this link holds {entries} files and folders ({}), and the limit is {most}: if you \
+             expect so many, add `--max-files {entries}`",
+            ByteSize(link.bytes())
+        );
+        Ok(())
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Get {
     /// What `put` printed
@@ -73,15 +97,18 @@ pub struct Get {
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
     #[command(flatten)]
+    limit: FileLimit,
+    #[command(flatten)]
     access: Access,
 }
 
 impl Get {
     pub async fn run(self, console: Console) -> Result<()> {
-        let Self { link, output, access } = self;
+        let Self { link, output, limit, access } = self;
         if output.as_os_str() == STANDARD_STREAM {
             return access.run(async |client| print(client, &link).await).await;
         }
+        limit.check(&link)?;
         access
             .run(async |client| Ok(client.reader().get(&link, &output, show("fetching")).await?))
             .await?;

@@ -4,8 +4,6 @@
 //! synced. There is no record of progress to trust: a later run hashes what it finds, under either
 //! name, and fetches the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -18,6 +16,7 @@ use sectionstore_protocol::{Address, Hash};
 use crate::error::blocking;
 use crate::file::Span;
 use crate::folder::{MAX_NESTING, Page, Run};
+use crate::names::Names;
 use crate::progress::Meter;
 use crate::reader::walk;
 use crate::window::Window;
@@ -33,6 +32,9 @@ impl Reader {
     /// that name. What else a folder holds is left alone. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
     /// takes two of the names for one, as those do that ignore case.
+    ///
+    /// A few chunks can stand for millions of files, so look at [`Link::entries`] before fetching a
+    /// stranger's link. No more are written than that says.
     pub async fn get(
         &self,
         link: &Link,
@@ -44,7 +46,7 @@ impl Reader {
             root: link,
             window: self.window(),
             meter: Meter::new(link.bytes(), &progress),
-            names: Mutex::default(),
+            names: Mutex::new(Names::new(target)),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -53,9 +55,8 @@ impl Reader {
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, &target)).await?;
         walk(vec![job], |job| get.work(job)).await?;
-        let folders = get.names.into_inner().expect("nothing panics under this lock");
-        blocking(|| folders.into_iter().try_for_each(|(path, names)| ensure_listed(&path, names)))
-            .await
+        let names = get.names.into_inner().expect("nothing panics under this lock");
+        blocking(|| names.check()).await
     }
 }
 
@@ -93,8 +94,7 @@ struct Get<'a> {
     root: &'a Link,
     window: Window,
     meter: Meter<'a>,
-    /// What each folder must list in the end.
-    names: Mutex<BTreeMap<PathBuf, BTreeSet<OsString>>>,
+    names: Mutex<Names>,
 }
 
 impl Get<'_> {
@@ -114,8 +114,7 @@ impl Get<'_> {
                 }
                 Page::Entries(entries) => {
                     let mut names = self.names.lock().expect("nothing panics under this lock");
-                    let names = names.entry(folder.clone()).or_default();
-                    names.extend(entries.iter().map(|entry| OsString::from(&entry.name)));
+                    names.add(&folder, &entries)?;
                     (entries.into_iter())
                         .map(|entry| Job::Entry(folder.join(entry.name), entry.link, nesting + 1))
                         .collect()
@@ -228,12 +227,4 @@ fn make_folder(path: &Path) -> Result<(), Error> {
         }
         made => made.map_err(Error::at(path)),
     }
-}
-
-/// Two names that are both listed are two entries, whatever the disk's rules for names.
-fn ensure_listed(folder: &Path, mut names: BTreeSet<OsString>) -> Result<(), Error> {
-    for entry in fs::read_dir(folder).map_err(Error::at(folder))? {
-        names.remove(&entry.map_err(Error::at(folder))?.file_name());
-    }
-    names.first().map_or(Ok(()), |name| Err(Error::NameNotKept(folder.join(name))))
 }

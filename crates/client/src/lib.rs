@@ -54,6 +54,7 @@ mod held;
 mod link;
 mod manifest;
 mod map_file;
+mod names;
 mod progress;
 mod proofs;
 mod publisher;

@@ -156,13 +156,7 @@ impl Reader {
                 if !must_open {
                     return Ok(Vec::new());
                 }
-                match self.open(&branch).await? {
-                    Below::Branches(branches) => Ok(branches),
-                    Below::Entries(entries) => {
-                        let tops = entries.iter().map(|entry| Branch::top(shape, &entry.link));
-                        Ok(tops.collect::<Result<Vec<_>, _>>()?.concat())
-                    }
-                }
+                self.open(&branch).await?.branches(shape)
             }
         })
         .await?;
@@ -238,7 +232,7 @@ impl Reader {
         self.manifest(span.address, |manifest| self.shape().children(span, manifest)).await
     }
 
-    async fn manifest<T>(
+    pub(crate) async fn manifest<T>(
         &self,
         address: Address,
         check: impl FnOnce(Manifest) -> Result<T, Flaw>,

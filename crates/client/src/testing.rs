@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use sectionstore_protocol::Address;
 use sectionstore_protocol::client::WriteError;
 
-use crate::{Error, Publisher, Reader, Sink, Source};
+use crate::{Entry, Error, FileLink, Link, Publisher, Reader, Sink, Source, folder};
 
 /// Stands in for a network.
 pub struct Memory {
@@ -54,6 +54,23 @@ impl Memory {
     /// A publisher that saves here.
     pub fn publisher(self: &Arc<Self>) -> Publisher {
         Publisher::new(self.clone())
+    }
+
+    /// Saves a folder of `widths[0]` equal folders, each with `widths[1]` equal ones, and so on down to
+    /// empty files. That takes one chunk for each level, as long as its entries fit in one.
+    pub fn save_repetitive(&self, widths: &[usize]) -> Link {
+        let mut emit = |chunk: Bytes| {
+            let address = Address::of_chunk(&chunk);
+            self.state().chunks.insert(address, chunk);
+            Ok(address)
+        };
+        widths.iter().rfold(Link::File(FileLink { bytes: 0, top: Vec::new() }), |link, width| {
+            let entry = |number| Entry { name: format!("{number:04}"), link: link.clone() };
+            let entries = Vec::from_iter((0..*width).map(entry));
+            Link::Folder(
+                folder::build(&entries, self.chunk_bytes, &mut emit).expect("it is in memory"),
+            )
+        })
     }
 
     async fn round_trip(&self) {

@@ -27,6 +27,19 @@ pub(crate) enum Below {
     Entries(Vec<Entry>),
 }
 
+impl Below {
+    /// All that it names: for entries, their top rows.
+    pub fn branches(self, shape: Shape) -> Result<Vec<Branch>, Error> {
+        match self {
+            Self::Branches(branches) => Ok(branches),
+            Self::Entries(entries) => {
+                let tops = entries.iter().map(|entry| Branch::top(shape, &entry.link));
+                Ok(tops.collect::<Result<Vec<_>, _>>()?.concat())
+            }
+        }
+    }
+}
+
 impl Branch {
     /// Those that `link` itself names.
     pub fn top(shape: Shape, link: &Link) -> Result<Vec<Self>, Error> {

@@ -1,14 +1,16 @@
 //! The report on one link's files, and their checksums.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::audit::{Fixity, Item};
+use sectionstore_client::audit::{Copies, Fixity, Inventory, Item};
 use sectionstore_client::{Error, FileLink, Link, Reader};
-use serde_json::{Value, json};
+use serde::{Serialize, Serializer};
+use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use super::SHORTFALLS_SHOWN;
@@ -17,44 +19,68 @@ use crate::console::{self, count};
 /// Enough to hide the round trips of small files.
 const FILES_AT_ONCE: usize = 16;
 
-pub struct Report<'a>(pub Vec<(&'a Item, Fixity)>);
+/// It keeps only totals, and goes through the items again for whatever lists them.
+pub struct Report<'a> {
+    inventory: &'a Inventory,
+    copies: &'a Copies,
+    /// The files and folders that cannot be read.
+    pub missing: usize,
+    unsound: usize,
+    /// The worst of those, with their names.
+    worst: BTreeSet<(Fixity, String)>,
+    files: usize,
+    sound_files: usize,
+}
 
-impl Report<'_> {
-    pub fn missing(&self) -> usize {
-        self.0.iter().filter(|(_, fixity)| *fixity == Fixity::Missing).count()
-    }
-
-    pub fn json(&self) -> Value {
-        let row = |(item, fixity): &(&Item, Fixity)| {
-            let (state, copies) = match fixity {
+impl Serialize for Report<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.inventory.items(self.copies).map(|item| {
+            let (state, copies) = match item.fixity {
                 Fixity::Sound => ("sound", None),
                 Fixity::Short(copies) => ("short", Some(copies)),
                 Fixity::Missing => ("missing", None),
             };
             json!({
-                "path": name(item), "link": item.link.to_string(), "bytes": item.link.bytes(),
+                "path": name(&item), "link": item.link.to_string(), "bytes": item.link.bytes(),
                 "state": state, "fewest_copies": copies,
             })
-        };
-        self.0.iter().map(row).collect()
+        }))
+    }
+}
+
+impl<'a> Report<'a> {
+    pub fn new(inventory: &'a Inventory, copies: &'a Copies) -> Self {
+        let (mut missing, mut unsound, mut files, mut sound_files) = (0, 0, 0, 0);
+        let mut worst = BTreeSet::new();
+        for item in inventory.items(copies) {
+            let is_file = usize::from(matches!(item.link, Link::File(_)));
+            files += is_file;
+            if item.fixity == Fixity::Sound {
+                sound_files += is_file;
+                continue;
+            }
+            unsound += 1;
+            missing += usize::from(item.fixity == Fixity::Missing);
+            worst.insert((item.fixity, name(&item)));
+            if worst.len() > SHORTFALLS_SHOWN {
+                worst.pop_last();
+            }
+        }
+        Self { inventory, copies, missing, unsound, worst, files, sound_files }
     }
 
     pub fn text(&self) -> String {
-        let files = self.0.iter().filter(|(item, _)| matches!(item.link, Link::File(_)));
-        let sound = files.clone().filter(|(_, fixity)| *fixity == Fixity::Sound).count();
-        let mut text = format!("\nFixity: {sound} of {} sound", count(files.count(), "file"));
-        let mut unsound = Vec::from_iter(self.0.iter().filter_map(|(item, fixity)| match fixity {
-            Fixity::Sound => None,
-            Fixity::Short(copies) => Some((*copies, "SHORT", name(item))),
-            Fixity::Missing => Some((0, "MISSING", name(item))),
-        }));
-        unsound.sort();
-        for (copies, state, name) in unsound.iter().take(SHORTFALLS_SHOWN) {
+        let mut text =
+            format!("\nFixity: {} of {} sound", self.sound_files, count(self.files, "file"));
+        for (fixity, name) in &self.worst {
+            let (state, copies) = match fixity {
+                Fixity::Short(copies) => ("SHORT", *copies),
+                _ => ("MISSING", 0),
+            };
             text += &format!("\n  {state} {name:?}: a chunk has copies {copies}");
         }
-        if unsound.len() > SHORTFALLS_SHOWN {
-            text +=
-                &format!("\n  and {} more, which --json lists", unsound.len() - SHORTFALLS_SHOWN);
+        if let more @ 1.. = self.unsound - self.worst.len() {
+            text += &format!("\n  and {more} more, which --json lists");
         }
         text
     }
@@ -63,14 +89,16 @@ impl Report<'_> {
     pub async fn write_checksums(&self, reader: &Reader, to: &Path) -> Result<()> {
         let cannot_write = || format!("cannot write {}", to.display());
         let mut list = BufWriter::new(File::create(to).with_context(cannot_write)?);
-        let files = Vec::from_iter(self.0.iter().filter_map(|(item, fixity)| match &item.link {
-            Link::File(file) if *fixity != Fixity::Missing => Some((name(item), file)),
-            _ => None,
-        }));
+        let files = || {
+            self.inventory.items(self.copies).filter_map(|item| match (name(&item), item.link) {
+                (name, Link::File(file)) if item.fixity != Fixity::Missing => Some((name, file)),
+                _ => None,
+            })
+        };
         let bar = console::progress("reading {bytes} of {total_bytes} {wide_bar} {eta} left");
-        bar.set_length(files.iter().map(|(_, file)| file.bytes()).sum());
-        let mut sums = stream::iter(files)
-            .map(async |(name, file)| (name, file.bytes(), sha256(reader, file).await))
+        bar.set_length(files().map(|(_, file)| file.bytes()).sum());
+        let mut sums = stream::iter(files())
+            .map(async |(name, file)| (name, file.bytes(), sha256(reader, &file).await))
             .buffered(FILES_AT_ONCE);
         while let Some((name, bytes, sum)) = sums.next().await {
             let sum = sum.with_context(|| format!("cannot read {name:?}"))?;

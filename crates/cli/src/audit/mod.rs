@@ -10,11 +10,13 @@ use sectionstore_client::audit::{
 };
 use sectionstore_client::{Client, Link};
 use sectionstore_protocol::Address;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use self::fixity::Report;
 use crate::access::{Access, raise_alarm};
 use crate::console::{self, Console, count};
+use crate::transfer::FileLimit;
 
 /// Enough to see a pattern. The JSON has them all.
 const SHORTFALLS_SHOWN: usize = 10;
@@ -35,10 +37,21 @@ pub struct Args {
     /// Also read every byte under the link, and write its files' checksums for `sha256sum -c`
     #[arg(long, value_name = "FILE", requires = "link")]
     sha256: Option<PathBuf>,
+    #[command(flatten)]
+    limit: FileLimit,
+}
+
+#[derive(Serialize)]
+struct Json<'a> {
+    sound: bool,
+    histories: Value,
+    copies: Option<Value>,
+    files: Option<&'a Report<'a>>,
 }
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
+        self.link.iter().try_for_each(|link| self.limit.check(link))?;
         let audit = async |client: &Client| {
             let verdict = self.audit(client, console).await;
             raise_alarm(client).await.and(verdict)
@@ -55,12 +68,14 @@ impl Args {
             Some(link) => Some(Inventory::take(&client.reader(), link).await?),
             None => None,
         };
-        let scope =
-            Scope { chunks: inventory.as_ref().map(Inventory::chunks), proved: !self.quick };
+        let scope = Scope {
+            chunks: inventory.as_ref().map(Inventory::chunks).cloned(),
+            proved: !self.quick,
+        };
         let copies =
             if self.histories_only { None } else { Some(audit::copies(client, &scope).await?) };
         let files =
-            inventory.as_ref().zip(copies.as_ref()).map(|(all, copies)| Report(all.judge(copies)));
+            inventory.as_ref().zip(copies.as_ref()).map(|(all, copies)| Report::new(all, copies));
         drop(bar);
 
         let mut verdict = raise_alarm(client).await;
@@ -68,12 +83,12 @@ impl Args {
         if let Some((files, to)) = files.as_ref().zip(self.sha256.as_ref()) {
             verdict = verdict.and(files.write_checksums(&client.reader(), to).await);
         }
-        let json = json!({
-            "sound": verdict.is_ok(),
-            "histories": histories_json(&histories),
-            "copies": copies.as_ref().map(copies_json),
-            "files": files.as_ref().map(Report::json),
-        });
+        let json = Json {
+            sound: verdict.is_ok(),
+            histories: histories_json(&histories),
+            copies: copies.as_ref().map(copies_json),
+            files: files.as_ref(),
+        };
         let parts = [copies.as_ref().map(copies_text), files.as_ref().map(Report::text)];
         let text = histories_text(&histories) + &String::from_iter(parts.into_iter().flatten());
         console.report(&json, text).and(verdict)
@@ -84,7 +99,7 @@ fn judge(histories: &Histories, copies: Option<&Copies>, files: Option<&Report>)
     if let Some(fault) = &histories.fault {
         bail!("{fault}");
     }
-    if let Some(missing @ 1..) = files.map(Report::missing) {
+    if let Some(missing @ 1..) = files.map(|files| files.missing) {
         bail!(
             "{} cannot be read: if that lasts once silent nodes are back, put the originals again",
             count(missing, "item")

@@ -16,6 +16,7 @@ mod gateway;
 mod history;
 mod refound;
 mod repair;
+mod repetitive;
 mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;

@@ -1,18 +1,29 @@
 //! The fixity of one link: what the count of copies means for each file under it.
+//!
+//! Folders may share their manifests, so a few chunks can stand for millions of paths. Each manifest
+//! is therefore kept once, and the paths are made one at a time as they are asked for.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Mutex};
 
-use futures_util::TryStreamExt;
-use sectionstore_protocol::Address;
+use sectionstore_protocol::{Address, Hash};
 
 use super::Copies;
+use crate::file::Shape;
+use crate::folder::MAX_NESTING;
+use crate::manifest::Manifest;
 use crate::reader::walk;
+use crate::tree::{Below, Branch, Seen};
 use crate::{Entry, Error, Link, Reader};
 
-/// Every file and folder under a link, in the order of their paths.
-#[derive(Debug)]
-pub struct Inventory(pub Vec<Item>);
+/// All that lies under a link.
+pub struct Inventory {
+    link: Link,
+    shape: Shape,
+    /// Those that could be read.
+    manifests: HashMap<Address, Manifest>,
+    chunks: BTreeSet<Address>,
+}
 
 /// A file, or a folder's own listing.
 #[derive(Debug)]
@@ -21,64 +32,153 @@ pub struct Item {
     pub path: String,
     /// Its own link.
     pub link: Link,
-    /// Its chunks, or why its manifests cannot be read. Then what is in a folder is unknown.
-    pub chunks: Result<BTreeSet<Address>, Error>,
+    /// That of its worst chunk.
+    pub fixity: Fixity,
 }
 
-/// How safe an item is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How safe an item is. The worst is the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fixity {
-    /// Each chunk is on all five of its holders.
-    Sound,
-    /// Some chunk is not. The worst of those has this many copies.
-    Short(usize),
-    /// Some chunk has no copy that could be found.
+    /// Some chunk has no copy that could be found, or a manifest cannot be read. What is in such a
+    /// folder is not all known.
     Missing,
+    /// Some chunk is not on all five of its holders. The worst of those has this many copies.
+    Short(usize),
+    /// Each chunk is.
+    Sound,
 }
 
 impl Inventory {
     /// Reads the manifests under `link`, and goes on past those that cannot be read.
     pub async fn take(reader: &Reader, link: &Link) -> Result<Self, Error> {
-        let items = Mutex::new(Vec::new());
-        let visit = async |(path, link): (String, Link)| {
-            let (chunks, entries) = match outline(reader, &link).await {
-                Ok((chunks, entries)) => (Ok(chunks), entries),
-                Err(cause @ (Error::Closed | Error::Foreign)) => return Err(cause),
-                Err(cause) => (Err(cause), Vec::new()),
+        let (shape, seen) = (reader.shape(), Seen::default());
+        let (manifests, mut chunks) = (Mutex::new(HashMap::new()), BTreeSet::new());
+        let open = async |branch: Branch| {
+            if branch.is_data() || !seen.is_new(&branch) {
+                return Ok(Vec::new());
+            }
+            let manifest = match reader.manifest(branch.address(), Ok).await {
+                Ok(manifest) => manifest,
+                Err(Error::Closed) => return Err(Error::Closed),
+                Err(_) => return Ok(Vec::new()),
             };
-            let base = if path.is_empty() { String::new() } else { format!("{path}/") };
-            items.lock().expect("nothing panics under it").push(Item { path, link, chunks });
-            Ok(entries.into_iter().map(|entry| (base.clone() + &entry.name, entry.link)).collect())
+            let mut manifests = manifests.lock().expect("nothing panics under this lock");
+            manifests.insert(branch.address(), manifest.clone());
+            branch.open(shape, manifest).map_or(Ok(Vec::new()), |below| below.branches(shape))
         };
-        walk(vec![(String::new(), link.clone())], &visit).await?;
-        let mut items = items.into_inner().expect("nothing panics under it");
-        items.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(Self(items))
+        let visit = |branch: Branch| {
+            chunks.insert(branch.address());
+            open(branch)
+        };
+        walk(Branch::top(shape, link)?, visit).await?;
+        let manifests = manifests.into_inner().expect("nothing panics under this lock");
+        Ok(Self { link: link.clone(), shape, manifests, chunks })
     }
 
     /// The chunks of all items.
-    pub fn chunks(&self) -> BTreeSet<Address> {
-        self.0.iter().flat_map(|item| &item.chunks).flatten().copied().collect()
+    pub fn chunks(&self) -> &BTreeSet<Address> {
+        &self.chunks
     }
 
-    /// Each item with its fixity, given the `copies` of [`Self::chunks`].
-    pub fn judge(&self, copies: &Copies) -> Vec<(&Item, Fixity)> {
-        let short: BTreeMap<_, _> = copies.short.iter().map(|s| (s.chunk, s.copies)).collect();
-        let judge = |item: &Item| {
-            let Ok(chunks) = &item.chunks else { return Fixity::Missing };
-            match chunks.iter().filter_map(|chunk| short.get(chunk)).min() {
-                None => Fixity::Sound,
-                Some(0) => Fixity::Missing,
-                Some(fewest) => Fixity::Short(*fewest),
-            }
-        };
-        self.0.iter().map(|item| (item, judge(item))).collect()
+    /// Each item, given the `copies` of [`Self::chunks`]. A folder comes just before its entries, and
+    /// those in the order of their names.
+    pub fn items(&self, copies: &Copies) -> impl Iterator<Item = Item> + use<'_> {
+        let short = copies.short.iter().map(|short| (short.chunk, short.copies)).collect();
+        let root =
+            Step::Entry("".into(), Entry { name: String::new(), link: self.link.clone() }, 0);
+        Items { inventory: self, short, judged: HashMap::new(), stack: vec![root] }
+    }
+
+    fn open(&self, branch: &Branch) -> Option<Below> {
+        branch.open(self.shape, self.manifests.get(&branch.address())?.clone()).ok()
     }
 }
 
-/// The chunks of one file or of one folder's listing, and the folder's entries.
-async fn outline(reader: &Reader, link: &Link) -> Result<(BTreeSet<Address>, Vec<Entry>), Error> {
-    let Link::Folder(folder) = link else { return Ok((reader.chunks(link).await?, Vec::new())) };
-    let (pages, entries): (_, Vec<_>) = reader.pages(folder).try_collect().await?;
-    Ok((pages, entries.concat()))
+struct Items<'a> {
+    inventory: &'a Inventory,
+    short: BTreeMap<Address, usize>,
+    /// Manifests, by their identity.
+    judged: HashMap<Hash, Fixity>,
+    stack: Vec<Step>,
+}
+
+/// Each with the path of its folder, which is shared as it may be long, and how deep it lies.
+enum Step {
+    Entry(Arc<str>, Entry, u32),
+    Page(Arc<str>, Branch, u32),
+}
+
+impl Iterator for Items<'_> {
+    type Item = Item;
+
+    fn next(&mut self) -> Option<Item> {
+        loop {
+            match self.stack.pop()? {
+                Step::Entry(folder, Entry { name, link }, nesting) => {
+                    let slash = if folder.is_empty() { "" } else { "/" };
+                    return Some(self.item(format!("{folder}{slash}{name}"), link, nesting));
+                }
+                Step::Page(path, page, nesting) => self.turn(&path, &page, nesting),
+            }
+        }
+    }
+}
+
+impl Items<'_> {
+    fn item(&mut self, path: String, link: Link, nesting: u32) -> Item {
+        let is_folder = matches!(link, Link::Folder(_));
+        let top = Branch::top(self.inventory.shape, &link).ok();
+        // `get` refuses a folder that lies so deep.
+        let Some(top) = top.filter(|_| !is_folder || nesting < MAX_NESTING) else {
+            return Item { path, link, fixity: Fixity::Missing };
+        };
+        let fixity = self.worst(&top);
+        if is_folder {
+            self.stack.extend(
+                top.into_iter().map(|page| Step::Page(path.as_str().into(), page, nesting)),
+            );
+        }
+        Item { path, link, fixity }
+    }
+
+    fn turn(&mut self, path: &Arc<str>, page: &Branch, nesting: u32) {
+        match self.inventory.open(page) {
+            Some(Below::Branches(pages)) => {
+                let step = |page| Step::Page(path.clone(), page, nesting);
+                self.stack.extend(pages.into_iter().rev().map(step));
+            }
+            Some(Below::Entries(entries)) => {
+                let step = |entry| Step::Entry(path.clone(), entry, nesting + 1);
+                self.stack.extend(entries.into_iter().rev().map(step));
+            }
+            None => {}
+        }
+    }
+
+    fn worst(&mut self, branches: &[Branch]) -> Fixity {
+        branches.iter().map(|branch| self.judge(branch)).min().unwrap_or(Fixity::Sound)
+    }
+
+    /// The worst of its chunk and of all below it in the same file or listing.
+    fn judge(&mut self, branch: &Branch) -> Fixity {
+        let own = match self.short.get(&branch.address()) {
+            None => Fixity::Sound,
+            Some(0) => Fixity::Missing,
+            Some(copies) => Fixity::Short(*copies),
+        };
+        if branch.is_data() {
+            return own;
+        }
+        let identity = branch.identity();
+        if let Some(fixity) = self.judged.get(&identity) {
+            return *fixity;
+        }
+        let fixity = match self.inventory.open(branch) {
+            Some(Below::Branches(branches)) => own.min(self.worst(&branches)),
+            Some(Below::Entries(_)) => own,
+            None => Fixity::Missing,
+        };
+        self.judged.insert(identity, fixity);
+        fixity
+    }
 }

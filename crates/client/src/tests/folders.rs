@@ -56,6 +56,28 @@ async fn two_names_that_end_up_as_one_are_an_error() {
 }
 
 #[tokio::test]
+async fn an_inventory_names_each_path_once_with_the_fixity_of_its_worst_chunk() {
+    use crate::audit::{Copies, Fixity, Inventory, Shortfall};
+    let (memory, dir, scan) = (Memory::new(KIB), tempdir().unwrap(), random(70 * KIB));
+    for folder in ["a", "b"].map(|name| dir.path().join(name)) {
+        fs::create_dir(&folder).unwrap();
+        (0..200).for_each(|name| fs::write(folder.join(format!("{name:03}")), "same").unwrap());
+        fs::write(folder.join("scan"), &scan).unwrap();
+    }
+    let link = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let inventory = Inventory::take(&memory.reader(), &link).await.unwrap();
+    assert!(inventory.chunks().iter().eq(memory.state().chunks.keys()));
+
+    let chunk = sectionstore_protocol::Address::of_chunk(&scan[69 * KIB..]);
+    let short = vec![Shortfall { chunk, copies: 3, lacking: Vec::new() }];
+    let items = Vec::from_iter(inventory.items(&Copies { short, ..Copies::default() }));
+    assert!(items[1..].iter().map(|item| Path::new(&item.path)).eq(contents(dir.path()).keys()));
+    let unsound = items.iter().filter(|item| item.fixity != Fixity::Sound);
+    let unsound = Vec::from_iter(unsound.map(|item| (&*item.path, item.fixity)));
+    assert_eq!(unsound, [("a/scan", Fixity::Short(3)), ("b/scan", Fixity::Short(3))]);
+}
+
+#[tokio::test]
 async fn links_of_folders_keep_their_format() {
     let dir = tempdir().unwrap();
     for number in 0..100 {

@@ -1,0 +1,74 @@
+//! Checking that a disk has kept every name that `get` gave it.
+//!
+//! A disk that ignores case takes two names for one. Two names that a folder lists are two entries,
+//! whatever the disk's rules, so each folder is listed once everything has been written. Until then
+//! the names wait in a temporary file, as there may be too many for memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs;
+use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+
+use tempfile::SpooledTempFile;
+
+use crate::{Entry, Error};
+
+/// Fewer names than this need no file.
+const SPOOL_BYTES: usize = 1 << 20;
+/// These take about 8 MiB. A folder with more is listed once for each so many.
+const CHECKED_AT_ONCE: usize = if cfg!(test) { 1 } else { 100_000 };
+
+/// The paths that must exist in the end, each followed by a NUL, which no path contains.
+pub(crate) struct Names {
+    target: PathBuf,
+    paths: SpooledTempFile,
+}
+
+impl Names {
+    /// Its file has no name, and is in `target`: the temporary folder may be in memory.
+    pub fn new(target: &Path) -> Self {
+        Self { target: target.into(), paths: tempfile::spooled_tempfile_in(SPOOL_BYTES, target) }
+    }
+
+    pub fn add(&mut self, folder: &Path, entries: &[Entry]) -> Result<(), Error> {
+        let mut paths = Vec::new();
+        for entry in entries {
+            paths.extend([folder.join(&entry.name).as_os_str().as_bytes(), b"\0"].concat());
+        }
+        self.paths.write_all(&paths).map_err(Error::at(&self.target))
+    }
+
+    /// Fails unless each folder lists all of its names.
+    pub fn check(mut self) -> Result<(), Error> {
+        self.paths.rewind().map_err(Error::at(&self.target))?;
+        let mut paths = BufReader::new(self.paths).split(0).peekable();
+        while paths.peek().is_some() {
+            let batch = by_folder(paths.by_ref().take(CHECKED_AT_ONCE));
+            let batch = batch.map_err(Error::at(&self.target))?;
+            batch.into_iter().try_for_each(|(folder, names)| ensure_listed(&folder, names))?;
+        }
+        Ok(())
+    }
+}
+
+fn by_folder(
+    paths: impl Iterator<Item = io::Result<Vec<u8>>>,
+) -> io::Result<BTreeMap<PathBuf, BTreeSet<OsString>>> {
+    let mut folders = BTreeMap::<_, BTreeSet<_>>::new();
+    for path in paths {
+        let mut folder = PathBuf::from(OsString::from_vec(path?));
+        let name = folder.file_name().expect("each path ends in a name").to_owned();
+        folder.pop();
+        folders.entry(folder).or_default().insert(name);
+    }
+    Ok(folders)
+}
+
+fn ensure_listed(folder: &Path, mut names: BTreeSet<OsString>) -> Result<(), Error> {
+    for entry in fs::read_dir(folder).map_err(Error::at(folder))? {
+        names.remove(&entry.map_err(Error::at(folder))?.file_name());
+    }
+    names.first().map_or(Ok(()), |name| Err(Error::NameNotKept(folder.join(name))))
+}
