@@ -110,7 +110,7 @@ start_gateway() {
 load() {
     local which=(--records "$RECORDS" --ranges 0)
     [ "$1" = records ] || which=(--records 6 --kib 20480 --ranges 1)
-    "$BIN/lab" load --gateway "$url" --token lab --keep "$WORK/$1" "${which[@]}" --same-size \
+    "$BIN/lab" load --gateway "$url" --token TheTokenOfTheLabsOwnGateway00000 --keep "$WORK/$1" "${which[@]}" --same-size \
         --writes 0 --first-reads 0 "${@:2}" 2>&1 | grep -v '^[a-z]* *\(popular\|range\|for\) '
 }
 
@@ -130,7 +130,7 @@ save() {
     until "$SECTIONSTORE" status --json | jq -e "[.sections[].adults[]] | length >= $MACHINES" >/dev/null; do
         sleep 2
     done
-    start_gateway --cache-mib 0 --token lab --grant "$KIT/grant"
+    start_gateway --cache-mib 0 --token TheTokenOfTheLabsOwnGateway00000 --grant "$KIT/grant"
     for which in records scans; do load $which --phases calm:0 >/dev/null; done
     kill $gateway
     follow_repair 0

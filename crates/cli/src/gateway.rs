@@ -34,7 +34,8 @@ pub struct Args {
     /// The memory for chunks on their way to and from clients, in MiB
     #[arg(long, value_name = "B", default_value_t = Config::default().buffer_mib)]
     buffer_mib: usize,
-    /// Take uploads from those who show this secret (or the one in this file). Needs --grant
+    /// Take uploads from those who show this secret of 32 or more letters and digits, or the one in this
+    /// file. Needs --grant
     #[arg(long, env = "SECTIONSTORE_TOKEN", hide_env_values = true, requires = "grant")]
     token: Option<String>,
     /// The grant to save uploads with, or a file that holds it

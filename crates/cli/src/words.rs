@@ -16,6 +16,8 @@ use crate::secret;
 
 /// Room for the `dev.json` of the largest network that one machine can run.
 const MAX_FILE_BYTES: u64 = 16 << 20;
+/// The least that a token has. As random hex digits, that is 128 bits.
+const TOKEN_CHARS: usize = 32;
 
 /// The word of this `kind` that `given` is or names.
 pub fn parse<T: FromStr<Err = WordError>>(kind: &str, given: &str) -> Result<T> {
@@ -26,19 +28,21 @@ pub fn parse<T: FromStr<Err = WordError>>(kind: &str, given: &str) -> Result<T> 
     })
 }
 
-/// The token that `given` is or names. Any text will do for one, so a file that is missing or out of
-/// reach would leave its path as the token, which anyone could guess.
+/// The token that `given` is or names. A token has no checksum, so a mistyped file name could pass for
+/// one, and anyone could guess that. Hence one that is given outright must look like no file's name.
 pub fn token(given: &str) -> Result<String> {
-    let (token, path) = (text("token", given)?, Path::new(given));
-    // Random base 64 has slashes too, but also capitals.
-    let is_path = given.contains('/') && !given.contains(char::is_uppercase)
-        || path.ancestors().any(|folder| folder.file_name().is_some() && folder.is_dir())
-        || path.extension().is_some_and(|end| end == "txt" || end == "json" || end == "token");
+    let is_plain = given.len() >= TOKEN_CHARS && given.chars().all(|c| c.is_ascii_alphanumeric());
     ensure!(
-        path.exists() || !is_path,
-        "the token looks like the path of a file, but none is there"
+        is_plain || Path::new(given).exists(),
+        "cannot use --token: no file has that name, and a token that is given outright must be at \
+         least {TOKEN_CHARS} letters and digits; make one with `openssl rand -hex 32`"
     );
-    ensure!(!token.is_empty(), "the token is empty: choose a long random one");
+    let token = text("token", given)?;
+    ensure!(
+        token.len() >= TOKEN_CHARS && token.chars().all(|c| c.is_ascii_graphic()),
+        "the token in {given} must be at least {TOKEN_CHARS} characters of ASCII, without spaces; \
+         make one with `openssl rand -hex 32`"
+    );
     Ok(token)
 }
 

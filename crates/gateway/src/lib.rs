@@ -27,6 +27,7 @@ mod shared;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod token;
 mod upload;
 mod waits;
 

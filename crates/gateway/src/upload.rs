@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use futures_util::TryStreamExt;
 use sectionstore_client::Publisher;
+use sectionstore_protocol::io::Source;
 use serde_json::json;
 use tokio_io_timeout::TimeoutReader;
 use tokio_util::io::StreamReader;
@@ -19,6 +21,7 @@ use crate::budget::Budget;
 use crate::metrics::Metrics;
 use crate::problem::Problem;
 use crate::socket::STALL;
+use crate::token::Token;
 
 /// What one upload has unacknowledged.
 const WINDOW_BYTES: usize = 8 << 20;
@@ -27,8 +30,7 @@ const MOST_HELD_BYTES: u64 = 12 << 20;
 
 pub(crate) struct Uploader {
     publisher: Publisher,
-    /// These compare in constant time, and hide the token's length.
-    token: blake3::Hash,
+    token: Token,
     /// Its own, so that uploads cannot shut readers out.
     budget: Budget,
 }
@@ -36,8 +38,8 @@ pub(crate) struct Uploader {
 /// Without an `uploader`, it refuses everyone.
 pub(crate) fn route(uploader: Option<Uploader>, metrics: Arc<Metrics>) -> MethodRouter {
     let uploader = uploader.map(Arc::new);
-    post(async move |headers: HeaderMap, body: Body| {
-        uploader.ok_or(Problem::ReadOnly)?.post(&headers, body, &metrics).await
+    post(async move |request: Parts, body: Body| {
+        uploader.ok_or(Problem::ReadOnly)?.post(&request, body, &metrics).await
     })
 }
 
@@ -45,20 +47,19 @@ impl Uploader {
     pub fn new(publisher: Publisher, token: &str, buffer_mib: usize) -> Self {
         Self {
             publisher: publisher.with_window(WINDOW_BYTES),
-            token: blake3::hash(token.as_bytes()),
+            token: Token::new(token),
             budget: Budget::new(buffer_mib.div_ceil(4)),
         }
     }
 
     async fn post(
         &self,
-        headers: &HeaderMap,
+        request: &Parts,
         body: Body,
         metrics: &Metrics,
     ) -> Result<Response, Problem> {
-        if bearer(headers).is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {
-            return Err(Problem::Token);
-        }
+        let source = request.extensions.get().copied().unwrap_or(Source::of(None));
+        self.token.check(source, &request.headers).await?;
         let length = body.size_hint().upper().unwrap_or(u64::MAX);
         let _lease = self.budget.lease(length.min(MOST_HELD_BYTES)).await?;
         let mut input = TimeoutReader::new(StreamReader::new(
@@ -71,9 +72,4 @@ impl Uploader {
         let answer = Json(json!({ "address": link.to_string() }));
         Ok((StatusCode::CREATED, location, answer).into_response())
     }
-}
-
-fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    Some(token.trim()).filter(|token| scheme.eq_ignore_ascii_case("bearer") && !token.is_empty())
 }

@@ -87,7 +87,7 @@ impl Origin {
 
 /// What one party can be taken to control: an IPv4 address, or an IPv6 /48. Keys cost nothing and
 /// these do, so strangers share a node by source. All whose address is not known are one source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Source(Option<IpAddr>);
 
 impl Source {
@@ -97,6 +97,16 @@ impl Source {
             IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 80 << 80).into(),
             ip => ip,
         }))
+    }
+}
+
+impl std::fmt::Display for Source {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.0 {
+            Some(IpAddr::V4(ip)) => write!(f, "{ip}"),
+            Some(IpAddr::V6(ip)) => write!(f, "{ip}/48"),
+            None => f.write_str("an unknown address"),
+        }
     }
 }
 

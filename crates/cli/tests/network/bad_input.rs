@@ -47,15 +47,20 @@ fn mistyped_words_are_named_and_secrets_are_not_repeated() -> Result<()> {
 }
 
 #[test]
-fn the_path_of_a_missing_file_does_not_become_the_token() -> Result<()> {
+fn neither_a_short_word_nor_the_name_of_a_missing_file_becomes_the_token() -> Result<()> {
     let (shell, ticket) = steward()?;
     // A foreign grant ends a gateway that has got past its token.
     let gateway = format!("gateway --ticket {ticket} --listen 127.0.0.1:0");
     let gateway = format!("{gateway} --grant {}", steward()?.0.run("steward grant")?);
-    for path in ["/etc/no-such/token", "/token", "~/token", "secrets/upload", "token.txt"] {
-        shell.refuses(&format!("{gateway} --token {path}"), "looks like the path");
+    let paths = ["/etc/no-such/token", "/token", "~/token", "secrets/upload", "token.txt", "tokn"];
+    let long = ["the-upload-token-of-our-first-gateway", "/Volumes/Secrets/Sectionstore/Upload"];
+    for word in paths.into_iter().chain(long).chain(["x"]) {
+        shell.refuses(&format!("{gateway} --token {word}"), "no file has that name");
     }
-    for token in ["secret", "/k3Zq+9Lw/0aXb7RtY2mNc==", "eyJhbGciOi.eyJzdWIiOiIx.dBjftJeZ4CVP"] {
+    shell.write("short", "x\n");
+    shell.refuses(&format!("{gateway} --token short"), "at least 32");
+    shell.write("long", "/k3Zq+9Lw/0aXb7RtY2mNc4Hs8VdPe1J==\n");
+    for token in ["long", "3f9a1c0e5b7d4862a0c1e9f7d5b3846c"] {
         shell.refuses(&format!("{gateway} --token {token}"), "another network");
     }
     Ok(())

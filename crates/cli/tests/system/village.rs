@@ -12,6 +12,8 @@ use serde_json::Value;
 use crate::internet::{Internet, Machine, Nat};
 use crate::shell::Job;
 
+const TOKEN: &str = "TheTokenOfTheVillagesOwnGateway0";
+
 /// Two chunks and a manifest.
 pub const FILE_BYTES: u64 = 1_500_000;
 
@@ -150,7 +152,7 @@ impl Village {
         let (ticket, grant) =
             (self.ticket()?, self.founder.machine.run("sectionstore steward grant")?);
         let line = format!(
-            "sectionstore gateway --ticket {ticket} --grant {grant} --token t --cache-mib 0"
+            "sectionstore gateway --ticket {ticket} --grant {grant} --token {TOKEN} --cache-mib 0"
         );
         let gateway = Host { job: machine.spawn(&line, "log"), machine };
         gateway.job.says("http://")?;
@@ -205,8 +207,9 @@ impl Load {
 
     fn write(&self, content: &Content) -> Result<String> {
         self.gateway.machine.shell.write("new", content.bytes());
-        let line =
-            "curl -sSf -H 'Authorization: Bearer t' --data-binary @new 127.0.0.1:8080/upload";
+        let line = &format!(
+            "curl -sSf -H 'Authorization: Bearer {TOKEN}' --data-binary @new 127.0.0.1:8080/upload"
+        );
         let answer: Value = serde_json::from_str(&self.gateway.machine.run(line)?)?;
         let link = answer["address"].as_str().unwrap().to_owned();
         self.saved.lock().unwrap().push((link.clone(), *content));

@@ -101,7 +101,7 @@ async fn text(response: Response) -> String {
     String::from_utf8(body(response).await).unwrap()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_upload_needs_the_token_and_every_chunk_saved() {
     let (site, bytes) = (Site::new(0, 64).await, random(5 * CHUNK + 1));
     assert_eq!(site.ask("POST /upload", &[], &bytes).await.status(), 401);
@@ -122,6 +122,24 @@ async fn an_upload_needs_the_token_and_every_chunk_saved() {
         let path = format!("/a/{}", answer["address"].as_str().unwrap());
         assert!(body(site.get(&path, &[]).await).await == bytes);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_gets_one_guess_at_the_token_a_second_and_holds_up_no_other() {
+    let (site, began) = (Site::new(0, 64).await, Instant::now());
+    let post = async |from: u8, token: &str| {
+        let source = sectionstore_protocol::io::Source::of(Some([192, 0, 2, from].into()));
+        let request = Request::post("/upload").extension(source);
+        let request = request.header("authorization", format!("Bearer {token}"));
+        let answer = site.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+        (answer.unwrap().status().as_u16(), began.elapsed().as_secs())
+    };
+    // The right guess must wait like the others, or a quick answer would give it away.
+    let guesses = join_all(["a", "b", "c", "secret"].map(|guess| post(1, guess)));
+    let uploads = join_all(["secret"; 3].map(|token| post(2, token)));
+    let (guesses, uploads) = tokio::join!(guesses, uploads);
+    assert_eq!(guesses, [(401, 0), (401, 1), (401, 2), (201, 3)]);
+    assert_eq!(uploads, [(201, 0); 3]);
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::{Gateway, Routes, text};
 use crate::process::Child;
 
-const TOKEN: &str = "the-checkers-gateway-token";
+const TOKEN: &str = "TheTokenOfTheCheckersOwnGateway0";
 /// Longer than any of the gateway's own time limits.
 const PATIENCE: Duration = Duration::from_secs(90);
 
