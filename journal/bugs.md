@@ -18,8 +18,6 @@ as a liar's is. Promise 1 ends there too. See "Limits" in [not-found.md](not-fou
 **A gateway forgets what its deny list covered when it restarts.** Paths are refused at once, but a denied folder's files are served by their own
 links until its manifests have been read again. See [takedowns.md](takedowns.md#limits).
 
-**A mistyped name of a token's file becomes the token**, if it is a bare name with nothing of a path about it. Write `./name`.
-
 ### A section stops, or does less than it should
 
 **A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
@@ -440,8 +438,8 @@ and got its verdict. Now it asks again. Test: `a_reader_does_not_inherit_a_not_f
 request for a receipt or a proof that waited behind it then read that file. Now only what is in the catalog counts. The
 test is on the shelf alone: `a_file_that_a_failed_store_has_left`.
 
-**The path of a missing token file became the token,** so a guess at `/etc/...` could upload. A bare name still does.
-Test: `the_path_of_a_missing_file_does_not_become_the_token`.
+**The path of a missing token file became the token,** so a guess at `/etc/...` could upload. A bare name still did, until the
+[trials below](#found-by-trials-of-the-gateway-and-the-commands).
 
 **`put` published a secret if a listed file was swapped for a link to it.** It noticed the other length only after sending all.
 Now length, time and owner are compared before each chunk. Test: `a_file_that_is_swapped_for_a_link`.
@@ -580,6 +578,17 @@ gateway's reads waited for seconds behind its proofs** ([maps.md](maps.md#a-cold
 **The deny list refused too much and too little.** One denied bag took `bagit.txt` from all others, and a stranger's folder that listed the collection took
 it down. A listing gave out a denied link, a denied file with a byte added was served, and a wrong path denied nothing and lifted the line that it replaced.
 [takedowns.md](takedowns.md) has the fix and the tests.
+
+**`--token x` was accepted, a mistyped file name became the token, and guesses were neither slowed nor logged.** We had tried to tell which words look like
+paths. Now a token has 32 characters, and only letters and digits unless it comes from a file. A source gets one guess a second. A lockout was rejected, as a
+guesser who shares an uploader's address could then stop its uploads with a few requests. Tests: `neither_a_short_word_nor_the_name_of_a_missing_file`,
+`a_source_gets_one_guess_at_the_token_a_second`, and the staff's guide for the log.
+
+**A folder of five chunks took `audit` to 2.3 GB, and three chunks made `get` write millions of files.** Folders can share their manifests. `audit` kept a
+record for each path, and now keeps each manifest once and streams its report. `get` kept every name, and now keeps them in a temporary file. Both refuse a link
+of over 250,000 entries without `--max-files`. Tests: `the_memory_of_an_audit_does_not_grow`, `a_link_of_very_many_files_is_refused`.
+
+**The guide's nginx block refused uploads over 1 MB, and left `/metrics` public.** Its test had only read through it. Test: `the_guide_leads_from_nothing`.
 
 ## Under attack
 

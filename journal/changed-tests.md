@@ -205,3 +205,10 @@ in 100 kB, so the network did not start. Its nodes now have 200 kB. The file tha
 Not yet checked by a reviewer. The runs of `cli/tests/checker.rs` and of `plants/run` moved from `checker` to `lab` with every limit, time, seed and
 random draw as it was. Their chunks have the same lengths, but take their bytes from the lab's generator. Node keys are new in each run,
 so no run ever depended on those bytes. A listing of a node's chunks now fails on an unexpected error, where it used to skip the file.
+
+## Upload tokens must now have 32 characters
+
+The gateways of the checker, of `system/village.rs` and of `lab/home-fleet.sh` had short tokens, and now have long ones. Nothing else in them has changed.
+`the_path_of_a_missing_file_does_not_become_the_token` demanded that `secret` be accepted. It is now
+`neither_a_short_word_nor_the_name_of_a_missing_file_becomes_the_token`, which refuses the same five paths and more. The staff's guide has only gained checks.
+**Not yet checked by someone else.**

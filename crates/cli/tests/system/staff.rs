@@ -80,9 +80,10 @@ fn send(from: &Machine, copy: &str, to: &Machine) -> Result<()> {
 }
 
 fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> Result<()> {
-    send(office, "cp ticket", server)?;
+    send(office, "cp ticket grant", server)?;
     server.shell.write("sectionstore.toml", guide.fenced("toml"));
     server.run(&guide.take("touch"))?;
+    server.run(&guide.take("openssl rand"))?;
     let gateway = server.spawn(&guide.take("gateway --config"), "log");
     gateway.says("http://")?;
 
@@ -109,7 +110,27 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     assert!(wait_for("the listing", || office.run(&list))?.contains(">private<"));
     office.run(&format!("{list}page | cmp - scans/page"))?;
     office.run(&format!("{list}private"))?;
+
+    send(server, "cp token", office)?;
+    let saved: Value = serde_json::from_str(&office.run(&guide.take("/upload"))?)?;
+    let link = saved["address"].as_str().context("no address")?;
+    office.run(&format!("curl -f https://archive.example/a/{link} | cmp - scans/page"))?;
+    let status = |options: &str, path: &str| {
+        let url = format!("https://archive.example{path}");
+        office
+            .run(&format!("curl -s -o /dev/null -w '%{{http_code}}' --path-as-is {options} {url}"))
+    };
+    for path in ["/metrics", "/metrics?x", "//metrics", "/%6detrics"] {
+        assert_eq!(status("", path)?, "403", "{path}");
+    }
+    server.run("curl -f http://127.0.0.1:8080/metrics")?;
+    let guess = "-d x -H 'Authorization: Bearer guess' -H 'X-Forwarded-For: 192.0.2.99'";
+    assert_eq!(status(guess, "/upload")?, "401");
+    let logged = gateway.says("wrong token")?;
+    assert!(!logged.contains("127.0.0.1") && !logged.contains("192.0.2.99"), "{logged}");
+
     server.run(&guide.take("denied"))?;
+    gateway.says("covers 1 chunks, and spares 0")?;
     let refusal = || office.run(&format!("{list}private")).err().map(|error| error.to_string());
     wait_until("451", || Ok(refusal().is_some_and(|error| error.contains("error: 451"))))?;
 
