@@ -134,7 +134,13 @@ impl Offers {
                 self.send(cx, neighbours, callee, offer, left - 1);
             }
             (Errand::Offer(..), _) => {}
-            (Errand::Check(chunk, _), Ok(wire::Response::Receipt(_))) => {
+            // A receipt that no writer would accept blocks writes just as a refusal does.
+            (Errand::Check(chunk, _), Ok(wire::Response::Receipt(signature)))
+                if cx.section.members.get(&callee).is_some_and(|holder| {
+                    let receipt = wire::Receipt { address: chunk, nonce: Hash(chunk.0) };
+                    cx.network.verify(&holder.key, &receipt, &signature)
+                }) =>
+            {
                 return Some(Checked::Claims(chunk));
             }
             (Errand::Check(chunk, false), _) => {
