@@ -82,6 +82,8 @@ impl Node {
             if let Some(elder) = &self.elder {
                 let admitted = admitted(&self.chain.network, entry);
                 contacts.truncate(admitted.len());
+                // A forged one would be dialled below, and would hide the true one from the members.
+                contacts.retain(|contact| contact.verify(&self.chain.network));
                 let own = admitted.iter().filter_map(|address| elder.applicant(address)).cloned();
                 let own: Vec<_> = own.filter(|contact| !contacts.contains(contact)).collect();
                 contacts.extend(own);
