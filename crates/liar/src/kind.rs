@@ -1,6 +1,7 @@
 //! The liars that can be asked for by name.
 
 use sectionstore_protocol::PublicKey;
+use sectionstore_protocol::crypto::Ed25519;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::wire::Note;
 use sectionstore_sim::liar::{self, Equivocator, Liar, Lies};
@@ -29,6 +30,8 @@ pub enum Kind {
     Pretender,
     /// Answers probes, but refuses all that is about chunks
     Refuser,
+    /// Forges, swaps and replays every signed field, and a chunk's bytes and slices
+    Forger,
 }
 
 impl Kind {
@@ -45,6 +48,7 @@ impl Kind {
             Self::Trickler => Box::new(liar::Trickler(secs(20))),
             Self::Pretender => Box::new(liar::Pretender),
             Self::Refuser => Box::new(liar::Refuser),
+            Self::Forger => Box::new(liar::Forger::new(&Ed25519)),
         }
     }
 }

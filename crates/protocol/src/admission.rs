@@ -47,6 +47,7 @@ impl Invitation {
     }
 
     /// Whether this network's steward signed it.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         network.verify(&network.genesis().steward, &Invited(self.key, self.zone), &self.signature)
     }
@@ -114,6 +115,7 @@ impl Grant {
     }
 
     /// Whether this network's steward signed it.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         network.verify_steward(&Granted(self.key.public()), &self.signature)
     }
@@ -141,6 +143,7 @@ pub struct Stamp {
 
 impl Stamp {
     /// Whether a publisher of this network stamped `address`.
+    #[track_caller]
     pub fn verify(&self, network: &Network, address: Address) -> bool {
         network.verify_steward(&Granted(self.publisher), &self.grant)
             && network.verify(&self.publisher, &Stamped(address), &self.signature)

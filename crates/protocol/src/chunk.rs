@@ -45,6 +45,7 @@ pub enum BadChunk {
 
 impl Chunk {
     /// Checks that this is the stamped chunk of `address`.
+    #[track_caller]
     pub fn verify(&self, network: &Network, address: Address) -> Result<(), BadChunk> {
         if self.bytes.len() > network.params().chunk_bytes() {
             Err(BadChunk::TooLarge)

@@ -63,6 +63,7 @@ impl Contact {
     }
 
     /// Whether it is small enough and signed by the node that it describes.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         codec::encoded_len(&self.peer.reach) <= Self::MAX_REACH_BYTES
             && network.verify(

@@ -1,6 +1,7 @@
 //! Hashes, keys and signatures.
 
 use std::fmt;
+use std::panic::Location;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,9 @@ pub trait Scheme: fmt::Debug + Send + Sync {
     fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature;
     /// Whether `signature` is `key`'s on `digest`.
     fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
+    /// Hears which line has refused a signature, so that a test can demand that every check refuses
+    /// something. The `verify` methods are `#[track_caller]`, which makes it their caller's line.
+    fn note_refusal(&self, _purpose: &'static str, _check: &'static Location<'static>) {}
 }
 
 /// Ed25519 with the strict rule, one signature at a time: batch verification accepts

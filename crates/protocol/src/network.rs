@@ -1,6 +1,7 @@
 //! What never changes in a network: its genesis and the parameters fixed there.
 
 use std::collections::BTreeSet;
+use std::panic::Location;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
@@ -157,6 +158,7 @@ impl Network {
     }
 
     /// Whether `signature` is `key`'s on `statement` in this network.
+    #[track_caller]
     pub fn verify<S: Statement>(
         &self,
         key: &PublicKey,
@@ -167,13 +169,22 @@ impl Network {
     }
 
     /// [`Self::verify`] for many signatures on one statement, which is hashed only once.
+    #[track_caller]
     pub fn verifier<S: Statement>(&self, statement: &S) -> impl Fn(&PublicKey, &Signature) -> bool {
         let (scheme, digest) = (self.0.scheme, self.digest(statement));
-        move |key, signature| scheme.verify(key, &digest, signature)
+        let check = Location::caller();
+        move |key, signature| {
+            let is_genuine = scheme.verify(key, &digest, signature);
+            if !is_genuine {
+                scheme.note_refusal(S::PURPOSE, check);
+            }
+            is_genuine
+        }
     }
 
     /// [`Self::verify`] for the steward's few statements that come again and again, as a grant does
     /// with every chunk. Each is checked only once.
+    #[track_caller]
     pub(crate) fn verify_steward<S: Statement>(
         &self,
         statement: &S,

@@ -61,6 +61,11 @@ impl Disk {
         self.files.get(address).is_some_and(|file| file.damaged.is_none())
     }
 
+    /// Its copy of the chunk, if that is sound.
+    pub(crate) fn copy(&self, address: &Address) -> Option<&Chunk> {
+        self.files.get(address).filter(|_| self.has(address)).map(|file| &file.chunk)
+    }
+
     /// Whether it has a damaged, torn or unreadable copy of the chunk, not yet set aside.
     pub fn has_damaged(&self, address: &Address) -> bool {
         self.files.get(address).is_some_and(|file| file.damaged.is_some())

@@ -44,7 +44,10 @@ enum Command {
 #[derive(Clone, Copy, Subcommand)]
 enum Run {
     /// Small networks that split and merge, under a mix of faults and liars that the seed picks.
+    /// Each seed then has its run of `forgery` too.
     Sweep,
+    /// A small network splits and merges, while elders forge, swap and replay all that is signed.
+    Forgery,
     /// Neighbourhoods leave, die and restart while copies are held back. No chunk may be denied.
     Exodus,
     /// 25,000 nodes grow from one, and churn under load. `RAYON_NUM_THREADS` limits its threads.
@@ -58,7 +61,12 @@ enum Run {
 impl Run {
     fn seed(self, seed: u32, detail: Detail) -> Tally {
         match self {
-            Self::Sweep => chaos::run(seed, detail),
+            Self::Sweep => {
+                let mut tally = chaos::run(seed, detail);
+                tally.merge_as("with forgers", chaos::run_with_forgers(seed, detail));
+                tally
+            }
+            Self::Forgery => chaos::run_with_forgers(seed, detail),
             Self::Exodus => exodus::run(seed, detail),
             Self::Scale(scale) => scale.run(seed, detail),
             Self::Storm(storm) => storm.run(seed, detail),
@@ -70,6 +78,7 @@ impl Run {
     fn arguments(self) -> String {
         match self {
             Self::Sweep => "sweep".into(),
+            Self::Forgery => "forgery".into(),
             Self::Exodus => "exodus".into(),
             Self::Scale(scale) => format!("scale {scale}"),
             Self::Storm(storm) => format!("storm {storm}"),
@@ -79,7 +88,11 @@ impl Run {
 
     /// A seed of the sweep takes about a second. The others take as long as their sizes ask for.
     fn patience(self) -> Duration {
-        if matches!(self, Self::Sweep | Self::Exodus) { secs(300) } else { Duration::MAX }
+        if matches!(self, Self::Sweep | Self::Forgery | Self::Exodus) {
+            secs(300)
+        } else {
+            Duration::MAX
+        }
     }
 }
 

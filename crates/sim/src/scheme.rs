@@ -4,7 +4,8 @@ use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::{Hash, PublicKey, SecretKey, Signature};
 
 /// A signature is the digest and the signer's public key, side by side. It has the real size,
-/// and fits one key and one statement. Anyone could forge it, but no simulated party does.
+/// and fits one key and one statement. Anyone could write down another's, but no liar does: they
+/// forge only in the ways that Ed25519 leaves open too.
 #[derive(Debug)]
 pub struct Transparent;
 

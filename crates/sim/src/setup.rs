@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use sectionstore_protocol::Params;
+use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::custody::Limits;
 
-use crate::{Bandwidth, Detail};
+use crate::{Bandwidth, Detail, World};
 
 /// So many seconds.
 pub const fn secs(seconds: u64) -> Duration {
@@ -36,6 +37,8 @@ pub struct Setup {
     pub limits: Limits,
     /// If there is one, machines run only at its multiples, and many at once on several threads.
     pub beat: Option<Duration>,
+    /// How everything is signed.
+    pub scheme: &'static dyn Scheme,
     /// How much of the trace to print.
     pub detail: Detail,
 }
@@ -53,6 +56,7 @@ impl Setup {
             chunk_weight: 1,
             limits: Limits::default(),
             beat: None,
+            scheme: World::SCHEME,
             detail: variable("SIM_TRACE").map_or(Detail::Nothing, |detail| {
                 clap::ValueEnum::from_str(&detail, true).expect("SIM_TRACE is story or messages")
             }),

@@ -126,3 +126,20 @@ fn a_vote_and_a_head_survive_once_they_are_appended() {
     store.journal.append(&[Record::Head(head.clone())]).unwrap();
     assert_eq!(cut_power(&disk).1.journal.load().unwrap().head, Some(head));
 }
+
+#[test]
+fn a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_seen_it() {
+    let cast = Cast::new(Params::default());
+    let ((disk, store), (elsewhere, other)) = (fresh(&cast), fresh(&cast));
+    let address = Address::of_chunk(b"record");
+    let stamp = cast.grant().stamp(&cast.network, address);
+    other.chunks.put(address, &Chunk { stamp, bytes: "record".into() }).unwrap();
+    // The file is synced, but its name in this folder is not.
+    let file = |disk: &TempDir| disk.path().join(format!("node/chunks/{address}"));
+    fs::rename(file(&elsewhere), file(&disk)).unwrap();
+    drop(store);
+
+    let restarted = Store::open(&disk.path().join("node"), None).unwrap();
+    assert!(restarted.chunks.get(address).is_ok());
+    assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "the power cut took a chunk");
+}

@@ -103,13 +103,26 @@ impl Join {
         zone: Zone,
         seen: Generation,
     ) -> Self {
-        let (invitation, key) = (invite.invitation(), node.public());
+        Self::signed(network, invite.invitation(), &invite.key, node, zone, seen)
+    }
+
+    /// The same from an invite's two halves. It verifies only if they belong together.
+    pub fn signed(
+        network: &Network,
+        invitation: Invitation,
+        invite_key: &SecretKey,
+        node: &SecretKey,
+        zone: Zone,
+        seen: Generation,
+    ) -> Self {
+        let key = node.public();
         let statement = Joining(&invitation, key, zone, seen);
-        let by_invite = network.sign(&invite.key, &statement);
+        let by_invite = network.sign(invite_key, &statement);
         Self { invitation, key, zone, seen, by_invite, by_node: network.sign(node, &statement) }
     }
 
     /// Whether the steward, the invite and the node all signed, and agree on the zone.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         let statement = Joining(&self.invitation, self.key, self.zone, self.seen);
         self.invitation.zone.map_or(!matches!(self.zone, Zone::Label(_)), |zone| zone == self.zone)
@@ -173,6 +186,7 @@ impl Petition {
     }
 
     /// Whether `key` signed it.
+    #[track_caller]
     pub fn verify(&self, network: &Network, key: &PublicKey) -> bool {
         network.verify(key, &Wishing(self.address, self.since, self.wish), &self.signature)
     }
@@ -189,6 +203,7 @@ impl Equivocation {
     }
 
     /// Whether both are genuine, and differ in their value and nothing else.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         let Self(first, second) = self;
         first.voter == second.voter
@@ -251,6 +266,7 @@ impl Report {
     }
 
     /// Whether it is within bounds and `key` signed it for `slot`.
+    #[track_caller]
     pub fn verify(&self, network: &Network, key: &PublicKey, slot: Slot) -> bool {
         self.findings.len() <= Self::MAX_FINDINGS
             && network.verify(key, &Reporting(slot, &self.findings), &self.signature)

@@ -77,6 +77,7 @@ impl Authority {
     }
 
     /// Checks that `signatures` are a quorum's, all of them on `statement`.
+    #[track_caller]
     pub fn verify_quorum<S: Statement>(
         &self,
         network: &Network,
@@ -231,6 +232,7 @@ impl SignedVote {
     }
 
     /// Whether the voter signed it. Says nothing on whether the voter has a seat.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         network.verify(&self.voter, &self.vote, &self.signature)
     }
@@ -281,6 +283,7 @@ impl Certified {
 
     /// Checks that a quorum of the authority *named in the header* signed. Anyone can invent an
     /// authority, so the caller must also have a reason to trust that one.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
         if let Some(mandate) = &self.mandate {
             return mandate.verify(network, self);
@@ -318,6 +321,7 @@ impl Entry {
     }
 
     /// Checks that the change is the header's, and then as [`Certified::verify`] does.
+    #[track_caller]
     pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
         if self.change.hash() != self.header().change {
             return Err(BadCertificate::Forged);

@@ -112,6 +112,7 @@ pub struct Mandate {
 
 impl Mandate {
     /// Checks that it is for `certified`, which must claim no votes: nobody would verify them.
+    #[track_caller]
     pub(super) fn verify(
         &self,
         network: &Network,

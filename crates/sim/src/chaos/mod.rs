@@ -6,12 +6,14 @@
 //! old disks) never burden a section with more than f members.
 
 mod fault;
+mod forgery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use fault::{Fault, Undo, pick};
+pub use forgery::{run_with_forgers, run_with_forgers_and};
 use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::history::{Change, Section, Vote, VoteKind};
 use sectionstore_protocol::network::HOLDERS;
@@ -48,22 +50,9 @@ pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) ->
     let mut world = World::grown(setup, dice.usize(split_at..=4 * split_at));
     world.tell(format_args!("{setup:?}"));
     prepare(&mut world);
-    let mut chaos = Chaos {
-        load: Load::new(&mut world, 2),
-        mix: Fault::VARIANTS
-            .iter()
-            .copied()
-            .filter(|_| dice.bool())
-            .chain([Fault::Crash])
-            .collect(),
-        fault_chance: 0.01 + dice.f64() * 0.06,
-        undo: Vec::new(),
-        backups: Vec::new(),
-        spent: BTreeSet::new(),
-        leaving: BTreeMap::new(),
-        tally: Tally::default(),
-        world,
-    };
+    let mix = Fault::VARIANTS.iter().copied().filter(|_| dice.bool()).chain([Fault::Crash]);
+    let mix = mix.collect();
+    let mut chaos = Chaos::new(world, mix, 0.01 + dice.f64() * 0.06);
     if harsh {
         chaos.fault_chance = 0.04 + dice.f64() * 0.05;
     }
@@ -111,6 +100,12 @@ struct Chaos {
 }
 
 impl Chaos {
+    fn new(mut world: World, mix: Vec<Fault>, fault_chance: f64) -> Self {
+        let load = Load::new(&mut world, 2);
+        let (undo, backups, spent, leaving, tally) = Default::default();
+        Self { world, load, mix, fault_chance, undo, backups, spent, leaving, tally }
+    }
+
     /// For a while, one part of the address space grows or shrinks.
     fn phase(&mut self) {
         let dice = &mut self.world.dice;
@@ -119,7 +114,12 @@ impl Chaos {
         if self.world.setup.seed >= HARSH_FROM {
             (grows, churn_chance) = (grows && dice.u8(..3) > 0, 0.06 + dice.f64() * 0.08);
         }
-        for _ in 0..dice.u32(100..400) {
+        let ticks = dice.u32(100..400);
+        self.churn_for(ticks, part, grows, churn_chance);
+    }
+
+    fn churn_for(&mut self, ticks: u32, part: Prefix, grows: bool, churn_chance: f64) {
+        for _ in 0..ticks {
             if self.world.dice.f64() < churn_chance {
                 self.churn(part, grows);
             }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::history::{Change, Draft, Entry, Section, Slot, Term};
+use sectionstore_protocol::history::{Change, Draft, Entry, Generation, Mark, Section, Slot, Term};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Time};
 
 use super::promised::is_supermajority;
@@ -40,6 +40,9 @@ pub struct History {
     sections: BTreeMap<Prefix, Section>,
     decisions: Vec<Decision>,
     entries: BTreeSet<Hash>,
+    /// Every section that there has been, on abandoned branches too, by the slot after it.
+    past: BTreeMap<Slot, Section>,
+    slots: BTreeMap<(Prefix, Generation), Slot>,
     /// Every term but the founder's, who needs nobody's vote.
     terms: BTreeMap<Hash, Term>,
     /// The value of each slot, and the first moment at which it had a quorum of precommits.
@@ -52,8 +55,10 @@ pub struct History {
 
 impl History {
     pub(crate) fn new(network: &Network) -> Self {
-        Self {
+        let mut history = Self {
             network: network.clone(),
+            past: BTreeMap::new(),
+            slots: BTreeMap::new(),
             sections: [(Prefix::ROOT, Section::genesis(network))].into(),
             decisions: Vec::new(),
             entries: [network.id()].into(),
@@ -61,7 +66,26 @@ impl History {
             certified: BTreeMap::new(),
             ordered: BTreeSet::new(),
             abandoned: BTreeMap::new(),
+        };
+        history.keep(&[Section::genesis(network)]);
+        history
+    }
+
+    fn keep(&mut self, sections: &[Section]) {
+        for section in sections {
+            self.slots.insert((section.prefix(), section.generation), section.slot());
+            self.past.insert(section.slot(), section.clone());
         }
+    }
+
+    /// The section whose next entry fills `slot`.
+    pub(crate) fn section_before(&self, slot: &Slot) -> Option<&Section> {
+        self.past.get(slot)
+    }
+
+    /// The section as it was at `mark`.
+    pub(crate) fn section_at(&self, mark: Mark) -> Option<&Section> {
+        self.section_before(self.slots.get(&(mark.prefix, mark.generation))?)
     }
 
     /// The sections as they are now, in the order of addresses.
@@ -130,6 +154,7 @@ impl History {
         let prefix = header.authority.prefix;
         if let Some(before) = self.abandoned.get(&prefix).filter(|s| s.head() == header.parent) {
             let after = self.judge(before, entry)?;
+            self.keep(&after);
             self.abandoned.remove(&prefix);
             self.abandoned.extend(after.into_iter().map(|section| (section.prefix(), section)));
             return Ok(false);
@@ -170,6 +195,7 @@ impl History {
 
     fn extend(&mut self, decision: Decision) {
         let after = &decision.after;
+        self.keep(after);
         self.sections.extend(after.iter().map(|section| (section.prefix(), section.clone())));
         self.terms.extend(after.iter().map(|s| (s.authority.id(), s.authority.clone())));
         self.decisions.push(decision);

@@ -6,6 +6,7 @@ mod deletions;
 mod history;
 pub mod promised;
 mod removals;
+mod signatures;
 mod votes;
 mod writes;
 
@@ -15,6 +16,7 @@ pub use history::{Decision, History};
 pub use removals::Witnesses;
 use sectionstore_protocol::history::{Finding, Invalid, Mark, Vote};
 use sectionstore_protocol::{Address, Hash, Prefix};
+pub use signatures::Signatures;
 pub use votes::Votes;
 pub use writes::Writes;
 
@@ -32,6 +34,10 @@ pub enum Violation {
     InvalidEntry(Mark, Invalid),
     #[error("an entry was certified after {0:?} by only {1} of {2} elders")]
     NoSupermajority(Mark, usize, usize),
+    #[error("a forged {0} was accepted")]
+    Forged(&'static str),
+    #[error("a {0} was taken for a quorum's, though only {1} of {2} had signed it")]
+    TooFewSigned(&'static str, usize, usize),
     #[error("false alarm: {0:?} reports rival histories")]
     FalseAlarm(HostId),
     #[error("honest {0:?} contradicted itself with {1:?}")]
@@ -50,7 +56,7 @@ pub enum Violation {
     NotFound(Address),
     #[error("the saved chunk {0:?} is lost after only {1} failures in one repair window")]
     Lost(Address, usize),
-    #[error("a sound copy of {0:?} was deleted after proofs from only {1} closer nodes")]
+    #[error("a sound copy of {0:?} was deleted after proofs from only {1} adults ahead of it")]
     UnprovedDeletion(Address, usize),
     #[error("180 s after the last fault, {0:?} is still missing on {1:?}")]
     NotRepaired(Address, HostId),

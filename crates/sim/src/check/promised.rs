@@ -1,7 +1,7 @@
 //! The numbers in the promises. The protocol has its own, and a mistake in those must not also
 //! change what the checkers take for right.
 
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Seat, Section};
 use sectionstore_protocol::{Address, PublicKey};
 
 /// The holders of a chunk.
@@ -17,4 +17,20 @@ pub fn is_supermajority(agreeing: usize, elders: usize) -> bool {
 /// The holders of `chunk` in `section`.
 pub fn holders(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> {
     section.closest(chunk, HOLDERS)
+}
+
+/// All adults of `section` in the order of `chunk`, which begins with its holders.
+pub fn order(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> {
+    section.closest(chunk, usize::MAX)
+}
+
+/// Who proposes in `round` of the entry after `section`. The first turn moves on with each
+/// generation, and seats whose member is gone come last.
+pub fn proposer(section: &Section, round: u32) -> PublicKey {
+    let (mut turns, gone): (Vec<&Seat>, Vec<_>) =
+        section.authority.seats.iter().partition(|seat| section.is_present(seat));
+    let first = section.generation.checked_rem(turns.len() as u64).unwrap_or(0);
+    turns.rotate_left(first as usize);
+    turns.extend(gone);
+    turns[round as usize % turns.len()].key
 }

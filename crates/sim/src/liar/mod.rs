@@ -3,15 +3,19 @@
 //! They know nothing of the simulator, and the `liar` binary runs them as real processes.
 
 mod elders;
+mod forger;
 mod holders;
+mod tamper;
 
 use std::time::Duration;
 
 pub use elders::{Equivocator, NeverReady, Replayer, Silent, Slanderer, Willing};
+pub use forger::Forger;
 pub use holders::{Corrupter, Pretender, Refuser, Trickler};
 use sectionstore_protocol::history::{Mark, Section};
 use sectionstore_protocol::wire::{Note, Notice, Reply, Request};
 use sectionstore_protocol::{Network, PublicKey, SecretKey};
+pub(crate) use tamper::GARBAGE;
 
 use crate::{HostId, Message, World, secs};
 

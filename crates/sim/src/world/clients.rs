@@ -268,6 +268,7 @@ impl World {
             Outcome::Written(Ok(proof)) => {
                 let section = &proof.confirmed.section;
                 self.history.accept(section.prefix(), section.head())?;
+                self.signatures().proof(proof)?;
                 let proved = proof.verify(self.network()).is_ok();
                 ensure(proved, Violation::BadAcknowledgment(address))?;
                 self.writes.acknowledged(&self.history, op.0, address, began)?;
@@ -275,7 +276,10 @@ impl World {
                 let liars = holders.filter(|host| host.liar.is_some() && !host.serves_chunks());
                 self.copies.acknowledged(self.now, address, liars.count())
             }
-            Outcome::Located(Ok(section)) => self.history.accept(section.prefix(), section.head()),
+            Outcome::Located(Ok(section)) => {
+                self.history.accept(section.prefix(), section.head())?;
+                self.signatures().section(section)
+            }
             _ => Ok(()),
         }
     }

@@ -6,7 +6,7 @@ use sectionstore_protocol::Time;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallError, DiskId, earliest};
 
-use super::{Event, World};
+use super::{Event, World, require};
 use crate::host::{HostId, Input, Machine, Output, Pace, Process};
 use crate::{Detail, secs};
 
@@ -136,6 +136,9 @@ impl World {
             self.now + (most / 4 + self.up_to(most * 3 / 4)).max(Duration::from_micros(1));
         if let DiskOp::Append(records) = &op {
             self.watch_records(records);
+        }
+        if self.had_liars {
+            require(self.signatures().stored(&op));
         }
         let process = self.process(host);
         if matches!(op, DiskOp::Append(_) | DiskOp::ReadEntries { .. }) {

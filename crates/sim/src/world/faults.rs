@@ -193,6 +193,7 @@ impl World {
     /// Makes the node a liar, also in its later lives.
     pub fn corrupt(&mut self, node: HostId, liar: impl Liar + 'static) {
         self.tell(format_args!("{node:?} turns into {liar:?}"));
+        self.had_liars = true;
         self.host_mut(node).liar = Some(Box::new(liar));
         self.volunteer(node).faulty = true;
         self.watch_service(node);

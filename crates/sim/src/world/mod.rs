@@ -60,6 +60,9 @@ pub struct World {
     history: History,
     /// The verdict on each undecided entry that removes members, from when it was first proposed.
     proposed: BTreeMap<Hash, Verdict>,
+    /// Whether any node has lied. From then on every signature that is sent or stored is checked,
+    /// and not only those in new entries and in the proofs of writes.
+    had_liars: bool,
     votes: Votes,
     writes: Writes,
     deletions: Deletions,
@@ -84,14 +87,14 @@ enum Event {
 }
 
 impl World {
-    /// How everything in a world is signed.
+    /// How everything in a world is signed, unless its setup says otherwise.
     pub const SCHEME: &dyn Scheme = &Transparent;
     /// How often [`Self::run_until`] looks.
     const GLANCE: Duration = millis(50);
 
     /// A network whose founder has just started.
     pub fn new(setup: Setup) -> Self {
-        let cast = Cast::with_scheme(setup.params, setup.seed, Self::SCHEME);
+        let cast = Cast::with_scheme(setup.params, setup.seed, setup.scheme);
         let mut rng = fastrand::Rng::with_seed(setup.seed.into());
         let mut world = Self {
             setup,
@@ -111,6 +114,7 @@ impl World {
             contents: BTreeMap::new(),
             history: History::new(&cast.network),
             proposed: BTreeMap::new(),
+            had_liars: false,
             votes: Votes::default(),
             writes: Writes::default(),
             deletions: Deletions::default(),

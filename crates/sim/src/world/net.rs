@@ -79,6 +79,7 @@ struct Transfer {
 
 impl World {
     pub(super) fn execute(&mut self, from: HostId, op: NetOp) {
+        self.watch_signatures(from, &op);
         match op {
             NetOp::Call { id, to, call, timeout } => self.place_call(from, id, &to, call, timeout),
             NetOp::Cancel(id) => {
@@ -145,7 +146,7 @@ impl World {
     }
 
     fn send_reply(&mut self, from: HostId, asked: &Asked, reply: Reply, delay: Duration) {
-        self.watch_reply(from, asked, &reply.response);
+        self.watch_reply(from, asked, &reply);
         let envelope = Box::new(Envelope {
             from,
             to: asked.by,

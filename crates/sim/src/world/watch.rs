@@ -1,15 +1,19 @@
 //! Showing the checkers what happens.
 
+use std::ops::Range;
+
 use sectionstore_protocol::Address;
+use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::consensus::{self, Logged};
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
+use sectionstore_protocol::history::{Change, Draft, Entry, Section, SignedVote, Vote, VoteKind};
+use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::node::{Event, Standing};
-use sectionstore_protocol::wire::{Confirmation, Note, Notice, Request, Response, custody};
+use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response, custody};
 
 use super::{World, require};
-use crate::check::{Witnesses, ensure};
-use crate::host::{Asked, HostId};
+use crate::check::{Signatures, Witnesses, ensure};
+use crate::host::{Asked, HostId, Machine, Process};
 use crate::{Detail, Violation, trace};
 
 impl World {
@@ -50,6 +54,7 @@ impl World {
                 trace::describe(self.network(), &entry.change, name),
             ));
         }
+        require(self.signatures().evidence(&decision.before, &entry.change));
         let proposed = self.proposed.remove(&entry.header().hash());
         require(
             proposed.unwrap_or_else(|| self.witnesses().check(&decision.before, &entry.change)),
@@ -72,6 +77,20 @@ impl World {
         Witnesses { now: self.now, hosts: &self.hosts, by_key: &self.by_key, cuts: &self.net.cuts }
     }
 
+    pub(super) fn signatures(&self) -> Signatures<'_> {
+        Signatures { network: self.network(), scheme: self.setup.scheme, history: &self.history }
+    }
+
+    /// A machine has given its transport `op`. A liar has not had its hands on it yet, so this
+    /// checks the honest node inside a liar too. A stranger sends whatever a scenario wants.
+    pub(super) fn watch_signatures(&self, from: HostId, op: &NetOp) {
+        let host = self.host(from);
+        let is_stranger = |process: &Process| matches!(process.machine, Machine::Stranger(_));
+        if self.had_liars && !host.process.as_deref().is_some_and(is_stranger) {
+            require(self.signatures().sent(&host.key, op));
+        }
+    }
+
     /// A disk has made `records` durable.
     pub(super) fn watch_durable(&mut self, records: &[Record]) {
         for record in records {
@@ -84,8 +103,9 @@ impl World {
     /// The host's file of `chunk` is about to be deleted.
     pub(super) fn watch_deletion(&mut self, id: HostId, chunk: Address) {
         let volunteer = self.hosts[id.index()].volunteer();
-        if volunteer.disk.has(&chunk) {
-            require(self.deletions.deleted(volunteer.address, chunk));
+        let is_stamped = |copy| self.signatures().chunk(&chunk, copy).is_ok();
+        if volunteer.disk.copy(&chunk).is_some_and(is_stamped) {
+            require(self.deletions.deleted(&self.history, volunteer.address, chunk));
         }
     }
 
@@ -172,31 +192,49 @@ impl World {
         }
     }
 
-    pub(super) fn watch_reply(&mut self, from: HostId, asked: &Asked, response: &Response) {
+    pub(super) fn watch_reply(&mut self, from: HostId, asked: &Asked, reply: &Reply) {
         let host = &self.hosts[from.index()];
-        match (&asked.request, response) {
-            (&Request::Write { address, .. }, Response::Receipt(_)) => {
+        match (&asked.request, &reply.response) {
+            (&Request::Write { address, nonce, .. }, Response::Receipt(signature)) => {
                 let durable = host.volunteer().disk.had_after(&address, asked.at);
                 let violation = Violation::ReceiptNotDurable(from, address);
                 require(ensure(durable || !host.serves_chunks(), violation));
-                self.writes.receipt(self.now, asked.by, address, host.key);
+                let fields = (address, nonce);
+                if self.signatures().signed(&host.key, "receipt", fields, signature).is_ok() {
+                    self.writes.receipt(self.now, asked.by, address, host.key);
+                }
             }
             (&Request::Confirm { nonce }, Response::Confirmed(signature)) => {
                 let confirms = |slot| {
-                    self.network().verify(&host.key, &Confirmation { slot, nonce }, signature)
+                    let signatures = self.signatures();
+                    signatures.signed(&host.key, "confirmation", (slot, nonce), signature).is_ok()
                 };
                 let late = self.votes.precommitted(&host.key).is_some_and(confirms);
                 require(ensure(!late || host.may_equivocate(), Violation::LateConfirmation(from)));
             }
             (
-                &Request::Custody(custody::Request::Prove { address, .. }),
-                Response::Custody(custody::Response::Proof(_)),
+                Request::Custody(custody::Request::Prove { address, range }),
+                Response::Custody(custody::Response::Proof(slice)),
             ) => {
-                if let Some(asker) = &self.hosts[asked.by.index()].volunteer {
-                    self.deletions.proved(host.volunteer().address, address, asker.address);
+                let asker = self.host(asked.by);
+                let is_outdated = |own: &Section| own.mark().is_ahead_of(reply.mark);
+                if let Some(node) = asker.node()
+                    && !node.section().is_some_and(|s| s.prefix().covers(address) && is_outdated(s))
+                    && host.volunteer().disk.had_after(address, asked.at)
+                    && (host.liar.is_none() || self.is_true_slice(address, range, slice))
+                {
+                    let asker = asker.volunteer().address;
+                    self.deletions.proved(host.key, reply.mark, *address, asker);
                 }
             }
             _ => {}
         }
+    }
+
+    /// The length that a slice claims is not proved unless it reaches the end, so it may differ.
+    fn is_true_slice(&self, chunk: &Address, range: &Range<u32>, slice: &Slice) -> bool {
+        let bytes = &self.contents[chunk][..];
+        let truth = Slice::cut(*chunk, bytes, bytes.len() as u32, &chunk::tree(bytes), range);
+        truth.is_ok_and(|truth| truth.encoded == slice.encoded)
     }
 }

@@ -1,5 +1,6 @@
 //! Random runs. `sim sweep` runs many more.
 
+use sectionstore_protocol::crypto::Ed25519;
 use sectionstore_protocol::wire::Notice;
 use sectionstore_sim::liar::NeverReady;
 use sectionstore_sim::{
@@ -32,6 +33,23 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     for path in ["entry: split", "entry: absorb", "member: removed", "member: ranked last"] {
         assert!(tally.get(path) > 0, "no run reached {path}");
     }
+}
+
+#[test]
+fn no_forgery_is_accepted_while_sections_split_and_merge() {
+    let once_failed = [27, 40, 41, 115];
+    let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };
+    let tally = batch
+        .run((0..24).chain(once_failed), |seed| chaos::run_with_forgers(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+    for path in ["fault: Forge", "entry: handover", "entry: split", "entry: absorb"] {
+        assert!(tally.get(path) > 0, "no run reached {path}");
+    }
+}
+
+#[test]
+fn no_forgery_is_accepted_with_real_signatures_either() {
+    assert!(chaos::run_with_forgers_and(&Ed25519, 0, Detail::Nothing).get("fault: Forge") > 0);
 }
 
 /// journal/bugs.md says what each of them found.

@@ -1,0 +1,348 @@
+//! Every signature that a node stores or passes on, or that a client relies on, was made by the
+//! right key for that very purpose, network and content.
+//!
+//! Nothing here calls the protocol's `verify` or its statements. What each signature covers is
+//! spelt out again, so a field that the protocol forgets to sign shows as a forgery at once.
+//! Who holds which seat and key comes from the true history.
+//!
+//! A signed field that is not spelt out here is still searched for the liars' made-up signatures.
+
+use std::collections::BTreeMap;
+
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::client::{Confirmed, Proof};
+use sectionstore_protocol::consensus::{Input, Logged, Message, Proposal};
+use sectionstore_protocol::crypto::Scheme;
+use sectionstore_protocol::disk::{DiskOp, Record};
+use sectionstore_protocol::history::{
+    Authority, Batch, Certified, Change, Draft, Entry, Equivocation, Finding, Join, Mandate,
+    Petition, Report, SeatIndex, Section, SignedVote, Slot, Vote, VoteKind,
+};
+use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::wire::{Note, Notice, Request, Response, custody};
+use sectionstore_protocol::{Address, Contact, Hash, Network, PublicKey, Signature, codec};
+use serde::Serialize;
+
+use super::promised::{RECEIPTS, holders, is_supermajority, proposer};
+use super::{History, Verdict, Violation, ensure};
+use crate::liar::GARBAGE;
+
+/// What it takes to tell a genuine signature from a forged one.
+pub struct Signatures<'a> {
+    pub network: &'a Network,
+    pub scheme: &'a dyn Scheme,
+    pub history: &'a History,
+}
+
+impl Signatures<'_> {
+    /// Checks that `key` has made `signature` on `fields`, for `purpose` in this network.
+    pub fn signed(
+        &self,
+        key: &PublicKey,
+        purpose: &'static str,
+        fields: impl Serialize,
+        signature: &Signature,
+    ) -> Verdict {
+        let digest = Hash::of("statement", &(self.network.id(), purpose, fields));
+        ensure(self.scheme.verify(key, &digest, signature), Violation::Forged(purpose))
+    }
+
+    fn steward(&self) -> &PublicKey {
+        &self.network.genesis().steward
+    }
+
+    /// What the machine with the key `sender` gives its transport.
+    pub fn sent(&self, sender: &PublicKey, op: &NetOp) -> Verdict {
+        match op {
+            NetOp::Call { call, .. } => self.request(&call.request),
+            NetOp::Reply { reply, .. } => self.response(&reply.response),
+            NetOp::Notify { note, .. } => self.note(sender, note),
+            NetOp::Cancel(_) => Ok(()),
+        }
+    }
+
+    fn request(&self, request: &Request) -> Verdict {
+        match request {
+            Request::Contacts(contacts) => self.contacts(contacts),
+            Request::Write { address, chunk: Some(chunk), .. } => self.chunk(address, chunk),
+            other => has_no_garbage(other),
+        }
+    }
+
+    fn response(&self, response: &Response) -> Verdict {
+        match response {
+            Response::Map(correction) => {
+                correction.steps.iter().try_for_each(|step| self.certified(step))?;
+                correction.section.iter().try_for_each(|section| self.section(section))?;
+                self.contacts(&correction.contacts)
+            }
+            Response::Entries(entries) => entries.iter().try_for_each(|entry| self.entry(entry)),
+            Response::Contacts(contacts) => self.contacts(contacts),
+            Response::Recalled(messages) => messages.iter().try_for_each(|m| self.consensus(m)),
+            Response::Custody(custody::Response::Chunk(chunk)) => {
+                self.chunk(&Address::of_chunk(&chunk.bytes), chunk)
+            }
+            other => has_no_garbage(other),
+        }
+    }
+
+    fn note(&self, sender: &PublicKey, Note { mark, notice }: &Note) -> Verdict {
+        match (notice, self.history.section_at(*mark)) {
+            (Notice::Consensus(message), _) => self.consensus(message),
+            (Notice::Equivocation(evidence), _) => self.equivocation(evidence),
+            (Notice::Moved(contact), _) => self.contacts([contact]),
+            (Notice::Decided { entry, contacts }, _) => {
+                self.entry(entry).and_then(|()| self.contacts(contacts))
+            }
+            (Notice::Report(report), Some(section)) => self.report(section, sender, report),
+            (Notice::Ready((address, said)), Some(section)) => self.ready(section, address, said),
+            (Notice::Petition(petition), Some(section)) => self.petition(section, petition),
+            (other, _) => has_no_garbage(other),
+        }
+    }
+
+    /// What a node gives its disk.
+    pub fn stored(&self, op: &DiskOp) -> Verdict {
+        match op {
+            DiskOp::Put { address, chunk } => self.chunk(address, chunk),
+            DiskOp::Append(records) => records.iter().try_for_each(|record| self.record(record)),
+            _ => Ok(()),
+        }
+    }
+
+    fn record(&self, record: &Record) -> Verdict {
+        match record {
+            Record::Step(step) => self.certified(step),
+            Record::Entry(entry) => self.entry(entry),
+            Record::Head(section) => self.section(section),
+            Record::Contacts(contacts) => self.contacts(contacts),
+            Record::Vote(Logged::Cast(vote) | Logged::Input(Input::Vote(vote))) => {
+                self.votes([vote])
+            }
+            Record::Vote(Logged::Input(Input::Polka(votes) | Input::Skip(votes))) => {
+                self.votes(votes)
+            }
+            Record::Vote(Logged::Input(Input::Value(draft))) => self.draft(draft),
+            Record::Vote(Logged::Input(Input::Proposal { proposal, valid })) => {
+                self.proposal(proposal)?;
+                if *valid { self.draft(&proposal.draft) } else { Ok(()) }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The proof with which a client calls a chunk saved.
+    pub fn proof(&self, Proof { receipt, holders: signed, confirmed }: &Proof) -> Verdict {
+        let Confirmed { section, covers, signatures } = &**confirmed;
+        self.section(section)?;
+        let holders = BTreeMap::from_iter(holders(section, &receipt.address));
+        for (holder, signature) in signed {
+            let key = section.members.get(holder).map(|member| &member.key);
+            // One that is gone by the confirmed generation counts for nothing.
+            let fields = (receipt.address, receipt.nonce);
+            key.map_or(Ok(()), |key| self.signed(key, "receipt", fields, signature))?;
+        }
+        let receipts = signed.keys().filter(|holder| holders.contains_key(holder)).count();
+        ensure(receipts >= RECEIPTS, Violation::BadAcknowledgment(receipt.address))?;
+        let fields = (slot_fields(section.slot()), Hash::of("round", covers));
+        self.quorum(&section.authority, "confirmation", fields, signatures)
+    }
+
+    fn consensus(&self, message: &Message) -> Verdict {
+        match message {
+            Message::Work(draft) => self.draft(draft),
+            // An elder passes on an invalid proposal too, so that the others can vote against it.
+            Message::Proposal(proposal) => self.proposal(proposal),
+            Message::Votes(votes) => self.votes(votes),
+            other => has_no_garbage(other),
+        }
+    }
+
+    fn votes<'a>(&self, votes: impl IntoIterator<Item = &'a SignedVote>) -> Verdict {
+        votes.into_iter().try_for_each(|SignedVote { vote, voter, signature }| {
+            let section = self.history.section_before(&vote.slot);
+            let is_seated = section.is_some_and(|section| section.authority.has(voter));
+            ensure(is_seated, Violation::Forged("vote"))?;
+            self.signed(voter, "vote", vote_fields(*vote), signature)
+        })
+    }
+
+    fn proposal(&self, Proposal { round, valid_round, draft, signature }: &Proposal) -> Verdict {
+        let forged = Violation::Forged("proposal");
+        let section = self.history.section_before(&draft.header.slot()).ok_or(forged.clone())?;
+        let proposer = &proposer(section, *round);
+        ensure(Hash::of("change", &draft.change) == draft.header.change, forged)?;
+        self.signed(proposer, "proposal", (round, valid_round, draft.header.hash()), signature)
+    }
+
+    fn quorum(
+        &self,
+        elders: &Authority,
+        purpose: &'static str,
+        fields: impl Serialize,
+        signatures: &BTreeMap<SeatIndex, Signature>,
+    ) -> Verdict {
+        for (index, signature) in signatures {
+            let seat = elders.seats.get(usize::from(*index)).ok_or(Violation::Forged(purpose))?;
+            self.signed(&seat.key, purpose, &fields, signature)?;
+        }
+        let (signers, seats) = (signatures.len(), elders.seats.len());
+        ensure(is_supermajority(signers, seats), Violation::TooFewSigned(purpose, signers, seats))
+    }
+
+    fn certified(&self, Certified { header, certificate, mandate }: &Certified) -> Verdict {
+        self.history.accept(header.authority.prefix, header.hash())?;
+        let Some(mandate) = mandate else {
+            let (slot, round, value) = (header.slot(), certificate.round, Some(header.hash()));
+            let vote = vote_fields(Vote { slot, round, kind: VoteKind::Precommit, value });
+            return self.quorum(&header.authority, "vote", vote, &certificate.precommits);
+        };
+        let Mandate { motion, order } = &**mandate;
+        self.signed(self.steward(), "re-founding", header.hash(), order)?;
+        let forged = Violation::Forged("consent");
+        let before = self.history.section_before(&header.slot()).ok_or(forged.clone())?;
+        let adults = BTreeMap::from_iter(before.adults());
+        for (address, consent) in &motion.consents {
+            let adult = adults.get(address).ok_or(forged.clone())?;
+            self.signed(&adult.key, "consent", slot_fields(header.slot()), consent)?;
+        }
+        let (signers, all) = (motion.consents.len(), adults.len());
+        ensure(2 * signers > all, Violation::TooFewSigned("consent", signers, all))
+    }
+
+    /// A certified entry. Its evidence is checked once, when it enters the true history.
+    fn entry(&self, entry: &Entry) -> Verdict {
+        let is_its_own = Hash::of("change", &entry.change) == entry.header().change;
+        ensure(is_its_own, Violation::Forged("change"))?;
+        self.certified(&entry.certified)
+    }
+
+    /// A state, with the entry that has led to it.
+    pub fn section(&self, section: &Section) -> Verdict {
+        section.certified.iter().try_for_each(|certified| self.certified(certified))?;
+        let truth = self.history.section_before(&section.slot());
+        ensure(truth.is_some_and(|truth| truth.state == section.state), Violation::Forged("state"))
+    }
+
+    /// A draft that an elder has taken for valid.
+    fn draft(&self, Draft { header, change }: &Draft) -> Verdict {
+        let before = self.history.section_before(&header.slot());
+        ensure(Hash::of("change", change) == header.change, Violation::Forged("change"))?;
+        self.evidence(before.ok_or(Violation::Forged("state"))?, change)
+    }
+
+    /// All that is signed in a change to `section`.
+    pub fn evidence(&self, section: &Section, change: &Change) -> Verdict {
+        let all_ready = |ready: &BTreeMap<Address, Option<Signature>>| {
+            let said = ready.iter().filter_map(|(address, said)| Some((address, said.as_ref()?)));
+            said.into_iter().try_for_each(|(address, said)| self.ready(section, address, said))
+        };
+        match change {
+            Change::Batch(batch) => self.batch(section, batch),
+            Change::Handover { ready } => all_ready(ready),
+            Change::Split { ready, reports } => {
+                all_ready(ready)?;
+                self.reports(section, reports, [Finding::Gathered])
+            }
+            Change::Pledge { depth, reports } => {
+                let is_asked = section.due_pledge(self.network.params()) != Some(*depth);
+                self.reports(section, reports, is_asked.then_some(Finding::MergeAsked(*depth)))
+            }
+            Change::Seal { reports } => self.reports(section, reports, [Finding::SiblingWaits]),
+            Change::Absorb { sealed, reports } => {
+                self.section(sealed)?;
+                self.reports(section, reports, [Finding::SiblingSealed(sealed.head())])
+            }
+            other => has_no_garbage(other),
+        }
+    }
+
+    fn batch(&self, section: &Section, batch: &Batch) -> Verdict {
+        batch.joins.iter().try_for_each(|join| self.join(join))?;
+        batch.petitions.iter().try_for_each(|petition| self.petition(section, petition))?;
+        batch.bans.iter().try_for_each(|evidence| self.equivocation(evidence))?;
+        self.reports(section, &batch.reports, batch.findings.iter().copied())?;
+        has_no_garbage(batch)
+    }
+
+    fn join(&self, Join { invitation, key, zone, seen, by_invite, by_node }: &Join) -> Verdict {
+        let invited = (invitation.key, invitation.zone);
+        self.signed(self.steward(), "invite", invited, &invitation.signature)?;
+        self.signed(&invitation.key, "join", (invitation, key, zone, seen), by_invite)?;
+        self.signed(key, "join", (invitation, key, zone, seen), by_node)
+    }
+
+    fn petition(&self, section: &Section, petition: &Petition) -> Verdict {
+        let Petition { address, since, wish, signature } = petition;
+        let member = section.members.get(address).ok_or(Violation::Forged("petition"))?;
+        // One from before the member's last change is a replay.
+        ensure(*since >= member.since, Violation::Forged("petition"))?;
+        self.signed(&member.key, "petition", (address, since, wish), signature)
+    }
+
+    fn equivocation(&self, Equivocation(first, second): &Equivocation) -> Verdict {
+        let step = |s: &SignedVote| (s.voter, s.vote.slot, s.vote.round, s.vote.kind);
+        let contradict = step(first) == step(second) && first.vote.value != second.vote.value;
+        ensure(contradict, Violation::Forged("equivocation"))?;
+        // The slot may be made up, as long as the voter has signed both.
+        [first, second].into_iter().try_for_each(|SignedVote { vote, voter, signature }| {
+            self.signed(voter, "vote", vote_fields(*vote), signature)
+        })
+    }
+
+    fn ready(&self, section: &Section, address: &Address, said: &Signature) -> Verdict {
+        let member = section.members.get(address).ok_or(Violation::Forged("ready"))?;
+        self.signed(&member.key, "ready", slot_fields(section.slot()), said)
+    }
+
+    fn report(&self, section: &Section, elder: &PublicKey, report: &Report) -> Verdict {
+        let fields = (slot_fields(section.slot()), &report.findings);
+        self.signed(elder, "report", fields, &report.signature)
+    }
+
+    /// Checks that all `reports` are genuine, and that a supermajority has each of the `findings`.
+    fn reports(
+        &self,
+        section: &Section,
+        reports: &BTreeMap<SeatIndex, Report>,
+        findings: impl IntoIterator<Item = Finding>,
+    ) -> Verdict {
+        let seats = &section.authority.seats;
+        for (index, report) in reports {
+            let seat = seats.get(usize::from(*index)).ok_or(Violation::Forged("report"))?;
+            self.report(section, &seat.key, report)?;
+        }
+        findings.into_iter().try_for_each(|finding| {
+            let agreeing = reports.values().filter(|r| r.findings.contains(&finding)).count();
+            let too_few = Violation::TooFewSigned("report", agreeing, seats.len());
+            ensure(is_supermajority(agreeing, seats.len()), too_few)
+        })
+    }
+
+    fn contacts<'a>(&self, contacts: impl IntoIterator<Item = &'a Contact>) -> Verdict {
+        contacts.into_iter().try_for_each(|Contact { peer, version, signature }| {
+            self.signed(&peer.key, "contact", (peer, version), signature)
+        })
+    }
+
+    /// A chunk with its stamp.
+    pub fn chunk(&self, address: &Address, Chunk { stamp, bytes }: &Chunk) -> Verdict {
+        let fits = bytes.len() <= usize::from(self.network.params().chunk_kib) * 1024;
+        ensure(fits && Address::of_chunk(bytes) == *address, Violation::Forged("chunk"))?;
+        self.signed(self.steward(), "grant", stamp.publisher, &stamp.grant)?;
+        self.signed(&stamp.publisher, "stamp", address, &stamp.signature)
+    }
+}
+
+fn slot_fields(Slot { authority, parent }: Slot) -> (Hash, Hash) {
+    (authority, parent)
+}
+
+fn vote_fields(Vote { slot, round, kind, value }: Vote) -> impl Serialize {
+    (slot_fields(slot), round, kind, value)
+}
+
+fn has_no_garbage(value: &impl Serialize) -> Verdict {
+    let found = memchr::memmem::find(&codec::encode(value), &GARBAGE);
+    ensure(found.is_none(), Violation::Forged("signature"))
+}

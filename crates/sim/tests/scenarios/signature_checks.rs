@@ -1,0 +1,198 @@
+//! Every signature check in the protocol refuses something.
+//!
+//! A check that no test makes fail can be deleted without any test noticing. So this runs forgers
+//! with a scheme that notes each refusal, and then looks in the protocol's source for every line
+//! that verifies a signature, and for every purpose that one can have. A new one that no forger
+//! reaches fails this test: teach `liar::Forger` the attack, or else add one below.
+//!
+//! The lines inside a `verify` method count as their caller's. The protocol's own tests
+//! try those, by altering each byte of what they verify.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::panic::Location;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::client::BadProof;
+use sectionstore_protocol::crypto::Scheme;
+use sectionstore_protocol::disk::DiskOp;
+use sectionstore_protocol::history::{Invalid, Motion};
+use sectionstore_protocol::relays::Relays;
+use sectionstore_protocol::testing::key;
+use sectionstore_protocol::wire::{Reply, Request, Response, custody};
+use sectionstore_protocol::{Hash, Invite, PublicKey, SecretKey, Signature};
+use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_sim::{Batch, Detail, Message, Setup, World, chaos, secs};
+
+use crate::words::*;
+
+/// The purposes that have been refused, and the places as `file:line`.
+static REFUSED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+#[derive(Debug)]
+struct Noting;
+
+impl Scheme for Noting {
+    fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature {
+        World::SCHEME.sign(key, digest)
+    }
+
+    fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        World::SCHEME.verify(key, digest, signature)
+    }
+
+    fn note_refusal(&self, purpose: &'static str, check: &'static Location<'static>) {
+        let place = format!("{}:{}", check.file(), check.line());
+        REFUSED.lock().unwrap().extend([purpose.to_owned(), place]);
+    }
+}
+
+/// The purposes and checks in the source under `path`, tests apart, each with its line's text.
+fn checks(root: &Path, path: &Path) -> Vec<(String, String)> {
+    if path.file_stem().unwrap().to_string_lossy().ends_with("tests") {
+        return Vec::new();
+    } else if let Ok(folder) = fs::read_dir(root.join(path)) {
+        return folder
+            .flat_map(|file| checks(root, &path.join(file.unwrap().file_name())))
+            .collect();
+    }
+    let text = fs::read_to_string(root.join(path)).unwrap();
+    let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+    let (mut found, mut is_in_verify) = (Vec::new(), false);
+    for (number, line) in (1..).zip(code.lines()) {
+        is_in_verify = line == "    #[track_caller]" || is_in_verify && line != "    }";
+        let verifies = [".verify(", ".verifier(", ".verify_quorum(", ".verify_steward("];
+        // A slice involves no signature, and `Ballots::verify` has a check of its own inside.
+        let others = ["slice.verify(", "ballots.verify(", "//"];
+        if line.contains("const PURPOSE") {
+            found
+                .extend(line.split('"').nth(1).map(|purpose| (purpose.into(), line.trim().into())));
+        } else if verifies.iter().any(|call| line.contains(call))
+            && !(is_in_verify || others.iter().any(|other| line.contains(other)))
+        {
+            found.push((format!("{}:{number}", path.display()), line.trim().into()));
+        }
+    }
+    found
+}
+
+/// A calm section of 4 elders and 8 adults, whose refusals are noted.
+fn world() -> World {
+    World::grown(Setup { scheme: &Noting, ..Setup::new(1).one_section(4) }, 8)
+}
+
+/// Liars are members, and only an outsider gets to the checks of a join.
+fn forge_an_invite() {
+    let mut world = world();
+    let (thief, ticket) = (key("thief", 0), world.ticket());
+    let invite = Invite::issue(world.network(), &thief, ticket, key("thief", 1), None);
+    let impostor = world.add_node_with(invite);
+    world.run_for(secs(30));
+    assert!(!world.is_member(impostor));
+}
+
+/// A publisher's own stamp is wrong, or the one in a holder's file.
+fn forge_a_stamp() {
+    let mut world = world();
+    let (client, (address, mut chunk)) = (world.add_client(), world.new_chunk(1024));
+    chunk.stamp.signature = chunk.stamp.grant;
+    assert!(world.write(client, (address, chunk.clone())).is_err());
+
+    let holder = world.holders(&address)[0];
+    let mut disk = world.disk(holder).clone();
+    disk.execute(DiskOp::Put { address, chunk }).unwrap();
+    world.restart_from(holder, disk);
+    world.calm_down();
+    let ask = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
+    assert!(!matches!(world.ask(holder, ask).unwrap().response, Response::Receipt(_)));
+}
+
+/// An elder looks into a complaint, and the only one who has the chunk has forged its stamp.
+fn forge_a_complaint() {
+    #[derive(Debug)]
+    struct Supplies(Chunk);
+
+    impl Liar for Supplies {
+        fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+            let response = custody::Response::Chunk(self.0.clone().into()).into();
+            let is_fetch = matches!(message.custody()?, custody::Request::Fetch { .. });
+            is_fetch.then(|| Reply { mark: cx.mark(), response })
+        }
+    }
+
+    let mut world = world();
+    let (address, mut chunk) = world.new_chunk(1024);
+    chunk.stamp.signature = chunk.stamp.grant;
+    let [liar, accused, ..] = world.holders(&address)[..] else { panic!() };
+    world.corrupt(liar, Supplies(chunk));
+    let complaint = custody::Request::Complain { holder: world.address(accused), chunk: address };
+    for elder in elders(&world).into_iter().filter(|elder| *elder != liar) {
+        world.inject_call(liar, elder, complaint.clone().into());
+    }
+    world.run_for(secs(120));
+    assert!(world.is_adult(accused));
+}
+
+/// A proof is checked by whoever is shown it later, and no node takes part in that.
+fn forge_a_proof() {
+    let mut world = world();
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let genuine = world.write(client, chunk).unwrap();
+    let noise = Signature([1; 32], [1; 32]);
+
+    let mut forged = genuine.clone();
+    forged.holders.values_mut().for_each(|receipt| *receipt = noise);
+    assert_eq!(forged.verify(world.network()), Err(BadProof::Receipts));
+
+    let mut forged = genuine;
+    Arc::make_mut(&mut forged.confirmed).signatures.insert(0, noise);
+    assert!(matches!(forged.verify(world.network()), Err(BadProof::Confirmation(_))));
+}
+
+/// No liar gets past the steward's signature to what a re-founding has under it. And the list of
+/// relays is the transport's business.
+fn forge_for_the_steward() {
+    let world = world();
+    let (network, cast, noise) = (world.network(), world.cast(), Signature([1; 32], [1; 32]));
+    let mut section = root(&world);
+    let consents = section.adults().map(|(address, _)| (*address, noise)).collect();
+    assert_eq!(Motion::new(&section, consents).unwrap().draft(network), Err(Invalid::Forged));
+
+    // An entry that the section's own elders have certified, as no handover is.
+    let mut decisions = world.history().decisions().iter();
+    section = decisions.rfind(|d| !d.entry.header().is_step()).unwrap().after[0].clone();
+    Arc::make_mut(section.certified.as_mut().unwrap()).certificate.precommits.insert(0, noise);
+    let motion = Motion::new(&section, BTreeMap::new()).unwrap();
+    assert_eq!(motion.draft(network), Err(Invalid::Uncertified));
+
+    let founder = cast.secret(&network.genesis().founder);
+    assert!(!Relays::issue(network, founder, None, Vec::new()).unwrap().replaces(None, network));
+}
+
+#[test]
+fn every_signature_check_refuses_something() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut idle = checks(&root, Path::new("crates/protocol/src"));
+    println!("there are {} checks and purposes", idle.len());
+    assert!(idle.len() > 30, "the source is not read as it should be");
+
+    forge_an_invite();
+    forge_a_stamp();
+    forge_a_complaint();
+    forge_a_proof();
+    forge_for_the_steward();
+    // Some checks are reached in few runs, so it goes on until all have been.
+    let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };
+    for first in (100..292).step_by(8) {
+        let run = |seed| chaos::run_with_forgers_and(&Noting, seed, Detail::Nothing);
+        let tally = batch.run(first..first + 8, run);
+        assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+        idle.retain(|(name, _)| !REFUSED.lock().unwrap().contains(name));
+        if idle.is_empty() {
+            return println!("all had refused something before seed {}", first + 8);
+        }
+    }
+    panic!("these have refused nothing: {idle:#?}");
+}
