@@ -46,9 +46,21 @@ addresses in a hash table take over 4 GB. So both sides' addresses are dealt int
 A Bloom filter keeps the collection's chunks out of it when the lines are small. Walking the trees once for each range of addresses would need no disk, but would
 read a large collection's manifests 30 times; we did not build that.
 
+We ran `cover::compute` once on made-up collections whose files have two chunks each, with the manifests in memory. The build was the development profile and the
+machine was very busy, so the times say little. The memory is the rise of the process's peak.
+
+| files | a line for one folder of 250 files | a line for a folder that lists the whole collection |
+|---|---|---|
+| 3 million | 4 MiB, 2 s | 20 MiB, 79 s |
+| 30 million | 22 MiB, 29 s | 45 MiB, 206 s; 60,120,301 chunks spared and 3 covered |
+
+A real gateway must also fetch the manifests, about 75 bytes for each file. That has not been timed at this size.
+
 ## Limits
 
 - The gateway keeps nothing on disk. After a restart it knows a line's chunks only once it has read them again.
 - Each change of the list reads all of the collection's manifests again.
+- The temporary file has no limit but the disk. A page that is listed by many different indexes is walked for each, so a hostile folder can take several
+  hundred times its own size there.
 - A walk remembers the last 200,000 to 400,000 manifests. A publisher who saves more than that can build a folder that is never read to its end. Its
   paths are refused all the same, but no other line's chunks are settled while it is listed: those of new lines answer 503.

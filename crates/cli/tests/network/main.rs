@@ -7,6 +7,7 @@
 mod audit;
 mod bad_input;
 mod by_hand;
+mod deny;
 mod dev;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]

@@ -226,6 +226,9 @@ async fn a_listing_gives_out_no_denied_link() {
     let etag = header(&archive.site.get(&archive.url(""), &[]).await, "etag").to_owned();
     archive.deny(&[&archive.url("a")]).await;
     let (denied, other) = (archive.link("a").await, archive.link("b").await);
+    let copies = text(archive.site.get(&format!("/copies?link={}", archive.root), &[]).await).await;
+    assert!(copies.contains(&other.top()[0].to_string()), "{copies}");
+    assert!(!copies.contains(&denied.top()[0].to_string()), "{copies}");
     for accept in ["text/html", "application/json"] {
         let headers = [("accept", accept), ("if-none-match", &etag)];
         let listing = archive.site.get(&archive.url(""), &headers).await;

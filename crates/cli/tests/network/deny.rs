@@ -1,0 +1,76 @@
+//! The deny list on real processes, under load and faults.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::Result;
+use sectionstore_lab::wait_until;
+
+use crate::shell::Shell;
+use crate::start;
+use crate::transfer::random;
+
+#[test]
+fn nothing_denied_is_served_and_nothing_spared_refused_while_the_list_changes_and_nodes_stop()
+-> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 4");
+    let (shell, scan) = (Shell::of(&network), random(100_000));
+    for (bag, scan) in [("a", &scan[..]), ("b", &scan[1..])] {
+        fs::create_dir_all(shell.path(&format!("hostile/real/{bag}")))?;
+        shell.write(&format!("hostile/real/{bag}/bagit.txt"), "BagIt-Version: 1.0\n");
+        shell.write(&format!("hostile/real/{bag}/scan"), scan);
+    }
+    shell.write("longer", [&scan[..], b"!"].concat());
+    let put = |path: &str| shell.run(&format!("put {path}"));
+    let (root, hostile) = (put("hostile/real")?, put("hostile")?);
+    let denied = [format!("{root}/a/scan"), put("hostile/real/a/scan")?, put("longer")?];
+    let spared = [format!("{root}/b/bagit.txt"), format!("{root}/b/scan")];
+    let shared = put("hostile/real/b/bagit.txt")?;
+
+    shell.write("denied", format!("{root}/a"));
+    let options = format!("--listen 127.0.0.1:0 --cache-mib 0 --collection {root}");
+    let gateway = shell.spawn(&format!("gateway {options} --deny-list denied"), "log");
+    let url = gateway.says("http://")?;
+    gateway.says("covers 27 chunks, and spares 1 that the collection reaches by other paths")?;
+    gateway.says("\"/b/bagit.txt\"")?;
+    let status = |place: &str| {
+        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{place} || true"))
+    };
+    // Replaces the list, and waits until the gateway has acted on it.
+    let list = |lines: String, says: &str| {
+        let before = gateway.count(says);
+        shell.write("draft", lines);
+        fs::rename(shell.path("draft"), shell.path("denied"))?;
+        wait_until(says, || Ok(gateway.count(says) > before))
+    };
+    let faults = || {
+        let nodes = network.nodes()?;
+        list(format!("{root}/a\n{hostile}"), "line 2 of")?;
+        nodes[..2].iter().try_for_each(|node| network.kill(node))?;
+        list(format!("{root}/aa\n{hostile}"), "does not have")?;
+        nodes[2..].iter().try_for_each(|node| network.pause(node))?;
+        list(format!("{root}/a"), "cannot be read")?;
+        nodes[2..].iter().try_for_each(|node| network.resume(node))?;
+        list(format!("#\n#\n{root}/a"), "line 3 of")?;
+        wait_until("the shared file", || Ok(status(&shared)? == "200"))
+    };
+
+    let is_over = AtomicBool::new(false);
+    let read = |place: &str| {
+        let statuses = std::iter::from_fn(|| (!is_over.load(Relaxed)).then(|| status(place)));
+        statuses.collect::<Result<BTreeSet<_>>>()
+    };
+    std::thread::scope(|scope| {
+        let places = denied.iter().map(|at| (at, "451")).chain(spared.iter().map(|at| (at, "200")));
+        let readers = Vec::from_iter(places.map(|(at, due)| (at, due, scope.spawn(|| read(at)))));
+        let ended = faults();
+        is_over.store(true, Relaxed);
+        for (place, due, reader) in readers {
+            let mut statuses = reader.join().unwrap()?;
+            statuses.remove("503");
+            assert!(statuses.iter().eq([due]), "{place}: {statuses:?}");
+        }
+        ended
+    })
+}
