@@ -27,9 +27,11 @@ pub(crate) struct Shape {
 
 /// A chunk of a file's tree, and the bytes of the file that it covers.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Span {
-    pub address: Address,
+pub struct Span {
+    pub(crate) address: Address,
+    /// Where in the file they start.
     pub offset: u64,
+    /// How many they are.
     pub bytes: u64,
     /// The rows below it.
     pub height: u32,
@@ -37,7 +39,7 @@ pub(crate) struct Span {
 
 impl Span {
     /// Whether it is a chunk of the file's own bytes, and not a manifest.
-    pub fn is_data(&self) -> bool {
+    pub(crate) fn is_data(&self) -> bool {
         self.height == 0
     }
 

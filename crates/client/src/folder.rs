@@ -69,8 +69,12 @@ impl Run {
 
     /// Whether `name` can only be in this run.
     pub fn covers(&self, name: &str) -> bool {
-        self.first.as_deref().is_none_or(|first| first <= name)
-            && self.next.as_deref().is_none_or(|next| name < next)
+        self.first.as_deref().is_none_or(|first| first <= name) && self.goes_beyond(name)
+    }
+
+    /// Whether it may have names after `name`.
+    pub fn goes_beyond(&self, name: &str) -> bool {
+        self.next.as_deref().is_none_or(|next| name < next)
     }
 
     /// Checks the run's chunk.

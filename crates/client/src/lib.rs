@@ -68,6 +68,7 @@ mod window;
 
 pub use client::{Client, Survey};
 pub use error::{Error, Flaw};
+pub use file::Span;
 pub use folder::Entry;
 pub use link::{FileLink, FolderLink, Link};
 pub use progress::Progress;

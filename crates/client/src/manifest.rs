@@ -10,7 +10,7 @@ use crate::{Entry, Error, Flaw, FolderLink};
 
 const VERSION: u8 = 1;
 /// A reader waits for one manifest at each level of a tree. A home uplink sends this in 13 ms.
-const MAX_BYTES: usize = 32 * 1024;
+pub(crate) const MAX_BYTES: usize = 32 * 1024;
 /// Covers the version, the variant, a length and a count.
 const HEADER_BYTES: usize = 32;
 

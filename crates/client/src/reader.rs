@@ -12,7 +12,7 @@ use sectionstore_protocol::Address;
 
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
-use crate::manifest::Manifest;
+use crate::manifest::{self, Manifest};
 use crate::tree::{Below, Branch, Seen};
 use crate::window::Window;
 use crate::{Entry, Error, FileLink, Flaw, FolderLink, Link};
@@ -22,6 +22,9 @@ const WINDOW_BYTES: usize = 16 << 20;
 /// The files and manifests that a walk works on at once. Each may hold a file open, and some
 /// systems allow a process only 256.
 const WALK_WIDTH: usize = 128;
+
+/// The most that [`Reader::spans`] gives. They take 7 KiB, and cover 128 MiB as a rule.
+const SPANS_AT_ONCE: usize = 128;
 
 /// Where a [`Reader`] gets chunks: a [`Client`](crate::Client), or a cache in front of one.
 pub trait Source: Send + Sync {
@@ -90,28 +93,59 @@ impl Reader {
             .boxed()
     }
 
-    /// The entries of `folder`, in the order of their names. Pages are fetched as they are needed.
-    pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<Entry, Error>> {
-        let entries = self.pages(folder).map_ok(|(_, entries)| stream::iter(entries).map(Ok));
-        entries.try_flatten().boxed()
+    /// The first few chunks of `range`, for a caller that paces its own reads with [`Self::data`].
+    /// This fetches one manifest for each level of the file's tree. There are none if no byte of the
+    /// file lies in `range`.
+    pub async fn spans(&self, file: &FileLink, range: Range<u64>) -> Result<Vec<Span>, Error> {
+        let mut row = self.shape().top(file)?;
+        loop {
+            let wanted = row.iter().filter(|span| !span.part_of(&range).is_empty());
+            let wanted = Vec::from_iter(wanted.take(SPANS_AT_ONCE).copied());
+            match wanted.first().filter(|span| !span.is_data()) {
+                Some(span) => row = self.children(span).await?,
+                None => return Ok(wanted),
+            }
+        }
     }
 
-    /// The address of each page of `folder`, in order, with its entries. An index has none.
-    pub(crate) fn pages(
+    /// Checks that the chunks of `range` which the link itself names exist, by reading a byte of one
+    /// after the other. Anyone can make up such a link, and a read would search for them all at once.
+    pub async fn probe(&self, file: &FileLink, range: Range<u64>) -> Result<(), Error> {
+        for span in self.shape().top(file)?.iter().filter(|span| span.is_data()) {
+            let part = span.part_of(&range);
+            if !part.is_empty() {
+                let at = span.offset + part.start;
+                self.data(span, &(at..at + 1)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The entries of `folder`, in the order of their names. Pages are fetched as they are needed.
+    pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<Entry, Error>> {
+        self.list_after(folder, "")
+    }
+
+    /// The same, but only those whose names come after `name`. Earlier pages are not fetched.
+    pub fn list_after(
         &self,
         folder: &FolderLink,
-    ) -> BoxStream<'static, Result<(Address, Vec<Entry>), Error>> {
-        let start = (self.clone(), vec![Run::whole(*folder)]);
-        stream::try_unfold(start, |(reader, mut stack)| async move {
+        name: &str,
+    ) -> BoxStream<'static, Result<Entry, Error>> {
+        let start = (self.clone(), name.to_owned(), vec![Run::whole(*folder)]);
+        let pages = stream::try_unfold(start, |(reader, name, mut stack)| async move {
             let Some(run) = stack.pop() else { return Ok(None) };
             let mut entries = Vec::new();
             match reader.page(&run).await? {
-                Page::Index(runs) => stack.extend(runs.into_iter().rev()),
+                Page::Index(runs) => {
+                    stack.extend(runs.into_iter().rev().filter(|run| run.goes_beyond(&name)));
+                }
                 Page::Entries(found) => entries = found,
             }
-            Ok(Some(((run.link.page, entries), (reader, stack))))
-        })
-        .boxed()
+            entries.retain(|entry| entry.name > name);
+            Ok::<_, Error>(Some((stream::iter(entries).map(Ok), (reader, name, stack))))
+        });
+        pages.try_flatten().boxed()
     }
 
     /// The link of `path` under `link`. Names are separated by `/`; no names give `link` itself.
@@ -215,9 +249,14 @@ impl Reader {
     }
 
     /// The part of the file's `range` that lies in a data chunk.
-    pub(crate) async fn data(&self, span: &Span, range: &Range<u64>) -> Result<Bytes, Error> {
+    pub async fn data(&self, span: &Span, range: &Range<u64>) -> Result<Bytes, Error> {
         let part = span.part_of(range);
-        let slice = (part != (0..span.bytes)).then_some(part.start as u32..part.end as u32);
+        let chunk_bytes = self.source.chunk_bytes() as u64;
+        // The length is only the link's claim, so asking for a whole chunk may bring a full one.
+        // A range brings no more than was asked for, and one byte more shows where the chunk ends.
+        let is_whole = part == (0..span.bytes) && span.bytes > chunk_bytes / 2;
+        let end = part.end + u64::from(part.end == span.bytes && span.bytes < chunk_bytes);
+        let slice = (!is_whole).then_some(part.start as u32..end as u32);
         let len = (part.end - part.start) as u32;
         let bytes = self.source.read(span.address, slice, len).await?;
         let sound = bytes.len() == len as usize;
@@ -237,7 +276,8 @@ impl Reader {
         address: Address,
         check: impl FnOnce(Manifest) -> Result<T, Flaw>,
     ) -> Result<T, Error> {
-        let chunk = self.source.read(address, None, 0).await?;
+        // A link may name any chunk as a manifest. One byte too many is enough to refuse it.
+        let chunk = self.source.read(address, Some(0..manifest::MAX_BYTES as u32 + 1), 0).await?;
         Manifest::decode(&chunk).and_then(check).map_err(|flaw| Error::Flawed(address, flaw))
     }
 }
