@@ -61,6 +61,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | The gateway and the commands | |
 |---|---|
 | [gateway.md](gateway.md) | The cache, and reserving memory. |
+| [slow-readers.md](slow-readers.md) | A slow reader owns 96 KiB of a gateway, and borrows the rest. |
 | [overload.md](overload.md) | A gateway past its capacity. |
 | [page.md](page.md) | The network's page. |
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |

@@ -76,11 +76,8 @@ See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the
 
 **A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
 
-**An overloaded gateway can refuse popular records too**: from none to half of their reads, in ten runs of `0e7aeed`. That is not traced.
-See [performance.md](../docs/performance.md#past-a-gateways-capacity).
-
-**Stalled readers can fill a gateway's buffers**, if they come faster than about 100 a second, and other reads from their address are then refused. See
-[overload.md](overload.md). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the other floods that are not defended.
+**A gateway that is short of processor refuses new reads for the sake of slow downloads** that are under way, unless the cache has them. See
+[slow-readers.md](slow-readers.md#limits). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the floods that are not defended.
 
 **Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
 connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
@@ -590,6 +587,12 @@ of over 250,000 entries without `--max-files`. For a million files, the peak of 
 Tests: `the_memory_of_an_audit_does_not_grow`, `a_link_of_very_many_files_is_refused`.
 
 **The guide's nginx block refused uploads over 1 MB, and left `/metrics` public.** Its test had only read through it. Test: `the_guide_leads_from_nothing`.
+
+**205 slow downloads filled a gateway's buffers, and so did stalled readers and a flood of first reads**, and then even cached records were refused.
+Each reserved all that it might read ahead. [slow-readers.md](slow-readers.md) has the trace, the fix and the tests.
+
+**A link with a wrong length got a whole chunk fetched for one `HEAD`**, as its last chunk or as a manifest, and **a made-up link got four chunks searched
+for at once**, time after time. Tests: `a_link_with_a_wrong_length`, `after_one_made_up_link`.
 
 ## Under attack
 

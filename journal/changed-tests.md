@@ -212,3 +212,11 @@ The gateways of the checker, of `system/village.rs` and of `lab/home-fleet.sh` h
 `the_path_of_a_missing_file_does_not_become_the_token` demanded that `secret` be accepted. It is now
 `neither_a_short_word_nor_the_name_of_a_missing_file_becomes_the_token`, which refuses the same five paths and more. The staff's guide has only gained checks.
 **Not yet checked by someone else.**
+
+## A stalled reader no longer holds 4 MiB
+
+Two tests of the gateway filled its buffers with one or two stalled readers, which was the fault that [slow-readers.md](slow-readers.md) mends.
+`stalled_readers_hold_a_bounded_share_and_then_others_are_refused` demanded that the third reader of a budget of 9 MiB be refused. It now adds readers until one
+is, and demands that this be after 50 and before 145; its bound on the bytes fetched and all else are as before. `a_stalled_reader_is_cut_off_when_another_needs_its_room`
+has the least budget in place of 4 MiB, so that its one reader still fills it. The tests' `body` now drops each piece before it takes the next, as a socket does.
+**Not yet checked by someone else.**

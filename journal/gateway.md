@@ -25,6 +25,8 @@ in three runs, not 2: only 512 fit the buffers at once, and the rest came after 
 
 ## Memory is reserved before fetching
 
+This is how it was up to 0.2.0. [slow-readers.md](slow-readers.md) says why reading ahead is now borrowed instead.
+
 A response reserves its read-ahead from one budget, and each piece keeps the reservation until the
 socket has taken it. The alternative was to count chunks as they arrive. That is more exact when
 readers share them, but it runs out in the middle of responses, where the only answer left is to

@@ -3,12 +3,15 @@
 //! Both are queues, so that a burst only waits. A queue that keeps someone waiting for long means
 //! overload, and then newcomers do not join it. So the network stays as busy as is good for it,
 //! refusals are prompt, and they end when the queue has gone.
+//!
+//! A response *leases* the little memory that it cannot do without. For reading ahead it gets *loans*,
+//! without waiting or not at all. Loans take at most half of what leases leave, so however many
+//! requests wait for the network or for their readers, there is memory for one that the cache answers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
@@ -18,13 +21,18 @@ use crate::problem::Problem;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A wait this long means overload. A busy machine's hiccups are shorter.
 const OVERLOAD: Duration = Duration::from_millis(500);
-/// So does this wait for a turn, once three quarters of the memory are taken. The rest is then left
-/// for what is in the cache.
+/// So does this wait for a turn, once there is next to nothing left to lend. Fast readers would then go
+/// block by block, which costs the network more just when it has the least to give. Likewise once three
+/// quarters of all memory are taken: the rest is left for what is in the cache.
 const CROWDED_OVERLOAD: Duration = Duration::from_millis(100);
 /// The most stalled readers that one request ends. Usually the first makes room enough.
 const RECLAIMS: u32 = 20;
-/// What any request counts as: a manifest, decoded, and the calls to fetch it.
-const LEAST_KIB: u64 = 128;
+/// What any request counts as: a download's block and piece, or a manifest and its decoding. With
+/// every connection in use, that is three quarters of the default budget.
+const LEAST_KIB: u64 = 96;
+/// How long a reader may keep us waiting before others' needs count against it. This outlasts a few
+/// lost packets, and bounds how fast slow readers can make the gateway fetch what it then drops.
+pub(crate) const GRACE: Duration = Duration::from_secs(2);
 
 /// What is fetched at once, for each node of the network: 25 times what a home link has in flight.
 /// With much more, nodes refuse chunks that they have already read, and hedges feed on the delay.
@@ -39,6 +47,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(2);
 pub(crate) struct Budget {
     total_kib: u32,
     free: Arc<Semaphore>,
+    lent_kib: Arc<AtomicUsize>,
     /// Where stalled readers queue to be cut off. It holds no permits.
     wanted: Semaphore,
     /// One node's bytes. A fetch takes that node's share of its own.
@@ -54,12 +63,19 @@ pub(crate) struct Lease {
     _permit: Arc<OwnedSemaphorePermit>,
 }
 
+/// Memory for reading ahead, until this is dropped.
+pub(crate) struct Loan {
+    permit: OwnedSemaphorePermit,
+    lent_kib: Arc<AtomicUsize>,
+}
+
 impl Budget {
     pub fn new(mib: usize) -> Self {
         let total_kib = u32::try_from(mib.saturating_mul(1024)).unwrap_or(u32::MAX).max(1);
         let free = Arc::new(Semaphore::new(total_kib as usize));
         let (turns, nodes) = (Arc::new(Semaphore::new(BYTES_PER_NODE)), LEAST_NODES.into());
-        Self { total_kib, free, wanted: Semaphore::new(0), turns, nodes, overdue: Arc::default() }
+        let (lent_kib, wanted, overdue) = (Arc::default(), Semaphore::new(0), Arc::default());
+        Self { total_kib, free, lent_kib, wanted, turns, nodes, overdue }
     }
 
     pub fn set_nodes(&self, nodes: usize) {
@@ -81,12 +97,44 @@ impl Budget {
         }
     }
 
+    /// Lends `bytes`, if they can be spared. The last quarter is for a reader who `has_proved_fast`,
+    /// so that a crowd of slow ones cannot take it.
+    pub fn lend(&self, bytes: u64, has_proved_fast: bool) -> Option<Loan> {
+        let (kib, (lent, limit)) = (bytes.div_ceil(1024) as usize, self.loans_kib());
+        if lent + kib > if has_proved_fast { limit } else { limit / 4 * 3 } {
+            return None;
+        }
+        let permit = self.free.clone().try_acquire_many_owned(kib as u32).ok()?;
+        self.lent_kib.fetch_add(kib, Relaxed);
+        Some(Loan { permit, lent_kib: self.lent_kib.clone() })
+    }
+
+    /// Whether a loan should end whose reader has kept us waiting so long since it was made. Slow
+    /// readers lose theirs well before the limit is reached, so that a new reader finds room.
+    pub fn wants_back(&self, waited: Duration) -> bool {
+        let (lent, limit) = self.loans_kib();
+        // New leases lower the limit, and must not have to wait.
+        (waited >= GRACE && lent >= limit / 4) || (waited >= GRACE / 4 && lent > limit)
+    }
+
+    /// Whether a short queue for the network is already too long: see [`CROWDED_OVERLOAD`].
+    fn is_crowded(&self) -> bool {
+        let (lent, limit) = self.loans_kib();
+        lent >= limit / 16 * 15 || self.free.available_permits() < self.total_kib as usize / 4
+    }
+
+    /// What is lent, and the most that may be.
+    fn loans_kib(&self) -> (usize, usize) {
+        let lent = self.lent_kib.load(Relaxed);
+        (lent, (lent + self.free.available_permits()) / 2)
+    }
+
     /// Runs a `fetch` of about `len` bytes in its turn.
     pub async fn in_turn<T>(&self, len: u32, fetch: impl Future<Output = T>) -> T {
         let share = LEAST_FETCH_BYTES.max(len as usize).div_ceil(self.nodes.load(Relaxed));
         let too_long = async {
             sleep(CROWDED_OVERLOAD).await;
-            if self.free.available_permits() >= self.total_kib as usize / 4 {
+            if !self.is_crowded() {
                 sleep(OVERLOAD - CROWDED_OVERLOAD).await;
             }
         };
@@ -138,21 +186,8 @@ impl Budget {
     }
 }
 
-impl Lease {
-    /// Makes `bytes` keep the lease, since they may wait for a slow reader's socket long after the
-    /// response has been handed over.
-    pub fn attach(&self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Leased { bytes, _lease: self.clone() })
-    }
-}
-
-struct Leased {
-    bytes: Bytes,
-    _lease: Lease,
-}
-
-impl AsRef<[u8]> for Leased {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.lent_kib.fetch_sub(self.permit.num_permits(), Relaxed);
     }
 }

@@ -71,22 +71,12 @@ impl Cache {
         Self { source, kept, fetches: Mutex::default(), budget, metrics }
     }
 
-    fn get(&self, key @ (address, range): &Key) -> Option<Bytes> {
-        self.kept.get(key).or_else(|| {
-            let range = range.as_ref()?;
-            let whole = self.kept.get(&(*address, None))?;
-            let within = |at: u32| whole.len().min(at as usize);
-            // A slice would let a slow reader of a few bytes hold all of an evicted chunk.
-            Some(Bytes::copy_from_slice(&whole[within(range.start)..within(range.end)]))
-        })
-    }
-
     fn fetch(&self, key: Key, len: u32) -> Fetch {
         let (source, kept, budget, metrics) =
             (self.source.clone(), self.kept.clone(), self.budget.clone(), self.metrics.clone());
         let fetch = async move {
             // Another fetch may have ended since the reader looked.
-            if let Some(bytes) = kept.peek(&key) {
+            if let Some(bytes) = get(&kept, &key) {
                 return Ok(bytes);
             }
             let read = async {
@@ -95,7 +85,9 @@ impl Cache {
             };
             let bytes = budget.in_turn(len, read).await?;
             metrics.fetched_bytes.inc_by(bytes.len() as u64);
-            kept.insert(key, bytes.clone());
+            // A range from the start that comes back short has proved that it is the whole chunk.
+            let is_part = |range: &Range<u32>| range.start > 0 || bytes.len() >= range.len();
+            kept.insert((key.0, key.1.filter(is_part)), bytes.clone());
             metrics.cache_bytes.set(kept.weight() as i64);
             Ok(bytes)
         };
@@ -123,6 +115,17 @@ impl Cache {
     fn fetches(&self) -> MutexGuard<'_, HashMap<Key, (Fetch, usize)>> {
         self.fetches.lock().expect("nothing panics under this lock")
     }
+}
+
+fn get(kept: &Kept, key @ (address, range): &Key) -> Option<Bytes> {
+    kept.get(key).or_else(|| {
+        let range = range.as_ref()?;
+        let whole = kept.get(&(*address, None))?;
+        let within = |at: u32| whole.len().min(at as usize);
+        let part = &whole[within(range.start)..within(range.end)];
+        // A slice would let a slow reader of a few bytes hold all of an evicted chunk.
+        Some(if part.len() == whole.len() { whole } else { Bytes::copy_from_slice(part) })
+    })
 }
 
 /// One reader's place at a fetch.
@@ -157,7 +160,7 @@ impl Source for Cache {
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             let key = (address, range);
-            if let Some(bytes) = self.get(&key) {
+            if let Some(bytes) = get(&self.kept, &key) {
                 self.metrics.hits.inc();
                 return Ok(bytes);
             }

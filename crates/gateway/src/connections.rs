@@ -121,8 +121,7 @@ async fn converse(
     router: Router,
     budget: Arc<Budget>,
 ) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let mut socket = Socket::new(stream, budget);
+    let mut socket = Socket::new(stream, budget)?;
     let (routes, is_unframed) = (TowerToHyperService::new(router), socket.is_unframed.clone());
     let service = service_fn(|mut request: Request<Incoming>| {
         let reader = proxy::reader(&proxies, peer, request.headers());

@@ -4,9 +4,9 @@
 //! and acknowledges an upload only once every chunk is saved.
 //!
 //! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
-//! connection. A request reserves its buffers before it fetches anything, and is refused with 503
-//! if there are none, so that those already under way can finish. So is one that would have to
-//! queue for the network when that queue is too long.
+//! connection. A request reserves the little that it needs to finish before it fetches anything, and
+//! borrows what it reads ahead. It is refused with 503 if there is not even that little, or if it
+//! would have to queue for the network when that queue is too long.
 
 mod budget;
 mod cache;

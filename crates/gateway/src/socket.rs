@@ -1,8 +1,8 @@
 //! A socket that gives up on a reader who takes no more bytes.
 //!
-//! A stalled reader ties up its response's buffers. That is harmless while there is room, and a
-//! paused download may well go on. But a few hundred of them must not shut everyone else out, so
-//! they lose their connections sooner if another request needs the room.
+//! A stalled reader ties up little, and a paused download may well go on. The default budget has
+//! that much for every connection. With a smaller one, stalled readers lose their connections sooner
+//! if another request needs the room.
 //!
 //! HTTP/1.0 has no chunks, so the end of the connection is all that ends a listing. Such a socket is
 //! reset, also if the process dies, unless [`Socket::finish`] says that all went well.
@@ -20,12 +20,13 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, GRACE};
 
 /// How long a peer may stay idle, take over a request's head, or move no byte of a body.
 pub(crate) const STALL: Duration = Duration::from_secs(60);
-/// No reader is cut off for a shorter stall, which outlasts a few lost packets.
-const GRACE: Duration = Duration::from_secs(2);
+/// What the kernel takes beyond the bytes in flight. Left alone, it takes 4 MiB for each reader.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 16 * 1024;
 
 pub(crate) struct Socket {
     stream: TcpStream,
@@ -37,8 +38,11 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, budget: Arc<Budget>) -> Self {
-        Self { stream, budget, patience: None, is_unframed: Arc::default() }
+    pub fn new(stream: TcpStream, budget: Arc<Budget>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        Ok(Self { stream, budget, patience: None, is_unframed: Arc::default() })
     }
 
     /// Ends the writing, in such a way that no reader takes a response that was cut for a whole one.

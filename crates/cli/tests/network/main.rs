@@ -21,6 +21,7 @@ mod repetitive;
 mod settings;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 mod shell;
+mod slow_readers;
 mod transfer;
 
 use sectionstore_lab::Network;

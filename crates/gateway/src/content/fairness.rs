@@ -48,7 +48,8 @@ impl Fairness {
         let has_room = || !budget.is_overloaded() || self.sources().end_the_greedy(source);
         if !has_room() {
             // What is in the cache costs the network nothing, and is still served.
-            return answer.now_or_never();
+            // The runtime must not make it yield for having done much, as that would look like a wait.
+            return tokio::task::unconstrained(answer).now_or_never();
         }
         let (ended, _counted) = (self.sources().enter(source), Counted(self, source));
         let mut answer = std::pin::pin!(answer);

@@ -1,21 +1,24 @@
 //! A folder's entries, as HTML or JSON. They are streamed, so a folder of any size can be listed.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::http::{HeaderMap, header};
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use maud::html;
-use sectionstore_client::{Entry, Error, Link};
+use sectionstore_client::{Entry, Error, FolderLink, Link};
 use serde_json::json;
 
-use crate::deny::Listed;
+use super::body::{PIECE_BYTES, Pieces};
+use crate::budget::{Budget, Loan};
+use crate::deny::{Admitted, Listed};
 use crate::html::{size, top};
 use crate::place::escape;
 
-/// What a listing holds at once: a page of entries, the index above it and some rendered rows.
-pub(crate) const HELD_BYTES: u64 = 1 << 20;
-/// Rows are sent together, up to this many.
-const ROWS_AT_ONCE: usize = 128;
+/// What a page of entries and the index above it take, once they are decoded.
+const HELD_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Format {
@@ -41,36 +44,95 @@ impl Format {
     }
 }
 
-/// Lists the folder at `path`, which starts with its link. Waits for the first page.
-pub(crate) async fn render(
-    mut entries: BoxStream<'static, Result<Listed, Error>>,
+/// A listing under way. All that it needs to go on is the last name that it has sent.
+pub(crate) struct Listing {
+    admitted: Arc<Admitted>,
+    folder: FolderLink,
     format: Format,
-    path: &str,
-) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-    let first = entries.try_next().await?;
-    // Without a final slash, a browser resolves links against the folder's parent.
-    let base = match path.rsplit('/').next().unwrap_or_default() {
-        "" => String::new(),
-        name => format!("{}/", escape(name)),
-    };
-    let (top, bottom) = match format {
-        Format::Html => (html_top(path, &base), "</table>\n"),
-        Format::Json => ("{\"entries\":[".to_owned(), "]}\n"),
-    };
-    let rows = stream::iter(first.map(Ok)).chain(entries).enumerate().map(move |(index, entry)| {
-        let comma = if index == 0 { "" } else { "," };
-        entry.map(|entry| match (format, entry) {
-            (Format::Html, Listed::Served(entry)) => html_row(&entry, &base),
-            (Format::Html, Listed::Denied(name)) => html_denied_row(&name),
-            (Format::Json, Listed::Served(entry)) => format!("{comma}{}", json_row(&entry)),
+    budget: Arc<Budget>,
+    /// What links start with.
+    base: String,
+    /// What comes before the rows, until it has been sent.
+    top: String,
+    /// Empty before the first row, and none after the last.
+    after: Option<String>,
+    /// The entries after that, which save fetching their pages again.
+    rest: Option<(BoxStream<'static, Result<Listed, Error>>, Loan)>,
+    /// For how long the reader has kept us waiting since those were fetched.
+    waited: Duration,
+}
+
+impl Listing {
+    /// Lists the folder at `path`, which starts with its link.
+    pub fn new(
+        admitted: Admitted,
+        folder: FolderLink,
+        format: Format,
+        path: &str,
+        budget: Arc<Budget>,
+    ) -> Self {
+        // Without a final slash, a browser resolves links against the folder's parent.
+        let base = match path.rsplit('/').next().unwrap_or_default() {
+            "" => String::new(),
+            name => format!("{}/", escape(name)),
+        };
+        let top = match format {
+            Format::Html => html_top(path, &base),
+            Format::Json => "{\"entries\":[".to_owned(),
+        };
+        let (admitted, after, waited) = (Arc::new(admitted), Some(String::new()), Duration::ZERO);
+        Self { admitted, folder, format, budget, base, top, after, rest: None, waited }
+    }
+
+    fn row(&self, entry: &Listed, is_first: bool) -> String {
+        let comma = if is_first { "" } else { "," };
+        match (self.format, entry) {
+            (Format::Html, Listed::Served(entry)) => html_row(entry, &self.base),
+            (Format::Html, Listed::Denied(name)) => html_denied_row(name),
+            (Format::Json, Listed::Served(entry)) => format!("{comma}{}", json_row(entry)),
             (Format::Json, Listed::Denied(name)) => {
                 format!("{comma}{}", json!({ "name": name, "kind": "denied" }))
             }
-        })
-    });
-    let all = stream::iter([Ok(top)]).chain(rows).chain(stream::iter([Ok(bottom.to_owned())]));
-    let joined = |rows: Vec<_>| rows.into_iter().collect::<Result<String, _>>().map(Bytes::from);
-    Ok(all.ready_chunks(ROWS_AT_ONCE).map(joined).boxed())
+        }
+    }
+}
+
+impl Pieces for Listing {
+    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(mut after) = self.after.take() else { return Ok(None) };
+        let (mut entries, loan) = match self.rest.take() {
+            Some((entries, loan)) => (entries, Some(loan)),
+            None => {
+                self.waited = Duration::ZERO;
+                (self.admitted.clone().list_after(&self.folder, &after), None)
+            }
+        };
+        let mut text = std::mem::take(&mut self.top);
+        while let Some(entry) = entries.try_next().await? {
+            text += &self.row(&entry, after.is_empty());
+            let (Listed::Served(Entry { name, .. }) | Listed::Denied(name)) = entry;
+            after = name;
+            if text.len() >= PIECE_BYTES {
+                self.after = Some(after);
+                self.rest = loan
+                    .or_else(|| self.budget.lend(HELD_BYTES, false))
+                    .map(|loan| (entries, loan));
+                return Ok(Some(Bytes::copy_from_slice(text.as_bytes())));
+            }
+        }
+        text += match self.format {
+            Format::Html => "</table>\n",
+            Format::Json => "]}\n",
+        };
+        Ok(Some(text.into()))
+    }
+
+    fn note_wait(&mut self, wait: Duration) {
+        self.waited += wait;
+        if self.budget.wants_back(self.waited) {
+            self.rest = None;
+        }
+    }
 }
 
 fn html_top(path: &str, base: &str) -> String {

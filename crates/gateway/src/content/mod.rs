@@ -3,14 +3,17 @@
 //! The first bytes are fetched before the headers go, so that most failures get a proper status.
 //! A later failure ends the body with an error, and that cuts the connection short.
 
+mod body;
+mod download;
 mod fairness;
 mod listing;
 mod media;
+mod misses;
 mod range;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -19,45 +22,44 @@ use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
-use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Source};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader};
 use sectionstore_protocol::{Hash, io};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::warn;
 
+use self::body::{Paced, Pieces};
+use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
-use self::listing::Format;
+use self::listing::{Format, Listing};
 use self::media::SNIFF_BYTES;
-use crate::budget::Lease;
+use self::misses::Misses;
 use crate::deny::Admitted;
 use crate::html;
 use crate::place::Place;
 use crate::problem::Problem;
 use crate::shared::Shared;
 
-/// What one response fetches ahead: all of a typical record, and what a slow reader can tie up.
-const WINDOW_BYTES: usize = 4 << 20;
 /// A reader should hear "unavailable" before its own client gives up, commonly at 30 s.
 const HEADERS_WITHIN: Duration = Duration::from_secs(20);
 /// A range from the middle of a file does not wait longer than this for the file's type.
 const SNIFF_WITHIN: Duration = Duration::from_secs(1);
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
-type Pieces = BoxStream<'static, Result<Bytes, Error>>;
-
 struct Content {
     shared: Shared,
     reader: Reader,
     fairness: Fairness,
+    misses: Arc<Misses>,
 }
 
 pub(crate) fn route(shared: &Shared) -> MethodRouter {
-    let reader = Reader::new(shared.cache.clone()).with_window(WINDOW_BYTES);
+    let reader = Reader::new(shared.cache.clone());
     get(respond).with_state(Arc::new(Content {
         shared: shared.clone(),
         reader,
         fairness: Fairness::default(),
+        misses: Arc::new(Misses::new()),
     }))
 }
 
@@ -67,8 +69,7 @@ async fn respond(
     request: Parts,
 ) -> Result<Response, Problem> {
     let Shared { budget, metrics, .. } = &content.shared;
-    let from = request.extensions.get().copied().unwrap_or(io::Source::of(None));
-    let answer = content.fairness.wait(from, budget, content.answer(&path, &request));
+    let answer = content.fairness.wait(source(&request), budget, content.answer(&path, &request));
     let answer = timeout(HEADERS_WITHIN, answer).await.unwrap_or(Some(Err(Problem::Late)));
     let answer = answer.unwrap_or(Err(Problem::Busy));
     answer.inspect_err(|problem| {
@@ -125,11 +126,18 @@ impl Content {
         // A HEAD fetches just enough to get the status and type that a GET would.
         let head = request.method == Method::HEAD;
         let fetched = start..if head { end.min(start.saturating_add(SNIFF_BYTES)) } else { end };
-        // The window, and the chunk that is being sent.
-        let most_held_bytes = (WINDOW_BYTES + self.shared.cache.chunk_bytes()) as u64;
-        let lease = self.shared.budget.lease(most_held_bytes.min(fetched.end - start)).await?;
+        let lease = self.shared.budget.lease(0).await?;
         admitted.check_around(file, start).await?;
-        let (mime, pieces) = Self::open(&admitted.reader, file, path, fetched).await?;
+        // What a folder lists has been saved by a publisher, but a bare link may be made up.
+        let (misses, bare_from) = (self.misses.clone(), path.is_empty().then(|| source(request)));
+        if let Some(from) = bare_from.filter(|from| misses.has_recent(*from)) {
+            let probed = admitted.reader.probe(file, fetched.clone()).await;
+            probed.inspect_err(|error| misses.note(from, error))?;
+        }
+        let note = move |error: &Error| bare_from.iter().for_each(|from| misses.note(*from, error));
+        let opened = self.open(&admitted.reader, file, path, fetched).await;
+        let (mime, first, rest) = opened.inspect_err(&note)?;
+        let pieces = body::paced(first, rest, lease).inspect_err(note);
         let pieces = self.timed(pieces, end - start, began);
 
         let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
@@ -141,28 +149,33 @@ impl Content {
             mime.map(|mime| [(header::CONTENT_TYPE, mime)]),
             media::needs_sandbox(mime).then_some([(header::CONTENT_SECURITY_POLICY, "sandbox")]),
         );
-        Ok((status, headers, self.body(pieces, lease)).into_response())
+        Ok((status, headers, self.body(pieces)).into_response())
     }
 
-    /// Starts on `range`, and finds the file's type at the same time.
+    /// Starts on `range`, and finds the file's type at the same time. Gives the first piece too.
     async fn open(
+        &self,
         reader: &Reader,
         file: &FileLink,
         path: &str,
         range: Range<u64>,
-    ) -> Result<(Option<&'static str>, Pieces), Error> {
+    ) -> Result<(Option<&'static str>, Bytes, Download), Error> {
+        let begin = async |range| {
+            let budget = self.shared.budget.clone();
+            let mut download = Download::new(reader.clone(), budget, file.clone(), range);
+            Ok::<_, Error>((download.next().await?.unwrap_or_default(), download))
+        };
         let named = media::by_name(path);
         let has_start = range.start == 0 && range.end >= SNIFF_BYTES.min(file.bytes());
-        let pieces = begin(reader.read(file, range));
         if named.is_some() || has_start {
-            let (first, pieces) = pieces.await?;
-            return Ok((Some(named.unwrap_or_else(|| media::sniff(&first))), pieces));
+            let (first, rest) = begin(range).await?;
+            return Ok((Some(named.unwrap_or_else(|| media::sniff(&first))), first, rest));
         }
-        let start = timeout(SNIFF_WITHIN, begin(reader.read(file, 0..SNIFF_BYTES)));
-        let (pieces, start) = tokio::join!(pieces, start);
+        let start = timeout(SNIFF_WITHIN, begin(0..SNIFF_BYTES.min(file.bytes())));
+        let ((first, rest), start) = tokio::try_join!(begin(range), start.map(Ok))?;
         // The range is right without a type, and a missing one contradicts no other response.
         let mime = start.ok().and_then(Result::ok).map(|(first, _)| media::sniff(&first));
-        Ok((mime, pieces?.1))
+        Ok((mime, first, rest))
     }
 
     async fn folder(
@@ -172,52 +185,49 @@ impl Content {
         path: &str,
         format: Format,
     ) -> Result<Response, Problem> {
-        let lease = self.shared.budget.lease(listing::HELD_BYTES).await?;
-        let pieces = listing::render(admitted.list(folder), format, path).await?;
+        let budget = &self.shared.budget;
+        let lease = budget.lease(0).await?;
+        let mut listing = Listing::new(admitted, *folder, format, path, budget.clone());
+        let first = listing.next().await?.unwrap_or_default();
         let headers = [
             (header::CONTENT_TYPE, format.mime()),
             (header::CONTENT_SECURITY_POLICY, &html::POLICY),
         ];
-        Ok((headers, self.body(pieces, lease)).into_response())
+        Ok((headers, self.body(body::paced(first, listing, lease))).into_response())
     }
 
-    /// Counts the wait for the last of `bytes`. Beyond the window, the reader's own link sets the pace.
-    fn timed(&self, pieces: Pieces, bytes: u64, began: Instant) -> Pieces {
-        let (metrics, mut left) = (self.shared.metrics.clone(), bytes.min(WINDOW_BYTES as u64));
-        let count = move |piece: &Result<Bytes, Error>| {
+    /// Counts the wait for the last of `bytes` that fit the window, less that for the reader.
+    fn timed<P: Paced>(&self, pieces: P, bytes: u64, mut began: Instant) -> impl Paced + use<P> {
+        let (metrics, mut left) = (self.shared.metrics.clone(), bytes.min(WINDOW_BYTES));
+        pieces.inspect(move |piece| {
             if left > 0 {
-                left = piece.as_ref().map_or(0, |bytes| left.saturating_sub(bytes.len() as u64));
+                left = piece.as_ref().map_or(0, |(bytes, waited)| {
+                    began += *waited;
+                    left.saturating_sub(bytes.len() as u64)
+                });
                 if left == 0 {
                     metrics.observe_read(piece.is_ok().then(|| began.elapsed()));
                 }
             }
-        };
-        pieces.inspect(count).boxed()
+        })
     }
 
-    fn body(&self, pieces: Pieces, lease: Lease) -> Body {
+    fn body(&self, pieces: impl Paced) -> Body {
         let metrics = &self.shared.metrics;
         let (served, cut) = (metrics.served_bytes.clone(), metrics.cut_short.clone());
-        let pieces = pieces.map_ok(move |bytes| {
+        let pieces = pieces.map_ok(move |(bytes, _)| {
             served.inc_by(bytes.len() as u64);
-            lease.attach(bytes)
+            bytes
         });
-        Body::from_stream(pieces.or_else(move |error| {
+        Body::from_stream(pieces.inspect_err(move |error| {
             warn!("cutting a response short: {error}");
             cut.inc();
-            async {
-                // Lets the server send what it has, which the error would discard.
-                tokio::task::yield_now().await;
-                Err(error)
-            }
         }))
     }
 }
 
-/// Waits for the first piece. Gives it, and all the pieces, that one included.
-async fn begin(mut pieces: Pieces) -> Result<(Bytes, Pieces), Error> {
-    let first = pieces.try_next().await?.unwrap_or_default();
-    Ok((first.clone(), stream::iter([Ok(first)]).chain(pieces).boxed()))
+fn source(request: &Parts) -> io::Source {
+    request.extensions.get().copied().unwrap_or(io::Source::of(None))
 }
 
 fn has_tag(headers: &HeaderMap, etag: &str) -> bool {

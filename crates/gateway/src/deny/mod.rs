@@ -146,9 +146,13 @@ impl Admitted {
         self.check(&self.reader.chunks_around(file, offset).await?)
     }
 
-    /// The entries of `folder`, which is what the path leads to.
-    pub fn list(self, folder: &FolderLink) -> BoxStream<'static, Result<Listed, Error>> {
-        let entries = self.reader.list(folder);
+    /// The entries of `folder`, which is what the path leads to, whose names come after `name`.
+    pub fn list_after(
+        self: Arc<Self>,
+        folder: &FolderLink,
+        name: &str,
+    ) -> BoxStream<'static, Result<Listed, Error>> {
+        let entries = self.reader.list_after(folder, name);
         let judge = move |entry: Entry| {
             let is_covered = self.paths.step(&self.position, &entry.name, &entry.link).is_none();
             if is_covered || self.check(entry.link.top()).is_err() {

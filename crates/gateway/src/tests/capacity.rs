@@ -1,7 +1,5 @@
 //! More readers than the network or the memory can take.
 
-use futures_util::StreamExt;
-
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -110,4 +108,67 @@ async fn one_source_that_asks_for_junk_gets_nobody_else_refused() {
         assert_eq!(site.get(&record, &[]).await.status(), 200);
         assert!(asked.elapsed() < Duration::from_secs(2));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_large_first_reads_gets_no_cached_read_from_its_address_refused() {
+    // These ask for more than the whole budget before any has waited long enough to show an overload.
+    let site = Arc::new(Site::with(Config::default(), Memory::new(MIB)).await);
+    let popular = random(2 * MIB);
+    let path = site.save(&popular).await;
+    body(site.get(&path, &[]).await).await;
+    site.memory.state().delay = Duration::from_secs(10);
+    let mut flood = Vec::new();
+    for wave in 0..100 {
+        flood.extend((0..60).map(|number| {
+            let top = [0, 1].map(|chunk| Address::of_chunk(&[wave, number, chunk]));
+            let (site, path) = (site.clone(), made_up(2 * MIB, &top));
+            tokio::spawn(async move { site.get(&path, &[]).await.status() })
+        }));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let (asked, response) = (tokio::time::Instant::now(), site.get(&path, &[]).await);
+        assert!(response.status() == 200 && body(response).await == popular, "wave {wave}");
+        assert_eq!(asked.elapsed(), Duration::ZERO, "wave {wave}");
+    }
+    let shed = flood.iter().filter(|read| read.is_finished()).count();
+    assert!(shed > 1000, "only {shed} first reads were shed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_one_made_up_link_a_source_gets_one_chunk_searched_for_at_a_time() {
+    let (site, elsewhere) = (Site::new(0, 64).await, Site::new(0, 1).await);
+    let bytes = random(4 * CHUNK);
+    let (made_up, record) = (elsewhere.save(&bytes).await, random(4 * CHUNK - 1));
+    let (path, round_trip) = (site.save(&record).await, Duration::from_millis(60));
+    site.memory.state().delay = round_trip;
+    let reads_of = async |path| {
+        site.memory.state().reads = 0;
+        assert!(!site.get(path, &[]).await.status().is_success());
+        site.memory.state().reads
+    };
+    assert_eq!([reads_of(&made_up).await, reads_of(&made_up).await], [4, 1]);
+    // A real first chunk does not get the other three searched for either.
+    site.save(&bytes[..CHUNK]).await;
+    assert_eq!(reads_of(&made_up).await, 2);
+    assert!(body(site.get(&path, &[]).await).await == record);
+
+    let from = sectionstore_protocol::io::Source::of(Some([10, 0, 0, 1].into()));
+    let request = Request::get(&path).extension(from).body(Body::empty()).unwrap();
+    let asked = tokio::time::Instant::now();
+    assert!(body(site.router.clone().oneshot(request).await.unwrap()).await == record);
+    assert_eq!(asked.elapsed(), round_trip, "another source waits no longer for it");
+}
+
+#[tokio::test]
+async fn a_link_with_a_wrong_length_does_not_get_a_whole_chunk_fetched_or_cached_short() {
+    let (site, bytes) = (Site::with(Config::default(), Memory::new(MIB)).await, random(MIB));
+    let path = site.save(&bytes).await;
+    // The last makes the chunk a manifest.
+    for (method, len) in [("HEAD", 10), ("GET", 10), ("GET", 40_000), ("HEAD", 100 * MIB)] {
+        let wrong = made_up(len, &[Address::of_chunk(&bytes)]);
+        site.memory.state().read_bytes = 0;
+        assert_eq!(site.ask(&format!("{method} {wrong}"), &[], b"").await.status(), 400);
+        assert!(site.memory.state().read_bytes <= 40_001, "{method} of {len}");
+    }
+    assert!(body(site.get(&path, &[]).await).await == bytes);
 }

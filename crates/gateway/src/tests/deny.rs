@@ -253,7 +253,7 @@ async fn a_denied_file_with_a_byte_added_is_refused() {
     // Past the file's first manifest, the headers have gone before a denied chunk is met.
     let far = [&vec![0; 1100 * CHUNK][..], &scan].concat();
     let response = archive.site.get(&archive.site.save(&far).await, &[]).await;
-    assert!(response.status() == 451 || to_bytes(response.into_body(), usize::MAX).await.is_err());
+    assert!(response.status() == 451 || try_body(response).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

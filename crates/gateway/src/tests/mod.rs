@@ -3,15 +3,16 @@
 mod capacity;
 mod deny;
 mod pages;
+mod slow;
 
 use std::fs;
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::http::Request;
 use axum::response::Response;
-use futures_util::FutureExt;
 use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt};
 use sectionstore_client::Link;
 use sectionstore_client::testing::Memory;
 use sectionstore_protocol::testing::Cast;
@@ -83,6 +84,11 @@ async fn rest(mut socket: TcpStream) -> Vec<u8> {
     answer
 }
 
+/// The path of a file that claims to have `len` bytes in the chunks of `top`.
+fn made_up(len: usize, top: &[Address]) -> String {
+    format!("/a/{}", sectionstore_protocol::codec::to_word("link", &(0_u8, len, top)))
+}
+
 fn random(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     fastrand::Rng::with_seed(len as u64).fill(&mut bytes);
@@ -93,8 +99,17 @@ fn header<'a>(response: &'a Response, name: &str) -> &'a str {
     response.headers()[name].to_str().unwrap()
 }
 
+/// Like a socket, it drops each piece before it asks for the next.
+async fn try_body(response: Response) -> Result<Vec<u8>, axum::Error> {
+    let (mut pieces, mut bytes) = (response.into_body().into_data_stream(), Vec::new());
+    while let Some(piece) = pieces.next().await {
+        bytes.extend_from_slice(&piece?);
+    }
+    Ok(bytes)
+}
+
 async fn body(response: Response) -> Vec<u8> {
-    to_bytes(response.into_body(), usize::MAX).await.unwrap().into()
+    try_body(response).await.unwrap()
 }
 
 async fn text(response: Response) -> String {
@@ -315,9 +330,15 @@ async fn a_crawler_does_not_flush_the_cache() {
 async fn stalled_readers_hold_a_bounded_share_and_then_others_are_refused() {
     let site = Site::new(0, 9).await;
     let path = site.save(&random(12 * MIB)).await;
-    let stalled = [site.get(&path, &[]).await, site.get(&path, &[]).await];
-    assert!(stalled.iter().all(|response| response.status() == 200));
-    let refused = site.get(&path, &[]).await;
+    let mut stalled = Vec::new();
+    let refused = loop {
+        match site.get(&path, &[]).await {
+            response if response.status() == 200 => stalled.push(response),
+            response => break response,
+        }
+        assert!(stalled.len() <= 9 * MIB / CHUNK, "each holds a chunk at least");
+    };
+    assert!(stalled.len() >= 50, "{}", stalled.len());
     assert!(refused.status() == 503 && refused.headers().contains_key("retry-after"));
     assert!(site.memory.state().read_bytes <= 9 * MIB);
 
@@ -332,7 +353,8 @@ async fn stalled_readers_hold_a_bounded_share_and_then_others_are_refused() {
 
 #[tokio::test]
 async fn a_stalled_reader_is_cut_off_when_another_needs_its_room() {
-    let (site, len) = (Site::new(0, 4).await, 64 * MIB);
+    // The least budget, which one reader fills.
+    let (site, len) = (Site::new(0, 0).await, 64 * MIB);
     let path = site.save(&vec![7; len]).await;
     let mut stalled = site.send(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await;
     stalled.read_u8().await.unwrap();

@@ -6,6 +6,7 @@ mod crowded;
 mod flood;
 mod loopback;
 mod membership;
+mod slow;
 
 use std::path::Path;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 pub use flood::Flood;
 use serde_json::{Value, json};
+pub use slow::SlowReaders;
 
 use crate::load::percentile;
 use crate::{Gateway, Network, Node, Record};
@@ -30,6 +32,8 @@ pub enum Figure {
     Crowded(crowded::Crowded),
     /// Floods one elder and the gateway from strangers, and times honest reads meanwhile
     Flood(Flood),
+    /// Lets thousands download slowly through one gateway, and times other reads beside them
+    SlowReaders(SlowReaders),
     /// Measures reads and writes on 16 nodes, calm and with frozen ones, or those of another store
     Loopback(Box<loopback::Loopback>),
 }
@@ -43,6 +47,7 @@ impl Figure {
             Self::Idle(idle) => on(binary, &idle.dev, |n| idle.measure(n)),
             Self::Crowded(crowded) => on(binary, crowded::Crowded::DEV, |n| crowded.measure(n)),
             Self::Flood(flood) => on(binary, &flood.dev, |n| flood.measure(n)),
+            Self::SlowReaders(slow) => on(binary, &slow.dev, |n| slow.measure(n)),
             Self::Loopback(loopback) => loopback.measure(binary),
         }
     }

@@ -1,0 +1,33 @@
+//! Thousands of slow downloads from real processes.
+
+use sectionstore_lab::figures::SlowReaders;
+
+use crate::start;
+
+/// They read at a tenth of the speed that `lab slow-readers` measures, which takes the same memory
+/// and leaves a small machine enough time.
+#[test]
+fn five_thousand_slow_readers_get_nobody_refused_and_fit_in_the_buffers() {
+    let slow = SlowReaders {
+        dev: "--nodes 7 --elders 4 --cache-mib 0".into(),
+        readers: 5000,
+        kbit_per_s: 90,
+        packet_bytes: 1460,
+        records: 4,
+        record_mib: 32,
+        seconds: 60,
+    };
+    let figures = slow.measure(&start(&slow.dev)).unwrap();
+    let figure = |at| figures.pointer(at).unwrap().as_f64().unwrap();
+    assert_eq!(
+        ["/slow_failed", "/popular/failed", "/other/failed"].map(figure),
+        [0.0; 3],
+        "{figures}"
+    );
+    // As in docs/http.md, but with the connections and the kernel's buffers counted in.
+    let bound_mib = 1024 + 16 * std::thread::available_parallelism().unwrap().get();
+    assert!(
+        figure("/gateway_peak_mib") + figure("/kernel_peak_mib") < bound_mib as f64,
+        "{figures}"
+    );
+}

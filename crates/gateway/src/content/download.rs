@@ -1,0 +1,170 @@
+//! The bytes of a file on their way to one reader.
+//!
+//! A download owns one block, which it fetches, and the piece of it that waits for the socket. That
+//! is all that a slow reader needs, so thousands of them fit. Whatever else it reads ahead is
+//! borrowed from the [`Budget`], and can be dropped and fetched again: a lack of memory costs a
+//! download speed, and never its connection.
+//!
+//! It reads as far ahead as its reader has lately shown to be worthwhile, like TCP's slow start. But
+//! a typical record should take one round trip, so a reader is presumed fast while there is room.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
+use sectionstore_client::{Error, FileLink, Reader, Span};
+
+use super::body::{PIECE_BYTES, Pieces};
+use crate::budget::{Budget, Loan};
+
+/// What a slow reader's file is fetched in: 0.6 s at 0.9 Mbit/s. Blocks start at multiples of this,
+/// so that readers of one record share them in the cache.
+const BLOCK_BYTES: u64 = 64 * 1024;
+/// The most that is read ahead: all of a typical record.
+pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
+/// A window that has grown to this shows a fast reader. A slow one's socket takes less at the start.
+const PROOF_BYTES: u64 = 512 * 1024;
+/// The window grows by this many bytes for each that the reader takes.
+const GROWTH: u64 = 2;
+/// It shrinks by a factor of e while the reader keeps us waiting this long. So it settles at what
+/// the reader takes in half a second. Waiting for the network does not count, so a slow network
+/// widens it.
+const DECAY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Download {
+    reader: Reader,
+    budget: Arc<Budget>,
+    file: FileLink,
+    /// What has been asked for.
+    range: Range<u64>,
+    /// Where the next piece starts.
+    at: u64,
+    /// The next chunks, the first of which had `at` when they were looked up.
+    spans: Vec<Span>,
+    /// They follow each other without a gap, and the first has `at`.
+    fetches: VecDeque<Fetch>,
+    window_bytes: u64,
+    /// For how long the reader has kept us waiting, in all.
+    waited: Duration,
+}
+
+struct Fetch {
+    range: Range<u64>,
+    bytes: MaybeDone<BoxFuture<'static, Result<Bytes, Error>>>,
+    /// None for the download's own block.
+    loan: Option<Loan>,
+    /// What [`Download::waited`] was when it began.
+    began: Duration,
+}
+
+impl Download {
+    pub fn new(reader: Reader, budget: Arc<Budget>, file: FileLink, range: Range<u64>) -> Self {
+        // In an overload only the cache answers, and it has a block if it has the whole chunk.
+        Self {
+            window_bytes: if budget.is_overloaded() { 0 } else { WINDOW_BYTES },
+            at: range.start,
+            spans: Vec::new(),
+            fetches: VecDeque::new(),
+            waited: Duration::ZERO,
+            reader,
+            budget,
+            file,
+            range,
+        }
+    }
+
+    /// Starts fetches until the window is full, or no more memory can be borrowed.
+    fn read_ahead(&mut self) {
+        while let Some(fetch) = self.next_fetch() {
+            self.fetches.push_back(fetch);
+        }
+    }
+
+    fn next_fetch(&self) -> Option<Fetch> {
+        let start = self.fetches.back().map_or(self.at, |last| last.range.end);
+        let rest = start..self.range.end;
+        let span = *self.spans.iter().find(|span| !span.part_of(&rest).is_empty())?;
+        let chunk = start..rest.end.min(span.offset + span.bytes);
+        let to_next_block = BLOCK_BYTES - start % BLOCK_BYTES;
+        let block = start..chunk.end.min(start.saturating_add(to_next_block));
+        let held: u64 = self.fetches.iter().map(|fetch| cost(&fetch.range)).sum();
+        let borrow = |range, limit| {
+            let fits = held == 0 || held + cost(range) <= limit;
+            // The window alone would not do, as it may only be presumed.
+            let earned =
+                self.window_bytes.min(GROWTH * (self.at - self.range.start).min(WINDOW_BYTES));
+            fits.then(|| self.budget.lend(cost(range), earned >= PROOF_BYTES)).flatten()
+        };
+        // A chunk that was begun in blocks goes on so, as nobody else would ask for that very rest.
+        let is_fresh = start == span.offset || start == self.range.start;
+        // A chunk may be larger than the window.
+        let is_fast = self.window_bytes >= cost(&chunk).min(WINDOW_BYTES);
+        if is_fresh && is_fast && chunk != block {
+            // The next chunk must be on its way while this one is sent.
+            match borrow(&chunk, WINDOW_BYTES.min(2 * self.window_bytes)) {
+                Some(loan) => return Some(self.fetch(span, chunk, Some(loan))),
+                None if held == 0 => {}
+                None => return None,
+            }
+        }
+        let loan = if held == 0 { None } else { Some(borrow(&block, self.window_bytes)?) };
+        Some(self.fetch(span, block, loan))
+    }
+
+    fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> Fetch {
+        let (reader, wanted) = (self.reader.clone(), range.clone());
+        let mut bytes = maybe_done(async move { reader.data(&span, &wanted).await }.boxed());
+        // The first poll starts the cache's task, which then needs no more.
+        (&mut bytes).now_or_never();
+        Fetch { range, bytes, loan, began: self.waited }
+    }
+}
+
+/// What a fetch counts as. A small one still costs a call.
+fn cost(range: &Range<u64>) -> u64 {
+    (range.end - range.start).max(BLOCK_BYTES)
+}
+
+impl Pieces for Download {
+    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        self.read_ahead();
+        if self.fetches.is_empty() {
+            self.spans = self.reader.spans(&self.file, self.at..self.range.end).await?;
+            self.read_ahead();
+        }
+        if self.at == self.range.start {
+            // A reader is presumed fast only for as much as could be borrowed at the start.
+            self.window_bytes =
+                self.fetches.iter().filter(|f| f.loan.is_some()).map(|f| cost(&f.range)).sum();
+        }
+        let Some(first) = self.fetches.front_mut() else { return Ok(None) };
+        (&mut first.bytes).await;
+        let fetched = std::pin::Pin::new(&mut first.bytes).output_mut().expect("it has ended");
+        let rest = fetched.clone()?.slice((self.at - first.range.start) as usize..);
+        let piece = rest.slice(..rest.len().min(PIECE_BYTES));
+        // A stalled socket must not keep alive what we go on to drop, and so gets a copy of that.
+        let stays = first.loan.is_none() && piece.len() < rest.len();
+        let piece = if stays { piece } else { Bytes::copy_from_slice(&piece) };
+        self.at += piece.len() as u64;
+        self.window_bytes = WINDOW_BYTES.min(self.window_bytes + GROWTH * PIECE_BYTES as u64);
+        if self.at == first.range.end {
+            self.fetches.pop_front();
+            self.read_ahead();
+        }
+        Ok(Some(piece))
+    }
+
+    fn note_wait(&mut self, wait: Duration) {
+        self.waited += wait;
+        let kept = (-wait.div_duration_f64(DECAY)).exp();
+        self.window_bytes = (self.window_bytes as f64 * kept) as u64;
+        let oldest = self.fetches.iter().find(|fetch| fetch.loan.is_some());
+        if oldest.is_some_and(|fetch| self.budget.wants_back(self.waited - fetch.began)) {
+            self.fetches.clear();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+# Slow readers at a gateway
+
+A response owns 96 KiB: one block of 64 KiB that it fetches, and one piece of 32 KiB that waits for its socket. Whatever else it reads
+ahead is borrowed, and is dropped and fetched again if its reader is slow and others need the memory. So a lack of memory costs a
+download speed but never its connection, and there is always room for a read that the cache can answer.
+
+## The problem
+
+A response used to reserve all that it might read ahead, up to 5 MiB, for as long as it lasted. So 205 downloads at 0.9 Mbit/s filled the
+1 GiB, and all other reads were refused. A reader was cut off once its socket had taken nothing for 2 s, but a slow one's does take something.
+
+Loopback hides this. Its packets have 64 KiB, so the kernel gave each socket 4 MiB: 300 slow readers had 1,096 MiB there, and none noticed
+a failure in 18 s. With packets of 1,460 bytes, 80 of the 300 were cut off, and 14 of 294 other reads failed, half of them cached ones
+(`lab slow-readers --readers 300 --records 8 --seconds 18`, on 6d35a22).
+
+**Cached records that were refused in an overload had the same cause.** We suspected the cache of evicting them, and logged for each request
+of `crates/lab/overload.sh` whether its first chunk was cached and how much was reserved. In seven floods, 44 requests for a cached chunk were
+refused, every one with all 1,024 MiB reserved; in floods that stayed under that there was none. First reads had reserved the memory while they
+queued, in the tenth of a second before the queue counted as an overload. A cached read then had to wait for memory, and in an overload whatever
+would wait is refused.
+
+## What it does now
+
+- **Leases and loans.** All 8,192 connections together lease three quarters of the budget. Loans take at most half of what leases leave.
+- **The window follows the reader.** It grows by twice what the reader takes, and decays while a piece waits for the socket, so it settles at half a
+  second of reading. Under a chunk, the file is fetched in aligned blocks, which readers of one record share in the cache.
+- **A new reader is presumed fast**, so a typical record still takes one round trip. The last quarter of the loans is kept for readers who have proved it.
+- **Loans end** once their reader has kept us waiting for 2 s, if a quarter of the limit is lent. So fetching in vain is bounded by the loans for each 2 s.
+- **A piece is a copy**, and the next is made only when the server has dropped it. `TCP_NOTSENT_LOWAT` keeps the kernel from taking more than it can send.
+- **A listing** needs only the last name that it has sent, and borrows the memory for its decoded pages.
+
+## Options
+
+| option | why not |
+|---|---|
+| Smaller fixed windows | 5,000 readers leave 200 KiB each. A fast reader of 2 MiB then needs ten round trips or more. With blocks alone it took 32 (1.9 s at 60 ms). |
+| Slow start for everyone | Six round trips for 2 MiB (360 ms for 60), on the main job. It is now only what a reader gets while slow ones pour in. |
+| Presume everyone fast, and take back from the slow | Each slow reader of 2 MiB would be fetched twice, and 1,000 arrivals a second would ask the nodes for 4 GB/s (by reasoning). |
+| Spool to disk, as nginx does | It fetches each byte once and in large calls, but needs a disk that writes 560 MB/s (by reasoning). A cache on disk can later serve the blocks, as they go through the cache. |
+| Search for a link's first chunk before the others | A made-up link would always cost one search, but every real record one more round trip. It is done only for a source that has just failed with a link. |
+
+## Wrong guesses
+
+The first version decided that a reader was presumed fast before it fetched the manifest. Sixty readers arrived during that round trip, all
+borrowed, and fast readers were left with single blocks. Then a presumed window counted as proof of speed, with the same effect. The test
+`five_thousand_slow_readers_keep_their_pace` showed both.
+
+## Limits
+
+- Blocks cost the nodes sixteen calls for each MiB. If the gateway or its network cannot carry all downloads, they slow down together, and new
+  reads are refused unless they are cached.
+- A proxy's own socket buffers take megabytes at once, so behind one a slow reader looks fast until those are full.
+- Thousands of slow readers also fill the cache's memory of what it has evicted, so a record needs more reads to count as popular (by reading).
