@@ -257,6 +257,14 @@ async fn a_denied_file_with_a_byte_added_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_link_that_puts_a_harmless_chunk_before_a_denied_one_is_refused() {
+    let (archive, scan) = (Archive::new().await, random(9 * CHUNK + 5));
+    archive.deny(&[&archive.url("a/data/scan")]).await;
+    let url = archive.site.save(&[&random(CHUNK)[..], &scan[..CHUNK]].concat()).await;
+    assert_eq!(archive.status(&url).await, 451);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wrong_path_is_counted_as_a_mistake_and_lifts_nothing() {
     let archive = Archive::new().await;
     archive.deny(&[&archive.url("a/data")]).await;

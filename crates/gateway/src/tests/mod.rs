@@ -188,6 +188,19 @@ async fn ranges_and_validators() {
 }
 
 #[tokio::test]
+async fn a_cached_range_is_never_taken_for_another_part_of_its_chunk() {
+    let (site, bytes) = (Site::new(16, 64).await, random(3 * CHUNK));
+    let path = site.save(&bytes).await;
+    let parts = [20_000..20_100, 0..100, 10..20, 20_000..20_100, 40_000..CHUNK, 0..CHUNK];
+    for part in parts.map(|part| CHUNK + part.start..CHUNK + part.end) {
+        let range = format!("bytes={}-{}", part.start, part.end - 1);
+        let got = site.get(&path, &[("range", &range)]).await;
+        assert!(body(got).await == bytes[part], "wrong bytes for {range}");
+    }
+    assert!(body(site.get(&path, &[]).await).await == bytes);
+}
+
+#[tokio::test]
 async fn any_tag_matches_only_a_record_that_exists() {
     let (site, any) = (Site::new(0, 64).await, [("if-none-match", "*")]);
     let path = Site::new(0, 1).await.save(b"record").await;

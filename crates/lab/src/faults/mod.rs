@@ -29,7 +29,7 @@ const ROLLED_BACK_MS: Millis = 60_000;
 /// The kinds of liar that never send a chunk's true bytes.
 const WITHHOLDERS: [&str; 3] = ["corrupter", "pretender", "refuser"];
 /// The other kinds that count as failed holders.
-const UNRELIABLE: [&str; 2] = ["trickler", "willing"];
+const UNRELIABLE: [&str; 3] = ["trickler", "willing", "forger"];
 const SYNCS: &str = "fsync,fdatasync";
 
 /// Whether a fault needs root, and namespaces of the run's own.
