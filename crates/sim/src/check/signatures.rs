@@ -1,7 +1,7 @@
 //! Every signature that a node stores or passes on, or that a client relies on, was made by the
 //! right key for that very purpose, network and content.
 //!
-//! Nothing here calls the protocol's `verify` or its statements. What each signature covers is
+//! No signature is judged by the protocol's `verify` or its statements. What each signature covers is
 //! spelt out again, so a field that the protocol forgets to sign shows as a forgery at once.
 //! Who holds which seat and key comes from the true history.
 //!
@@ -226,9 +226,12 @@ impl Signatures<'_> {
 
     /// A draft that an elder has taken for valid.
     fn draft(&self, Draft { header, change }: &Draft) -> Verdict {
-        let before = self.history.section_before(&header.slot());
-        ensure(Hash::of("change", change) == header.change, Violation::Forged("change"))?;
-        self.evidence(before.ok_or(Violation::Forged("state"))?, change)
+        let forged = Violation::Forged("header");
+        let before = self.history.section_before(&header.slot()).ok_or(forged.clone())?;
+        self.evidence(before, change)?;
+        // What a change does to the state is not spelt out again, so this much is the protocol's word.
+        let truth = before.draft(self.network, change.clone());
+        ensure(truth.is_ok_and(|truth| truth.header == *header), forged)
     }
 
     /// All that is signed in a change to `section`.

@@ -188,14 +188,22 @@ impl Forger {
     }
 
     fn forge_draft(&self, cx: &mut Lies, draft: &Draft) -> Option<Draft> {
+        if cx.rng.u8(..8) == 0 {
+            // The true change, with an outcome that does not follow from it.
+            let mut draft = draft.clone();
+            draft.header.outcomes.first_mut()?.state.0[0] ^= 1;
+            return Some(draft);
+        }
         let change = self.tamper(cx, &*draft.change)?;
         redraft(cx, change)
     }
 
-    /// A genuine vote, somewhere among the same vote in the name of every other elder.
+    /// A genuine vote, somewhere among the same vote in the name of other elders. Or the same vote
+    /// by a key that has no seat.
     fn stuff_ballots(&self, cx: &mut Lies, genuine: SignedVote) -> Option<Vec<SignedVote>> {
-        let signature = match cx.rng.u8(..3) {
+        let signature = match cx.rng.u8(..4) {
             0 => garbage(cx.rng),
+            2 => return Some(vec![SignedVote::new(cx.network, &new_key(cx), genuine.vote)]),
             1 => self.other_network(cx).sign(cx.key, &genuine.vote),
             _ => genuine.signature,
         };
@@ -299,11 +307,12 @@ impl Forger {
         let genuine = *cx.rng.choice(&self.votes).filter(|vote| vote.voter != cx.key.public())?;
         let vote = Vote { value: Some(Hash([1; 32])), ..genuine.vote };
         let is_other = |other: &&SignedVote| other.vote.value != genuine.vote.value;
-        let second = match cx.rng.u8(..4) {
+        let second = match cx.rng.u8(..5) {
             0 => *self.votes.iter().filter(is_other).find(|other| other.voter == genuine.voter)?,
             // This is by somebody else.
             1 => *self.votes.iter().find(is_other)?,
             2 => SignedVote { vote, ..genuine },
+            3 => genuine,
             _ => SignedVote { vote, signature: garbage(cx.rng), ..genuine },
         };
         let (first, second) = if cx.rng.bool() { (genuine, second) } else { (second, genuine) };

@@ -2,13 +2,13 @@
 
 use sectionstore_protocol::consensus::{self, Input, Logged};
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::history::{SignedVote, Vote, VoteKind};
+use sectionstore_protocol::history::{Invalid, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::wire::{
-    Confirmation, Note, Notice, Receipt, Reply, Request, Response, custody,
+    Confirmation, Note, Notice, Receipt, Refusal, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::liar::{Liar, Lies, Silent};
-use sectionstore_sim::{HostId, Message, Setup, World, secs};
+use sectionstore_sim::{HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -54,6 +54,26 @@ fn votes_in_other_elders_names_are_refused_beside_a_genuine_one() {
     let log = &world.disk(*victim).journal.votes;
     assert!(!log.iter().any(|logged| matches!(logged, Logged::Input(Input::Vote(_)))));
     assert_eq!(root(&world), section);
+}
+
+#[test]
+fn a_join_whose_contact_is_forged_is_refused() {
+    let mut world = one_section(7, 4, 8);
+    let (joins, lost) =
+        (world.record(|e| e.kind == Kind::Join), world.drop_messages(|e| e.kind == Kind::Join));
+    let applicant = world.add_node();
+    world.run_until("it asks to join", secs(30), |_| joins.count() > 0);
+    world.kill(applicant);
+    world.unfilter(lost);
+
+    let Some(Request::Join(mut join)) = joins.take()[0].message.request().cloned() else {
+        panic!()
+    };
+    join.1.version += 1;
+    world.inject_call(applicant, elders(&world)[0], Request::Join(join));
+    world.run_for(secs(1));
+    let refusal = Response::Refused(Refusal::Invalid(Invalid::Forged));
+    assert!(joins.take().iter().any(|envelope| envelope.message.response() == Some(&refusal)));
 }
 
 #[test]
