@@ -10,9 +10,6 @@ The worst come first. [docs/promises.md](../docs/promises.md#where-they-end) say
 
 ### Wrong answers and missed alarms
 
-**Four failures among a chunk's holders can end in a wrong "not found"**, if they fall within one repair window and one of them is unseen,
-as a liar's is. Promise 1 ends there too. See "Limits" in [not-found.md](not-found.md#limits).
-
 **Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
 
 **A gateway forgets what its deny list covered when it restarts.** Paths are refused at once, but a denied folder's files are served by their own
@@ -26,14 +23,6 @@ does not sit yet, holds a handover up until it is removed itself. See [elders.md
 **Two holders that refuse publishers but give members receipts are never demoted**, and block the writes of the chunks that they share. In the
 simulator such a write failed for all of the ten minutes that we tried. By reading, one lying elder can also undo any demotion at once. Nor is one demoted that takes members' writes
 and refuses only strangers' ([repair.md](repair.md#not-tuned-and-not-solved)).
-
-**A lying elder and a lying old adult together can still stop a split**, if the adult lists its strays to between one and f honest elders, and the
-lying elders report nothing. With one elder's reports dropped too, `an_adult_that_lists_its_strays_to_only_half` waits 20 minutes in vain.
-
-**Nothing removes an adult that keeps vacancies open.** In time its whole section is a blind spot, where a missing chunk is "unavailable", and the state
-then still grows by 32 bytes for each death, and by each open vacancy.
-
-**A range that has lost four holders for good never says "not found" again.** Without an index of saved chunks nobody can know better.
 
 **Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
 

@@ -276,7 +276,6 @@ impl Source for Client {
         Box::pin(async move {
             match self.op(move |machine, now| machine.read(now, address, range, len)).await? {
                 Outcome::Read(Ok(bytes)) => Ok(bytes),
-                Outcome::Read(Err(ReadError::NotFound)) => Err(Error::NotFound(address)),
                 Outcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
                 other => unreachable!("a read ended in {other:?}"),
             }

@@ -14,13 +14,10 @@ use sectionstore_protocol::network::BadParams;
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Error {
-    /// Every holder and spare of a confirmed generation denies the chunk.
+    /// Nobody can know that the chunk does not exist: all its copies may be on nodes that are away.
     #[error(
-        "not found: this network has no chunk {0}; check that the link and the ticket belong together"
+        "unavailable: no node has chunk {0} now; check that the link and the ticket belong together, or try again later"
     )]
-    NotFound(Address),
-    /// The chunk may well exist.
-    #[error("unavailable: no node that has chunk {0} can be reached; try again later")]
     Unavailable(Address),
     #[error("chunk {0} belongs to a record that has been taken down")]
     TakenDown(Address),

@@ -39,7 +39,7 @@
 //! - The same content has the same link in the same network, whoever saves it.
 //! - Dropping a future or a stream cancels its work. An interrupted [`Publisher::put`] or
 //!   [`Reader::get`] resumes when it is run again.
-//! - [`Error::NotFound`] is the network's confirmed answer. [`Error::Unavailable`] is no answer.
+//! - The network never says that a chunk does not exist, only that it is [`Error::Unavailable`] now.
 
 pub mod audit;
 mod client;

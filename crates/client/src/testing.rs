@@ -99,7 +99,7 @@ impl Source for Memory {
             if state.unavailable.contains(&address) {
                 return Err(Error::Unavailable(address));
             }
-            let chunk = state.chunks.get(&address).ok_or(Error::NotFound(address))?;
+            let chunk = state.chunks.get(&address).ok_or(Error::Unavailable(address))?;
             let [start, end] = range.map_or([0, u32::MAX], |range| [range.start, range.end]);
             let bytes = chunk.slice(chunk.len().min(start as usize)..chunk.len().min(end as usize));
             state.read_bytes += bytes.len();

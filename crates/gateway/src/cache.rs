@@ -2,7 +2,7 @@
 //! who want the same chunk at once.
 //!
 //! A full cache takes a new chunk only on probation, so a crawler that reads everything once does
-//! not push out what is popular. Errors are never cached, and "not found" is taken only from a fetch
+//! not push out what is popular. Errors are never cached, and "unavailable" is taken only from a fetch
 //! that began after the read did.
 //!
 //! A fetch is a task that belongs to none of its readers, so one that stalls or leaves holds up
@@ -167,7 +167,7 @@ impl Source for Cache {
             let (fetch, seat) = self.join(key.clone(), len);
             match fetch.await {
                 // It may have been saved since that fetch began. The next begins after this read did.
-                Err(Error::NotFound(_)) if seat.came_late => {
+                Err(Error::Unavailable(_)) if seat.came_late => {
                     let (fetch, _seat) = self.join(key, len);
                     fetch.await
                 }

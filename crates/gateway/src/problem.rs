@@ -36,9 +36,7 @@ impl Problem {
             Self::Link(_) | Self::Prefix | Self::Client(Error::Flawed(..) | Error::Input(_)) => {
                 StatusCode::BAD_REQUEST
             }
-            Self::Client(Error::NotFound(_) | Error::NoSuchPath(_) | Error::Foreign) => {
-                StatusCode::NOT_FOUND
-            }
+            Self::Client(Error::NoSuchPath(_) | Error::Foreign) => StatusCode::NOT_FOUND,
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Denied | Self::Client(Error::TakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS

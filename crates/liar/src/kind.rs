@@ -20,7 +20,7 @@ pub enum Kind {
     Slanderer,
     /// Sends old notes and joins again
     Replayer,
-    /// Confirms its first generation for ever, gives a receipt for anything and denies every chunk
+    /// Confirms its first generation for ever, gives a receipt for anything and serves no chunk
     Willing,
     /// Flips a bit in whatever it sends of a chunk
     Corrupter,

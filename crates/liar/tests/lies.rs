@@ -154,10 +154,10 @@ async fn a_corrupter_sends_wrong_bytes() {
 }
 
 #[tokio::test]
-async fn a_pretender_denies_what_it_has() {
+async fn a_pretender_says_that_it_lacks_what_it_has() {
     let mut section = Section::start().await;
     let _liar = section.corrupt("pretender").await;
-    assert_eq!(section.read(0).await, Response::Absent { denies: true });
+    assert_eq!(section.read(0).await, Response::Absent);
 }
 
 #[tokio::test]

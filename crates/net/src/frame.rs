@@ -28,6 +28,7 @@ impl Message for Call {
     fn payload(&mut self) -> Option<&mut Bytes> {
         match &mut self.request {
             Request::Write { chunk: Some(chunk), .. } => Some(&mut chunk.bytes),
+            Request::Custody(custody::Request::Store { chunk, .. }) => Some(&mut chunk.bytes),
             _ => None,
         }
     }

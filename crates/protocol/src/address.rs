@@ -45,7 +45,8 @@ impl Address {
         (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
     }
 
-    fn leading(&self) -> u64 {
+    /// The first 64 bits, which are all that prefixes and radii look at.
+    pub(crate) fn leading(&self) -> u64 {
         u64::from_be_bytes(self.0.as_chunks::<8>().0[0])
     }
 }

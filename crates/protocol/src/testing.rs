@@ -14,8 +14,8 @@ use crate::history::{
     Seat, SeatIndex, Section, Vote, VoteKind, Wish,
 };
 use crate::{
-    Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, SecretKey, Signature,
-    Ticket, Zone, codec,
+    Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, Radius, SecretKey,
+    Signature, Ticket, Zone, codec,
 };
 
 /// The key with this role and number.
@@ -128,7 +128,7 @@ impl Cast {
     /// A member's petition.
     pub fn petition(&self, section: &Section, address: Address, wish: Wish) -> Petition {
         let member = section.members[&address];
-        let since = section.wish_since(&member, wish);
+        let since = member.since;
         Petition::new(&self.network, self.secret(&member.key), address, since, wish)
     }
 
@@ -163,10 +163,7 @@ impl Cast {
         let params = self.network.params();
         if let Some([(_, zero), (_, one)]) = section.due_split(params) {
             let ready = self.ready(section, &[zero, one].concat());
-            return Some(Change::Split {
-                ready,
-                reports: self.reports(section, &[Finding::Gathered]),
-            });
+            return Some(Change::Split { ready });
         }
         Some(Change::Handover { ready: self.ready(section, &section.due_handover(params)?) })
     }
@@ -201,8 +198,10 @@ impl Cast {
         let addresses: Vec<_> = joins.iter().map(|j| j.invitation.address(&self.network)).collect();
         let (admit, next) =
             self.decide(section, Change::Batch(Batch { joins, ..Batch::default() }));
-        let petitions =
-            addresses.iter().map(|a| self.petition(&next[0], *a, Wish::Promote)).collect();
+        let petitions = addresses
+            .iter()
+            .map(|a| self.petition(&next[0], *a, Wish::Serve(Radius::UNLIMITED)))
+            .collect();
         let (promote, mut next) =
             self.decide(&next[0], Change::Batch(Batch { petitions, ..Batch::default() }));
         (vec![admit, promote], next.remove(0))

@@ -90,7 +90,11 @@ fn a_change_with_any_byte_altered_is_refused() {
     check(&cast, &section, cast.find(&section, &[Finding::Unreachable(leaver)]));
     check(&cast, &section, cast.succession(&section).unwrap());
     let section = next(&cast, &section, batch(|b| b.joins.push(join)));
-    let petition = cast.petition(&section, cast.address(99), Wish::Promote);
+    let petition = cast.petition(
+        &section,
+        cast.address(99),
+        Wish::Serve(sectionstore_protocol::Radius::UNLIMITED),
+    );
     check(&cast, &section, batch(|b| b.petitions.push(petition)));
 
     let (cast, section, absorb) = about_to_absorb();
@@ -191,8 +195,11 @@ fn a_petition_in_anothers_name_is_refused() {
     let (mut cast, section) = grown(SMALL, 5);
     let join = cast.join(&section, 9, None);
     let section = next(&cast, &section, batch(|b| b.joins.push(join)));
-    let Petition { address, since, wish, .. } =
-        cast.petition(&section, cast.address(9), Wish::Promote);
+    let Petition { address, since, wish, .. } = cast.petition(
+        &section,
+        cast.address(9),
+        Wish::Serve(sectionstore_protocol::Radius::UNLIMITED),
+    );
     let forged = Petition::new(&cast.network, &key("node", 1), address, since, wish);
     assert_eq!(judge(&cast, &section, batch(|b| b.petitions.push(forged))), Err(Invalid::Forged));
 }

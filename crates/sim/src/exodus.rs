@@ -1,10 +1,8 @@
-//! One random run that hunts for a wrong "not found". Whole neighbourhoods of a few chunks leave,
-//! die, join, restart and fill up, while copies and petitions are held back for long.
-//!
-//! The sweep excuses the denial of a chunk whose every copy has failed. This run has only failures
-//! that the history shows, so it excuses none. It does not ask that the network recovers.
+//! One random run that hunts for a chunk that is stranded far from its holders. Whole neighbourhoods
+//! of a few chunks leave, die, join, restart and fill up, while copies and petitions are held back
+//! for long. Then the faults stop and the dead come back, but not those who have left. Every chunk
+//! must be on its five holders within 180 s, and be read.
 
-use sectionstore_protocol::client::{Outcome, ReadError};
 use sectionstore_protocol::{Address, Prefix};
 
 use crate::{Detail, Envelope, FilterId, HostId, Kind, Setup, Tally, World, secs};
@@ -21,19 +19,23 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     let mut world = World::grown(setup, 30);
     let client = world.add_client();
     let chunks = world.save(client, CHUNKS);
-    let mut exodus = Exodus { world, filters: Vec::new(), leavers: Vec::new() };
+    let mut exodus = Exodus { world, filters: Vec::new(), leavers: Vec::new(), dead: Vec::new() };
     for _ in 0..STEPS {
         let chunk = chunks[exodus.world.dice.usize(..CHUNKS)];
         exodus.strike(chunk);
         chunks.iter().for_each(|chunk| _ = exodus.world.begin_read(client, *chunk, None));
         exodus.wait();
     }
-    let (world, mut tally) = (exodus.world, Tally::default());
-    let is_denial = |outcome: &Outcome| matches!(outcome, Outcome::Read(Err(ReadError::NotFound)));
-    assert!(!world.outcomes().any(is_denial), "a read of a saved chunk gave \"not found\"");
+    let Exodus { mut world, filters, dead, .. } = exodus;
+    filters.into_iter().for_each(|filter| world.unfilter(filter));
+    dead.into_iter().for_each(|node| world.restart(node));
+    world.nodes().into_iter().for_each(|node| world.fill_disk(node, None));
+    world.await_repair();
+    for chunk in chunks {
+        assert!(world.read(client, chunk).is_ok(), "{chunk:?} cannot be read");
+    }
+    let mut tally = Tally::default();
     tally.add_world(&world);
-    let lost = chunks.iter().filter(|chunk| world.keepers(chunk).is_empty());
-    tally.add("chunks: on no running node at the end", lost.count() as u64);
     tally
 }
 
@@ -41,6 +43,7 @@ struct Exodus {
     world: World,
     filters: Vec<FilterId>,
     leavers: Vec<HostId>,
+    dead: Vec<HostId>,
 }
 
 impl Exodus {
@@ -88,13 +91,14 @@ impl Exodus {
         nodes.filter(|node| world.node(*node).is_some()).collect()
     }
 
-    /// Spares the elders, as nothing is denied without a quorum.
+    /// Spares the elders, so that the section goes on changing.
     fn kill(&mut self, mut group: Vec<HostId>) {
         let world = &mut self.world;
         group.retain(|node| !world.is_elder(*node) && world.disk(*node).files().next().is_some());
-        // Mostly one at a time, as a blind spot hides any mistake.
+        // Mostly one at a time, as four failures at once would excuse any loss.
         group.truncate(if world.dice.u8(..8) > 0 { 1 } else { group.len() });
-        group.into_iter().for_each(|node| world.kill(node));
+        group.iter().for_each(|node| world.kill(*node));
+        self.dead.extend(group);
     }
 
     fn wait(&mut self) {

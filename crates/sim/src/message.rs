@@ -55,6 +55,7 @@ impl Message {
     pub fn chunk_bytes(&self) -> usize {
         match (self.request(), self.response()) {
             (Some(Request::Write { chunk: Some(chunk), .. }), _) => chunk.bytes.len(),
+            (Some(Request::Custody(custody::Request::Store { chunk, .. })), _) => chunk.bytes.len(),
             (_, Some(Response::Whole(bytes))) => bytes.len(),
             (_, Some(Response::Slice(slice))) => slice.encoded.len(),
             (_, Some(Response::Custody(custody::Response::Chunk(chunk)))) => chunk.bytes.len(),
@@ -136,7 +137,7 @@ impl From<&Request> for Kind {
             Request::Recall => Self::Recall,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,
             Request::Read { .. } => Self::Read,
-            Request::Write { .. } => Self::Write,
+            Request::Write { .. } | Request::Custody(custody::Request::Store { .. }) => Self::Write,
             Request::Custody(_) => Self::Custody,
         }
     }

@@ -64,13 +64,6 @@ impl Tally {
         let hashes = world.history().decisions().iter().map(|d| d.entry.header().hash());
         let gone = hashes.filter(|hash| !nodes.iter().any(|n| world.disk(*n).has_entry(hash)));
         self.add("entry: any, that no running node has", gone.count() as u64);
-        let is_blind = |d: &Decision| d.after.iter().any(|s| !s.losses.blind_spots.is_empty());
-        let blind = world.history().sections().any(|s| !s.losses.blind_spots.is_empty());
-        self.add(
-            "seeds: with a blind spot at some time",
-            world.history().decisions().iter().any(is_blind).into(),
-        );
-        self.add("seeds: with a blind spot at the end", blind.into());
         self.add("simulated: seconds", world.now().0.as_secs());
         self.add("simulated: events", world.events());
     }
@@ -104,23 +97,22 @@ impl Tally {
             self.add(format!("entry: {kind}"), 1);
             let is_late = decision.entry.certified.certificate.round > 0;
             self.add("entry: any, after the first round", is_late.into());
-            self.add_members(decision.change());
+            self.add_members(decision);
         }
     }
 
-    fn add_members(&mut self, change: &Change) {
-        let Change::Batch(batch) = change else { return };
+    fn add_members(&mut self, decision: &Decision) {
+        let Change::Batch(batch) = decision.change() else { return };
         self.add("member: admitted", batch.joins.len() as u64);
         self.add("member: banned", batch.bans.len() as u64);
         let granted = batch.petitions.iter().map(|petition| match petition.wish {
-            Wish::Promote => "member: promoted",
-            Wish::Vouch => "member: vouched",
-            Wish::Leave { .. } => "member: let go",
+            Wish::Serve(_) if decision.before.is_adult(&petition.address) => "member: resized",
+            Wish::Serve(_) => "member: promoted",
+            Wish::Leave => "member: let go",
         });
         let found = batch.findings.iter().map(|finding| match finding {
             Finding::Refuses(_) => "member: demoted",
             Finding::Unfit(_) => "member: ranked last",
-            Finding::Mended(_) => "vacancy: mended",
             _ => "member: removed",
         });
         granted.chain(found).for_each(|name| self.add(name, 1));

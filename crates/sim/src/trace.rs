@@ -69,21 +69,19 @@ pub fn describe(network: &Network, change: &Change, name: impl Fn(&Address) -> S
 }
 
 fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> Vec<String> {
-    use sectionstore_protocol::history::Finding::{Mended, Refuses, Unfit, Unreachable};
+    use sectionstore_protocol::history::Finding::{Refuses, Unfit, Unreachable};
 
     let joins =
         batch.joins.iter().map(|j| format!("admit {}", name(&j.invitation.address(network))));
     let petitions = batch.petitions.iter().map(|petition| match petition.wish {
-        Wish::Promote => format!("promote {}", name(&petition.address)),
-        Wish::Vouch => format!("vouch {}", name(&petition.address)),
-        Wish::Leave { .. } => format!("let go {}", name(&petition.address)),
+        Wish::Serve(radius) => format!("{} serves with {radius:?}", name(&petition.address)),
+        Wish::Leave => format!("let go {}", name(&petition.address)),
     });
     let bans = batch.bans.iter().map(|ban| format!("ban key {:?}", ban.voter()));
     let findings = batch.findings.iter().map(|finding| match finding {
         Unreachable(address) => format!("remove {}", name(address)),
         Refuses(address) => format!("demote {}", name(address)),
         Unfit(address) => format!("rank last {}", name(address)),
-        Mended(address) => format!("mended after {}", name(address)),
         other => format!("{other:?}"),
     });
     joins.chain(petitions).chain(bans).chain(findings).collect()

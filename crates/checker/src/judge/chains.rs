@@ -219,7 +219,7 @@ fn check_certificate(
 fn asked_for(facts: &Facts, change: &Change) -> Millis {
     let Change::Batch(batch) = change else { return 0 };
     let joins = batch.joins.iter().map(|j| (Kind::Join, j.invitation.address(&facts.network)));
-    let leaves = batch.petitions.iter().filter(|p| matches!(p.wish, Wish::Leave { .. }));
+    let leaves = batch.petitions.iter().filter(|p| matches!(p.wish, Wish::Leave));
     let first_cause = |(kind, node)| {
         let causes = facts.faults.iter().filter(|(f, _)| f.kind == kind && f.nodes.contains(&node));
         causes.map(|(fault, _)| fault.span.start).min()

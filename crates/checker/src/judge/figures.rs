@@ -10,7 +10,7 @@ const NEEDED: [&str; 9] = [
     "writes: saved with a proof",
     "writes: saved by the gateway",
     "reads by the library: bytes",
-    "reads by the library: not found",
+    "reads by the library: error: unavailable",
     "reads by the gateway: bytes",
     "history",
     "entries under faults",

@@ -127,9 +127,8 @@ impl Section {
         }
         for petition in &batch.petitions {
             match petition.wish {
-                Wish::Promote => self.set_adult(petition.address, true),
-                Wish::Leave { .. } => drop(self.members.remove(&petition.address)),
-                Wish::Vouch => {}
+                Wish::Serve(_) => self.set_adult(petition.address, true),
+                Wish::Leave => drop(self.members.remove(&petition.address)),
             }
         }
         for finding in &batch.findings {
@@ -156,9 +155,7 @@ impl Section {
             Change::Handover { ready } => {
                 self.unready(network, ready, ready.len().saturating_sub(1) / 3)
             }
-            Change::Split { ready, reports } => {
-                self.unready(network, ready, 0).or_else(|| unreported(reports, Finding::Gathered))
-            }
+            Change::Split { ready } => self.unready(network, ready, 0),
             Change::Pledge { .. } => None,
             Change::Refound { .. } => Some("a re-founding, which no run orders".into()),
             Change::Seal { reports } => unreported(reports, Finding::SiblingWaits),
@@ -264,8 +261,7 @@ mod tests {
         let seated = after(&founded, &Change::Handover { ready: without(&[]) });
         assert!(allows(&seated, &new[..1]) && !allows(&seated, &new[..2]));
 
-        let reports = cast.reports(&grown, &[Finding::Gathered]);
-        let split = |silent| Change::Split { ready: without(silent), reports: reports.clone() };
+        let split = |silent| Change::Split { ready: without(silent) };
         assert_eq!(founded.unproved(network, &split(&[])), None);
         assert!(founded.unproved(network, &split(&kept)).is_some());
     }

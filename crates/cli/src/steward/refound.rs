@@ -136,8 +136,8 @@ impl Args {
         ));
         if parent.may_have_gone_on(&motion.consents.keys().copied().collect()) {
             note(
-                "The absent elders are a quorum, and may be at work elsewhere. So this section \
-                 will never again say \"not found\", only \"unavailable\".",
+                "The absent elders are a quorum, and may be at work elsewhere. What they have \
+                 saved there is unavailable until they return.",
             );
         }
         ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");

@@ -132,8 +132,8 @@ fn curl_tells_malformed_from_not_found_from_unavailable() -> Result<()> {
 
     let elsewhere = Memory::new(CHUNK).publisher();
     let unsaved = Runtime::new()?.block_on(elsewhere.put_stream(&b"never saved"[..]))?;
-    assert_eq!(curl.ask(&format!("/a/{unsaved}"), &[])?.status, "404");
-    curl.shell.refuses(&format!("get {unsaved} -o unsaved"), "not found");
+    assert_eq!(curl.ask(&format!("/a/{unsaved}"), &[])?.status, "503");
+    curl.shell.refuses(&format!("get {unsaved} -o unsaved"), "no node has");
 
     network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
     let unavailable = curl.ask(&intact, &[])?;

@@ -157,7 +157,7 @@ async fn a_link_from_elsewhere_is_not_found_and_leaves_nothing_behind() {
     let target = dir.path().join("target");
     for link in [&file, &folder] {
         let got = Memory::new(KIB).reader().get(link, &target, |_| {}).await;
-        assert!(matches!(got, Err(Error::NotFound(_))));
+        assert!(matches!(got, Err(Error::Unavailable(_))));
     }
     let got = Memory::new(MIB).reader().get(&file, &target, |_| {}).await;
     assert!(matches!(got, Err(Error::Foreign)));

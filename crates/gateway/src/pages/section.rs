@@ -7,7 +7,7 @@ use axum::response::Response;
 use maud::{Markup, html};
 use sectionstore_client::audit::glance;
 use sectionstore_protocol::history::{Batch, Change, Entry, Finding, Role, Section, Wish};
-use sectionstore_protocol::{Address, Network, Prefix};
+use sectionstore_protocol::{Address, Network, Prefix, Radius};
 
 use super::{Site, badge, figure, home, number, section_link, short};
 use crate::health::Health;
@@ -155,10 +155,10 @@ fn tell(network: &Network, entry: &Entry) -> Markup {
 
 fn tell_batch(network: &Network, batch: &Batch) -> Markup {
     let joins = batch.joins.iter().map(|join| ("Admitted", join.invitation.address(network)));
-    let wishes = batch.petitions.iter().filter_map(|petition| match petition.wish {
-        Wish::Promote => Some(("Promoted", petition.address)),
-        Wish::Leave { .. } => Some(("Let go", petition.address)),
-        Wish::Vouch => None,
+    let wishes = batch.petitions.iter().map(|petition| match petition.wish {
+        Wish::Serve(Radius::UNLIMITED) => ("Promoted", petition.address),
+        Wish::Serve(_) => ("Set the radius of", petition.address),
+        Wish::Leave => ("Let go", petition.address),
     });
     let findings = batch.findings.iter().filter_map(|finding| match *finding {
         Finding::Unreachable(address) => Some(("Removed the silent", address)),

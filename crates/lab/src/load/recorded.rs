@@ -228,7 +228,6 @@ impl RecordedLoad {
                 Ok(got) => {
                     Answer::Bytes { hash: content::hash(&got), length: got.len(), cut: false }
                 }
-                Err(Error::NotFound(_)) => Answer::NotFound,
                 Err(Error::Unavailable(_)) => Answer::Error("unavailable".into()),
                 Err(error) => Answer::Error(error.to_string()),
             },

@@ -27,10 +27,8 @@ pub enum Outcome {
 /// Why a read gave no bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// Every holder and spare of a confirmed generation denies the chunk.
-    #[error("the network does not have this chunk")]
-    NotFound,
-    /// The chunk may exist.
+    /// No node that was asked has the chunk now. Nobody can know that it does not exist: its copies
+    /// may all be on nodes that are away.
     #[error("no node that has this chunk can be reached: try again later")]
     Unavailable,
 }

@@ -5,10 +5,9 @@
 //! to the next copy, and so does a late answer, without giving up on it. When the holders and
 //! spares are used up, the read walks outward through the other members in XOR order.
 //!
-//! It says **"not found"** only when every holder and spare of a generation denies the chunk in
-//! that very generation, and a round that began during the read confirms it. A chunk saved before
-//! the read began was saved no later than that generation. Without such a verdict the read makes a
-//! few more passes, and then says "unavailable".
+//! If all whom it has asked say "not here", and its map is fresh, it ends with "unavailable" at once.
+//! If some are silent or busy, it first makes a few more passes. It never says that a chunk does not
+//! exist: a link comes only from a save, so a missing chunk is a made-up link or a loss.
 //!
 //! A long read over slow links first tries [`Stripes`], and comes to all this only if they give up.
 
@@ -41,6 +40,10 @@ const SPARE_HANDICAP: u32 = 3;
 const SUSPICIOUS: usize = 2;
 /// Members asked at once on the walk outward. Most have nothing to send.
 const OUTWARD_WIDTH: usize = 4;
+/// If nobody has failed to answer, it asks so many members beyond the holders and spares, and then
+/// so many former holders. That keeps a made-up link under 20 calls. A node that is missed even so
+/// hands its copy to the holders within seconds.
+const OUTWARD: (usize, usize) = (4, 5);
 
 /// Shared work that a pass asks for at most once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,10 +72,14 @@ struct Pass {
     asked: BTreeSet<PublicKey>,
     /// Calls that brought no bytes, or were late.
     misses: usize,
-    /// Whether one of them suggests that the chunk may be further out.
-    doubt: bool,
+    /// Those who have failed, lied or been late. If one of them is still a member, the chunk may be
+    /// anywhere in the section.
+    failed: BTreeSet<PublicKey>,
+    /// Whether the map could not be refreshed.
+    is_stale: bool,
+    /// Whether one has been too busy to say if it has the chunk.
+    was_busy: bool,
     refresh: Errand,
-    confirm: Errand,
 }
 
 #[derive(Debug, Default)]
@@ -86,9 +93,8 @@ pub(super) struct Read {
     waiting: Waiting,
     /// Those who have said that they have no copy.
     lacking: BTreeSet<PublicKey>,
-    denials: BTreeSet<(PublicKey, Generation)>,
-    confirmed: Vec<Section>,
-    no_quorum: bool,
+    /// How many of them take no copies, so that one farther out stands in.
+    stood_in_for: usize,
 }
 
 impl Read {
@@ -133,24 +139,25 @@ impl Read {
                 Some(bytes) => return Some(Ok(bytes)),
                 None => true,
             },
-            Input::Refreshed(_) => {
+            Input::Refreshed(result) => {
                 self.pass.refresh = Errand::Done;
+                self.pass.is_stale = result.is_err();
                 self.is_idle(cx)
             }
-            Input::Confirmed(confirmed) => {
-                self.pass.confirm = Errand::Done;
-                self.no_quorum |= confirmed.is_none() && cx.map().section(&cx.op.address).is_some();
-                self.confirmed.extend(confirmed.map(|confirmed| confirmed.section.clone()));
-                self.is_idle(cx)
-            }
+            Input::Confirmed(_) => unreachable!("a read has nothing confirmed"),
         };
-        if self.is_denied(cx) {
-            return Some(Err(ReadError::NotFound));
-        }
         let exhausted = ask_another && self.waiting != Waiting::NextPass && !self.ask(cx);
-        let spent =
-            exhausted && self.end_pass(cx) && self.passes >= PASSES && cx.op.calls.is_empty();
+        let is_settled = exhausted && !self.has_failed(cx) && !self.pass.was_busy;
+        let spent = exhausted
+            && self.end_pass(cx)
+            && (is_settled || self.passes >= PASSES && cx.op.calls.is_empty());
         spent.then_some(Err(ReadError::Unavailable))
+    }
+
+    /// Whether the chunk may be with a node that has not said "not here".
+    fn has_failed(&self, cx: &Cx) -> bool {
+        let section = cx.map().section(&cx.op.address).filter(|_| !self.pass.is_stale);
+        section.is_none_or(|s| self.pass.failed.iter().any(|key| s.member_with(key).is_some()))
     }
 
     /// Whether every call that is still out is late.
@@ -163,7 +170,7 @@ impl Read {
         match std::mem::take(&mut self.waiting) {
             Waiting::NextPass => {
                 let asked = cx.op.calls.values().map(|sent| sent.to).collect();
-                self.pass = Pass { asked, ..Pass::default() };
+                self.pass = Pass { failed: BTreeSet::clone(&asked), asked, ..Pass::default() };
             }
             Waiting::Nothing => return false,
             _ if cx.op.calls.is_empty() => {}
@@ -175,7 +182,7 @@ impl Read {
             Waiting::Answer | Waiting::LateAnswer => {
                 cx.shared.stats.hedges += 1;
                 self.pass.misses += 1;
-                self.pass.doubt = true;
+                self.pass.failed.extend(cx.op.calls.values().map(|sent| sent.to));
             }
         }
         true
@@ -185,17 +192,20 @@ impl Read {
     fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) -> Option<Bytes> {
         let (sent, address) = (cx.receive(id, &result), cx.op.address);
         let (now, speeds) = (cx.shared.now, &mut cx.shared.speeds);
-        let mut doubt = true;
+        let mut has_failed = true;
         match result {
             Err(_) => speeds.failed(now, sent.to),
+            Ok(Reply { response: Response::Refused(Refusal::TakesNoCopies), .. }) => {
+                has_failed = false;
+                self.stood_in_for += usize::from(self.lacking.insert(sent.to));
+            }
             Ok(Reply { response: Response::Refused(refusal), .. }) => {
                 speeds.refused(now, sent.to);
-                doubt = refusal != Refusal::Busy || self.passes >= PASSES_WHILE_BUSY;
+                self.pass.was_busy |= refusal == Refusal::Busy;
+                has_failed = refusal != Refusal::Busy || self.passes >= PASSES_WHILE_BUSY;
             }
-            Ok(Reply { response: Response::Absent { denies }, mark }) => {
-                let denied = denies && mark.prefix.covers(&address);
-                doubt = !denied;
-                self.denials.extend(denied.then_some((sent.to, mark.generation)));
+            Ok(Reply { response: Response::Absent, .. }) => {
+                has_failed = false;
                 self.lacking.insert(sent.to);
             }
             Ok(Reply { response, .. }) => match response.verified(address, self.range.as_ref()) {
@@ -211,17 +221,12 @@ impl Read {
             },
         }
         self.pass.misses += 1;
-        self.pass.doubt |= doubt;
+        if has_failed {
+            self.pass.failed.insert(sent.to);
+        } else {
+            self.pass.failed.remove(&sent.to);
+        }
         None
-    }
-
-    /// Whether "not found" is proved.
-    fn is_denied(&self, cx: &Cx) -> bool {
-        let proves = |section: &Section| {
-            let denies = |key| self.denials.contains(&(key, section.generation));
-            section.prefix().covers(&cx.op.address) && cx.copies(section).into_iter().all(denies)
-        };
-        self.confirmed.iter().any(proves) && !cx.map().is_forked(&cx.op.address)
     }
 
     /// Asks whoever is next, and says whether there was anyone.
@@ -229,28 +234,21 @@ impl Read {
         let anchor = cx.map().anchor(&cx.op.address).1;
         let current = anchor.section().is_some();
         let Some(section) = anchor.last_seen.clone() else { return false };
-        if self.pass.misses >= SUSPICIOUS && (self.pass.doubt || cx.op.ahead.is_some()) {
+        if self.pass.misses >= SUSPICIOUS
+            && (!self.pass.was_busy || !self.pass.failed.is_empty() || cx.op.ahead.is_some())
+        {
             self.refresh(cx);
         } else if !current {
             cx.nudge();
         }
         let copies = cx.copies(&section);
-        let deniers = copies.iter().filter(|key| self.has_denied(key)).count();
-        if current
-            && deniers == copies.len()
-            && self.pass.confirm == Errand::Unasked
-            && !self.no_quorum
-        {
-            self.pass.confirm = Errand::Pending;
-            let nonce = cx.shared.nonces.draw();
-            cx.confirm(nonce);
-        }
         let mut next = self.fastest(cx, &copies);
-        if deniers < SUSPICIOUS {
+        if self.lacking.len() < SUSPICIOUS {
             next.truncate(1);
         }
-        if next.is_empty() && (self.pass.doubt || self.no_quorum) {
-            next = self.outward(cx, &section);
+        let is_fresh = !self.pass.was_busy && self.pass.refresh == Errand::Done;
+        if next.is_empty() && (is_fresh || !self.pass.failed.is_empty()) {
+            next = self.outward(cx, &section, &copies);
         }
         for key in &next {
             self.pass.asked.insert(*key);
@@ -259,10 +257,6 @@ impl Read {
             cx.wake_after(cx.shared.speeds.hedge_after());
         }
         !next.is_empty()
-    }
-
-    fn has_denied(&self, key: &PublicKey) -> bool {
-        self.denials.range((*key, 0)..=(*key, Generation::MAX)).next().is_some()
     }
 
     fn can_ask(&self, cx: &Cx, key: &PublicKey) -> bool {
@@ -284,17 +278,31 @@ impl Read {
         ranked.into_iter().map(|(_, key)| key).collect()
     }
 
-    /// The closest members that may yet have a copy. A newcomer may, as it keeps its disk.
-    fn outward(&self, cx: &Cx, section: &Section) -> Vec<PublicKey> {
-        let mut members: Vec<_> = (section.members.iter())
-            .filter(|(_, member)| {
-                self.can_ask(cx, &member.key) && !self.lacking.contains(&member.key)
-            })
-            .map(|(address, member)| (address.distance(&cx.op.address), member.key))
-            .collect();
-        members.sort_unstable();
+    /// The next members in the chunk's order that may yet have a copy. A newcomer may, as one that
+    /// returns has its disk.
+    fn outward(&self, cx: &Cx, section: &Section, keepers: &[PublicKey]) -> Vec<PublicKey> {
+        let chunk = &cx.op.address;
+        let mut members = Vec::from_iter(&section.members);
+        members.sort_by_cached_key(|(address, m)| {
+            (!keepers.contains(&m.key), !m.radius.covers(address, chunk), address.distance(chunk))
+        });
+        if self.pass.refresh != Errand::Done || !self.has_failed(cx) {
+            let near = members.len().min(keepers.len() + self.stood_in_for + OUTWARD.0);
+            // One that is older than all but one of those ahead of it was a holder before they came.
+            let mut oldest = [Generation::MAX; 3];
+            let former = members.iter().enumerate().filter(|(rank, (_, member))| {
+                let was_holder = member.since < oldest[1];
+                oldest[2] = member.since;
+                oldest.sort_unstable();
+                *rank < near || was_holder
+            });
+            members = former.take(near + OUTWARD.1).map(|(_, member)| *member).collect();
+        }
+        let keys = members.into_iter().map(|(_, member)| member.key);
         let width = OUTWARD_WIDTH.saturating_sub(cx.op.calls.len()).max(1);
-        members.into_iter().take(width).map(|(_, key)| key).collect()
+        keys.filter(|key| self.can_ask(cx, key) && !self.lacking.contains(key))
+            .take(width)
+            .collect()
     }
 
     fn refresh(&mut self, cx: &mut Cx) {
@@ -306,7 +314,7 @@ impl Read {
 
     /// Nobody is left to ask. Ends the pass if nothing more can be expected of it, and says so.
     fn end_pass(&mut self, cx: &mut Cx) -> bool {
-        if !self.is_idle(cx) || self.pass.confirm == Errand::Pending {
+        if !self.is_idle(cx) {
             return false;
         }
         self.refresh(cx);

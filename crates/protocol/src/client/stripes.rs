@@ -11,7 +11,7 @@
 //! slow together, or the reader's own link is full, nothing is fetched twice. A stripe is late once a
 //! lost packet could have been sent again, or as soon as its copy seems to have stopped altogether.
 //!
-//! Striping gives bytes or gives up. Looking further, and every verdict, is left to the plain
+//! Striping gives bytes or gives up. Looking further is left to the plain
 //! [`Read`](super::read::Read) that then takes over.
 
 use std::collections::BTreeSet;
@@ -162,7 +162,7 @@ impl Stripes {
         match result.map(|reply| reply.response) {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
             Ok(Response::Refused(_)) => {}
-            Ok(Response::Absent { .. }) => cx.shared.paces.lacked(now, sent.to),
+            Ok(Response::Absent) => cx.shared.paces.lacked(now, sent.to),
             Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {

@@ -23,16 +23,14 @@ pub struct Known {
     pub len: u32,
     /// Whether it is on this node's disk, and not known to be damaged.
     pub held: bool,
-    /// Whether it was missed when it was written, or has been damaged here. Then no absent
-    /// node has it in this node's place, and there is nobody to wait for.
-    pub fresh: bool,
+    /// How many of its holders may change before [`handoff`](super::handoff) asks about it again.
+    pub confirmed: u8,
     /// The neighbours that are believed to have it.
     pub claims: Flags,
 }
 
-/// A chunk that the node has heard of stays here for as long as it lies in the node's share,
-/// even if nobody is left who claims it. It must not be denied, so one that is shed must be
-/// asked about again.
+/// A chunk that the node has heard of stays here for as long as it lies in the node's share, even if
+/// nobody is left who claims it. That is how an operator sees that it is lost.
 #[derive(Debug, Default)]
 pub struct Catalog {
     chunks: BTreeMap<Address, Known>,
@@ -71,9 +69,10 @@ impl Catalog {
         rest.take_while(move |(address, _)| prefix.covers(address))
     }
 
-    /// The chunks that are held.
-    pub fn held(&self) -> impl Iterator<Item = Address> {
-        self.chunks.iter().filter(|(_, known)| known.held).map(|(address, _)| *address)
+    /// Whether a chunk is held that `prefix` does not cover.
+    pub fn holds_beyond(&self, prefix: Prefix) -> bool {
+        let after = self.chunks.range((Bound::Excluded(prefix.last()), Bound::Unbounded));
+        self.chunks.range(..prefix.first()).chain(after).any(|(_, known)| known.held)
     }
 
     /// The chunks that are known and not held.
@@ -91,29 +90,29 @@ impl Catalog {
         let known = self.chunks.entry(address).or_default();
         self.bytes =
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
-        *known = Known { len, held: true, fresh: false, claims: known.claims };
+        *known = Known { len, held: true, confirmed: 0, claims: known.claims };
         self.missing.remove(&address);
     }
 
     /// The copy is damaged, or about to be deleted. Gives its length, if it was held.
     pub fn release(&mut self, address: Address) -> Option<u32> {
         let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
-        (known.held, known.fresh) = (false, true);
+        known.held = false;
         self.bytes -= footprint(known.len);
         self.missing.insert(address);
         Some(known.len)
     }
 
     /// Notes that a neighbour has a chunk. False if there is no room to remember that.
-    pub fn claim(&mut self, by: Flags, (address, len): (Address, u32), fresh: bool) -> bool {
+    pub fn claim(&mut self, by: Flags, (address, len): (Address, u32)) -> bool {
         if let Some(known) = self.chunks.get_mut(&address) {
             known.claims |= by;
             if !known.held {
                 // The least, so that a liar cannot make a chunk seem too large to fetch.
-                (known.len, known.fresh) = (known.len.min(len), known.fresh || fresh);
+                known.len = known.len.min(len);
             }
         } else if self.missing.len() < MAX_MISSING {
-            self.chunks.insert(address, Known { len, held: false, fresh, claims: by });
+            self.chunks.insert(address, Known { len, held: false, confirmed: 0, claims: by });
             self.missing.insert(address);
         } else {
             return false;
@@ -134,6 +133,18 @@ impl Catalog {
     pub fn reclaim(&mut self, by: Flags, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
         for (address, known) in self.chunks.range_mut(prefix.range()) {
             known.claims = if has(address, known) { known.claims | by } else { known.claims & !by };
+        }
+    }
+
+    pub fn set_confirmed(&mut self, address: &Address, holders: u8) {
+        self.chunks.entry(*address).and_modify(|known| known.confirmed = holders);
+    }
+
+    /// Takes so many holders off the confirmations of each chunk under `prefix`.
+    pub fn unconfirm(&mut self, prefix: Prefix, holders: impl Fn(&Address) -> u8) {
+        for (address, known) in self.chunks.range_mut(prefix.range()).filter(|c| c.1.confirmed > 0)
+        {
+            known.confirmed = known.confirmed.saturating_sub(holders(address));
         }
     }
 

@@ -1,56 +1,62 @@
-//! What a node keeps, fetches, offers and deletes, and when it may say that a chunk does not exist.
+//! What a node fetches, keeps, hands over and deletes.
 //!
-//! The *keepers* of a chunk are its holders and spares. A node's *share* is the set of addresses
-//! of which it is a keeper, and its *neighbours* are the adults whose shares overlap its own.
+//! A generation puts all adults in one *order* for each chunk: those whose [radius](crate::Radius)
+//! covers it, closest first, and then the rest. The first five are its *holders*, the next its
+//! *spares*, and both are its *keepers*. A node's *share* is the set of addresses of which it is a
+//! keeper, and its *neighbours* are the adults whose shares overlap its own.
 //!
-//! - **Keeping.** A node wants a chunk if fewer *usable* adults than there are keepers are closer
-//!   to it. An adult is not usable if it is unreachable, is leaving, fails challenges, or is
-//!   full and lacks the chunk. An extra copy is always safe, so this needs no agreement or quorum.
-//! - **Deleting.** Only an unwanted copy, and only once the five holders have proved theirs. They
-//!   are all closer, and XOR order has no cycles, so nodes cannot delete on each other's word.
-//! - **Leaving.** Only once four of each chunk's next holders have proved it.
-//! - **Repair is level-triggered.** A node compares what it wants with what its neighbours have,
-//!   and pulls the difference. Events only make it look sooner.
+//! | a node | | in |
+//! |---|---|---|
+//! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or is full and lacks the chunk. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
+//! | keeps | every copy for as long as there is room. The *extra* ones serve readers, and the next storm. | `room` |
+//! | deletes | only to make room, and only once five adults ahead of it have proved their copies. | `evict` |
+//! | hands over | an extra copy that the holders lack. | `handoff` |
+//! | resizes | its radius, so that its share fits its disk. | `repair::resize` |
+//! | leaves | once four of the next holders have proved each chunk of its share. | `leave` |
 //!
-//! Three parts act, and share three that know:
+//! Repair is level-triggered: a node compares what it wants with what its neighbours have, and pulls
+//! the difference. Events only make it look sooner.
 //!
-//! | part | |
-//! |---|---|
-//! | `serve` | answers reads, writes, proofs and fetches. `denial` argues when it may say "not found". |
-//! | `inventory` | the part of serving that says in bulk which chunks are on the disk. |
-//! | `repair` | does all that a member does unasked: it surveys, fetches, deletes and leaves. |
-//! | `findings` | does what only an elder does: it tests what it is to report. |
-//! | `catalog` | knows which chunks the node has or has heard of, and who claims them. |
-//! | `shelf` | owns the catalog, the work on the disk, and the room on it. |
-//! | `neighbours` | knows the node's [`Share`](crate::Share), who is usable, and the rule for keeping. |
-//!
-//! This file hands each event to its part. The messages are in [`wire::custody`].
+//! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
+//! how an elder finds that an adult will not store. `catalog` knows which chunks the node has or has
+//! heard of, and `shelf` owns it and the work on the disk. `peers` and `proofs` ask other adults on
+//! behalf of the rules above. This file hands each event to its part, and the messages are in
+//! [`wire::custody`].
 
 mod catalog;
-mod denial;
-mod findings;
+mod evict;
+mod handoff;
 mod inventory;
+mod leave;
 mod neighbours;
+mod peers;
+mod proofs;
+mod refusers;
 mod repair;
+mod room;
 mod serve;
 mod shelf;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use findings::{Refusers, Strays, Vacancies};
+use evict::Evictor;
+use handoff::Handoff;
 use inventory::Inventory;
+use leave::Leave;
+use peers::Peers;
+use refusers::Refusers;
 use repair::{Repair, Report};
 use serve::Server;
 use shelf::{Ask, Purpose, Question, Shelf, Work};
 
 use crate::crypto::Nonces;
-use crate::disk::DiskResult;
+use crate::disk::{DiskResult, Done};
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
-use crate::{Address, PublicKey, Time};
+use crate::{Address, Prefix, PublicKey, Radius, Time};
 
 /// Nobody waits for the answer to a complaint. It is repeated for as long as it matters.
 const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -76,11 +82,13 @@ pub struct Custody {
     /// While the node is a member.
     repair: Option<Box<Repair>>,
     refusers: Refusers,
-    strays: Strays,
-    vacancies: Vacancies,
-    leaving: bool,
-    /// With how many of those who stay its chunks are safe. This outlasts its membership.
-    heirs: Option<u8>,
+    peers: Peers,
+    evictor: Evictor,
+    handoff: Handoff,
+    /// Once its owner wants it to leave. This outlasts its membership.
+    leave: Option<Box<Leave>>,
+    /// Whether it has caught up since its start. Before that it relies on nobody.
+    has_section: bool,
     totals: Stats,
     wake: Option<Time>,
 }
@@ -96,10 +104,11 @@ impl Custody {
             inventory: Inventory::default(),
             repair: None,
             refusers: Refusers::default(),
-            strays: Strays::default(),
-            vacancies: Vacancies::default(),
-            leaving: false,
-            heirs: None,
+            peers: Peers::default(),
+            evictor: Evictor::default(),
+            handoff: Handoff::default(),
+            leave: None,
+            has_section: false,
             totals: Stats::default(),
             wake: None,
         }
@@ -114,6 +123,10 @@ impl Custody {
 
     /// The node has caught up after its start, or its section has changed since.
     pub fn handle_section(&mut self, cx: &mut Context) {
+        // A leaver that has been let go with its chunks safe has nothing more to do with them.
+        if let Some(leave) = self.leave.as_mut().filter(|_| self.repair.is_some()) {
+            leave.handle_section(cx);
+        }
         if cx.member().is_none() {
             self.repair = None;
         } else {
@@ -122,14 +135,15 @@ impl Custody {
                 let rate = limits.upload.into_iter().chain(limits.download).min();
                 Repair::new(cx, shelf, rate, Nonces::new(nonces.draw().0)).into()
             });
-            repair.handle_section(cx, shelf);
-            if self.leaving {
-                repair.leave(cx.now, shelf);
+            if self.leave.is_some() {
+                repair.neighbours.leave();
             }
+            repair.handle_section(cx, shelf);
         }
         self.refusers.handle_section(cx);
-        self.vacancies.handle_section(cx);
-        self.strays.handle_section(cx, self.vacancies.last_open_bequest(cx.section));
+        self.handoff.handle_section(cx, &mut self.shelf);
+        self.evictor.restart();
+        self.has_section = true;
         self.drive(cx);
     }
 
@@ -141,13 +155,14 @@ impl Custody {
         from: Origin,
         request: wire::Request,
     ) {
-        let is_closed = self.repair.as_ref().is_some_and(|repair| repair.is_closed());
         let (address, asks) = match request {
-            wire::Request::Write { .. } if is_closed => {
+            wire::Request::Write { .. } | wire::Request::Custody(Request::Store { .. })
+                if self.is_closed() =>
+            {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::Busy));
             }
             wire::Request::Custody(Request::Prove { .. })
-                if self.leaving && cx.section.knows(&from.key) =>
+                if self.leave.is_some() && cx.section.knows(&from.key) =>
             {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::NotResponsible));
             }
@@ -157,6 +172,9 @@ impl Custody {
             }
             wire::Request::Custody(Request::Prove { address, range }) => {
                 (address, Ask::Proof(range))
+            }
+            wire::Request::Custody(Request::Store { address, chunk }) => {
+                (address, Ask::Keep(chunk))
             }
             wire::Request::Custody(Request::Fetch { address, need }) => (address, Ask::Copy(need)),
             wire::Request::Custody(Request::Has { chunks }) if chunks.len() <= PAGE => {
@@ -170,6 +188,9 @@ impl Custody {
         };
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);
         self.server.ask(cx, &mut self.shelf, place, Question { id, from, address, asks });
+        if self.shelf.is_full() {
+            self.drive(cx);
+        }
     }
 
     /// Answers what needs no disk.
@@ -184,28 +205,30 @@ impl Custody {
         self.repair.iter_mut().for_each(|repair| repair.heard_from(&from));
         match request {
             Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
+            // A share takes a pass over the catalog. One who has only just been admitted asks again.
+            Request::ListShare { .. } | Request::Compare { .. } if !cx.section.knows(&from) => {
+                return Err(Refusal::Busy);
+            }
             Request::ListShare { share, prefix, after } if share.is_modest() => {
                 return Ok(catalog.list(prefix, after, |chunk| share.covers(chunk)));
             }
             Request::Compare { share, prefix, salt, doubts } if share.is_modest() => {
-                if let Some(repair) = self.repair.as_mut().filter(|_| cx.section.knows(&from)) {
+                if let Some(repair) = &mut self.repair {
                     repair.handle_doubts(cx, from, doubts);
                 }
                 let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();
-                return Ok(Response::Digests { parts, full, leaving: self.leaving });
+                return Ok(Response::Digests { parts, full, leaving: self.leave.is_some() });
             }
-            Request::Offer { chunks, fresh } => {
+            Request::Offer { chunks } => {
                 let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
                 let chunks = chunks.into_iter().take(PAGE);
-                repair.handle_offer(cx.now, &mut self.shelf, &from, chunks, fresh);
+                repair.handle_offer(cx.now, &mut self.shelf, &from, chunks);
             }
             Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
             Request::Complain { .. } if !cx.is_seated() => return Err(Refusal::NotResponsible),
             Request::Complain { holder, chunk } => self.refusers.complaint(cx, from, holder, chunk),
             Request::Stock => return Ok(Response::Stock(self.stats())),
-            Request::Complete => return Ok(Response::Complete(self.complete())),
-            Request::Room => {}
             _ => return Err(Refusal::Nonsense),
         }
         Ok(Response::Noted { full })
@@ -214,25 +237,35 @@ impl Custody {
     /// Whether this call is custody's.
     pub fn awaits(&self, id: CallId) -> bool {
         self.refusers.awaits(id)
-            || self.strays.awaits(id)
-            || self.vacancies.awaits(id)
+            || self.evictor.awaits(id)
+            || self.handoff.awaits(id)
+            || self.leave.as_ref().is_some_and(|leave| leave.awaits(id))
             || self.repair.as_ref().is_some_and(|repair| repair.awaits(id))
     }
 
     /// A call has ended.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
+        let Self { shelf, peers, nonces, .. } = self;
         if self.refusers.awaits(id) {
             self.refusers.handle_reply(cx, id, result);
-        } else if self.strays.awaits(id) {
-            self.strays.handle_reply(cx, &self.shelf.catalog, id, result);
-        } else if self.vacancies.awaits(id) {
-            self.vacancies.handle_reply(result);
+        } else if self.evictor.awaits(id) {
+            self.evictor.handle_reply(cx, shelf, (peers, nonces), (id, result));
+        } else if self.handoff.awaits(id) {
+            self.handoff.handle_reply(cx, peers, id, result);
+        } else if let Some(leave) = self.leave.as_mut().filter(|leave| leave.awaits(id)) {
+            leave.handle_reply(cx, (peers, nonces), (id, result));
         } else if let Some(repair) = &mut self.repair {
-            match repair.handle_reply(cx, &mut self.shelf, id, result) {
-                Some(Report::Refuses { holder, chunk }) => self.complain(cx, holder, chunk),
-                Some(Report::Deleted) => self.totals.deleted += 1,
-                None => {}
-            }
+            let refusal = match repair.handle_reply(cx, shelf, id, result) {
+                Some(Report::Refuses { holder, chunk }) => Some((holder, chunk)),
+                Some(Report::Surveyed(holder)) => self.leave.as_ref().and_then(|leave| {
+                    Some((
+                        holder,
+                        leave.held_up_by(cx, (&shelf.catalog, &repair.neighbours), &holder)?,
+                    ))
+                }),
+                None => None,
+            };
+            refusal.into_iter().for_each(|(holder, chunk)| self.complain(cx, holder, chunk));
         }
         self.drive(cx);
     }
@@ -270,8 +303,13 @@ impl Custody {
                 repair.found_damage(cx.now, &self.shelf);
             }
         }
-        if let Purpose::Answer(question) = &job.purpose {
-            serve::answer(cx, &self.shelf, question, result);
+        match (&job.purpose, result) {
+            (Purpose::Answer(question), result) => serve::answer(cx, &self.shelf, question, result),
+            (Purpose::HandOver, Ok(Done::Chunk(chunk))) => {
+                self.handoff.loaded(cx, &self.peers, job.address, Some(chunk));
+            }
+            (Purpose::HandOver, _) => self.handoff.loaded(cx, &self.peers, job.address, None),
+            _ => {}
         }
         self.drive(cx);
     }
@@ -294,73 +332,65 @@ impl Custody {
         self.drive(cx);
     }
 
-    /// An address outside the node's section whose section custody needs: it has chunks that
-    /// belong there. With it comes the least generation that will do. Answer with [`Self::handle_located`].
+    /// The node has another limit on its disk.
+    pub fn set_capacity(&mut self, cx: &mut Context, capacity: Option<u64>) {
+        self.shelf.set_capacity(capacity);
+        self.repair.iter_mut().for_each(|repair| repair.handle_capacity(cx.now));
+        self.drive(cx);
+    }
+
+    /// An address whose section custody needs, as it has chunks that belong there. With it comes the
+    /// least generation that will do. Answer with [`Self::handle_located`].
     pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
-        self.repair.as_mut()?.deleter.poll_lookup()
+        self.peers.poll_lookup()
     }
 
     /// A lookup has ended, with the verified section of `address` if it succeeded. `cx.book`
     /// must know that section's members.
     pub fn handle_located(&mut self, cx: &mut Context, address: Address, found: Option<&Section>) {
-        if let Some(repair) = &mut self.repair {
-            repair.deleter.handle_located(cx.section.prefix(), cx.book, address, found);
+        if self.peers.handle_located(cx, address, found) {
+            self.evictor.resume();
+            self.handoff.hurry(cx.now);
+            self.drive(cx);
         }
-        self.drive(cx);
     }
 
-    /// Whether a newcomer may ask for promotion.
-    pub fn has_share(&self) -> bool {
-        self.repair
-            .as_ref()
-            .is_some_and(|repair| repair.neighbours.is_adult() || repair.has_share())
-    }
-
-    /// Whether the node is a novice, and may vouch for its place.
-    pub fn may_vouch(&self) -> bool {
-        self.repair.as_ref().is_some_and(|repair| repair.completeness.vouches_since.is_some())
+    /// The radius that the node should ask for: to be promoted with, or in place of its own.
+    pub fn wished_radius(&self) -> Option<Radius> {
+        self.repair.as_ref()?.wished_radius()
     }
 
     /// The node's owner wants it to leave.
     pub fn leave(&mut self, cx: &mut Context) {
-        self.leaving = true;
-        self.repair.iter_mut().for_each(|repair| repair.leave(cx.now, &self.shelf));
+        if self.leave.is_none() {
+            self.leave = Some(Box::default());
+            // A holder that has said yes may have failed unnoticed, and nobody will ask later.
+            self.shelf.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
+            self.handoff.hurry(cx.now);
+        }
+        self.repair.iter_mut().for_each(|repair| repair.neighbours.leave());
         self.drive(cx);
     }
 
     /// Whether a leaving node's chunks are safe with others.
     pub fn may_leave(&self) -> bool {
-        self.heirs.is_some() || self.repair.is_none() && self.shelf.catalog.usage().0 == 0
-    }
-
-    /// Once they are, for a member: how many adults have proved each.
-    pub fn heirs(&self) -> Option<u8> {
-        self.heirs
+        self.leave.as_ref().is_some_and(|leave| leave.owed() == Some(0))
+            || self.repair.is_none() && self.shelf.catalog.usage().0 == 0
     }
 
     /// How many chunks a leaving node is waiting for others to prove.
     pub fn owed(&self) -> u64 {
-        let all = if self.may_leave() { 0 } else { self.shelf.catalog.usage().0 };
-        self.repair.as_ref().and_then(|repair| repair.owed()).unwrap_or(all)
+        self.leave.as_ref().and_then(|leave| leave.owed()).unwrap_or(self.shelf.catalog.usage().0)
     }
 
-    /// The adults that this elder has itself found to answer but not store, or not hand over.
-    pub fn refusers(&self) -> Vec<Address> {
-        self.refusers.convicted().chain(self.strays.overdue()).collect()
+    /// Whether the node is about to leave, and takes no more chunks.
+    fn is_closed(&self) -> bool {
+        self.leave.as_ref().is_some_and(|leave| leave.is_closed())
     }
 
-    /// Whether a split is due, and this elder has itself found each half to have its chunks.
-    pub fn is_gathered(&self) -> bool {
-        self.strays.are_gathered()
-    }
-
-    /// The vacancies that this elder has itself found to be mended.
-    pub fn mended(&self) -> impl Iterator<Item = Address> {
-        self.vacancies.mended()
-    }
-
-    fn complete(&self) -> Generation {
-        self.repair.as_ref().map_or(0, |repair| repair.completeness.latest)
+    /// The adults that this elder has itself found to answer but not store.
+    pub fn refusers(&self) -> impl Iterator<Item = Address> {
+        self.refusers.convicted()
     }
 
     /// The counters.
@@ -369,17 +399,38 @@ impl Custody {
         let set_aside = self.shelf.set_aside().len() as u64;
         let lack = self.repair.as_ref().map(|repair| repair.shortfall()).unwrap_or_default();
         let (wanted, short, damaged) = (lack.wanted, lack.short, self.shelf.damaged);
-        Stats { chunks, bytes, wanted, short, damaged, set_aside, ..self.totals }
+        let (room, deleted) = (self.shelf.room(), self.evictor.deleted);
+        let (capacity, needed) = (room.capacity, room.load.needed);
+        let stock = Stats { chunks, bytes, capacity, needed, ..self.totals };
+        Stats { wanted, short, deleted, damaged, set_aside, ..stock }
     }
 
+    /// Lets each part do what is due.
     fn drive(&mut self, cx: &mut Context) {
-        self.shelf.salvage_due(cx);
         self.refusers.send_due(cx, &mut self.nonces);
-        let repair = self.repair.as_mut().and_then(|repair| repair.drive(cx, &mut self.shelf));
-        let strays = self.strays.drive(cx, &self.shelf.catalog);
-        let vacancies = self.vacancies.drive(cx, self.complete());
-        self.heirs = self.repair.as_ref().map_or(self.heirs, |repair| repair.heirs());
-        let (refusers, shelf) = (self.refusers.poll_timeout(), self.shelf.poll_timeout());
-        self.wake = earliest([repair, strays, vacancies, refusers, shelf]);
+        self.shelf.salvage_due(cx);
+        let is_open = !self.is_closed();
+        let Self { shelf, peers, nonces, .. } = self;
+        let (mut repair_at, mut leave_at, mut evict_at, mut handoff_at) = Default::default();
+        if let Some(repair) = &mut self.repair {
+            if self.leave.as_mut().is_some_and(|leave| leave.take_due(cx.now)) {
+                repair.ask_around(cx.now, None);
+                self.handoff.hurry(cx.now);
+            }
+            // A leaver fetches only while it is somebody's holder, and may be one for long.
+            let fetches = self.leave.is_none() || repair.neighbours.is_adult() && is_open;
+            repair_at = repair.drive(cx, shelf, fetches);
+        }
+        let place = self.repair.as_ref().map(|repair| &repair.neighbours);
+        if let Some((leave, place)) = self.leave.as_mut().zip(place) {
+            leave_at = leave.drive(cx, shelf, place, (peers, nonces));
+        }
+        if self.has_section {
+            evict_at = self.evictor.drive(cx, shelf, place, (peers, nonces));
+            let duty = place.filter(|place| place.is_adult()).map(|place| place.duty());
+            handoff_at = self.handoff.drive(cx, shelf, duty, (peers, nonces));
+        }
+        let (refusers_at, salvage_at) = (self.refusers.poll_timeout(), shelf.poll_timeout());
+        self.wake = earliest([repair_at, leave_at, evict_at, handoff_at, refusers_at, salvage_at]);
     }
 }

@@ -1,22 +1,21 @@
 //! A member's place among the adults: its share, whom it shares it with, and which of them
 //! are usable.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Flags, Known};
 use crate::history::{Generation, Role};
 use crate::io::{CallId, Context};
-use crate::share::{Share, companions};
+use crate::share::{Place, Share, companions};
 use crate::wire::Request;
 use crate::wire::custody::Doubt;
-use crate::{Address, Peer, Prefix, PublicKey, Time};
+use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
 
-/// How long a spare's place is kept for an adult that has gone. Many are back within two minutes,
-/// and noticing that one has gone takes some seconds more.
-const RETURN_WAIT: Duration = Duration::from_secs(135);
 /// How long an adult that is no neighbour is kept in view after someone has doubted it.
 pub const DOUBT_LASTS: Duration = Duration::from_secs(90);
+/// The most neighbours. The rest of the table's 128 places are for those that others doubt.
+const MAX_CLOSE: usize = 112;
 /// The most doubts in one message.
 pub const MAX_DOUBTS: usize = 16;
 
@@ -24,12 +23,11 @@ pub const MAX_DOUBTS: usize = 16;
 #[derive(Debug)]
 pub struct Neighbour {
     peer: Peer,
+    radius: Radius,
     /// Its bit in the catalog.
     pub flag: Flags,
     /// Whether it may want some of the chunks that this node wants.
     pub close: bool,
-    /// Whether it must be heard before this node denies a chunk.
-    pub witness: bool,
     /// Whether it has told all that it has in the share, since that last grew.
     pub heard: bool,
     /// When it stopped answering.
@@ -72,49 +70,36 @@ pub struct Neighbours {
     own: Address,
     copies: usize,
     table: BTreeMap<Address, Neighbour>,
-    /// The generation that made this node an adult, if it is one.
+    /// The generation that gave this node its radius as an adult, if it is one.
     adult_since: Option<Generation>,
-    /// Its share by membership alone.
+    /// An adult's signed radius, or the one that a newcomer aims at.
+    radius: Radius,
+    /// The radius that suits its disk.
+    aim: Radius,
+    /// Its share by the signed state alone.
     duty: Share,
-    /// Its share among the adults that take copies. This contains `duty`.
+    /// Its share among the adults that take copies, in the larger of its radius and its aim.
     share: Share,
-    /// What `share` would be if all who are `away` were back.
-    patient: Share,
-    /// The other adults that are not known to be unsound.
-    present: BTreeSet<Address>,
-    /// Those that have lately gone, and until when they are waited for.
-    away: BTreeMap<Address, Time>,
-    /// The generation at which `share` last grew.
-    grown_at: Generation,
-    /// Whether every witness has been heard since `duty` last grew.
-    reconciled: bool,
     leaving: bool,
     /// Whether a neighbour's state has changed since the last review.
     stirred: bool,
 }
 
 impl Neighbours {
-    /// The place of a node that knows nobody yet, until [`Self::review`]. One that has `returned`
-    /// with chunks waits for those that may have gone with it, and not only for later losses.
-    pub fn new(cx: &Context, returned: bool) -> Self {
-        let copies = cx.network.params().copies();
-        let nothing =
-            Share::new(cx.address, Prefix::of(&cx.address, Prefix::MAX_DEPTH), [], copies);
-        let newcomers = cx.section.members.iter().filter(|(_, m)| m.role == Role::Newcomer);
-        let departed = cx.section.departures.iter().map(|departure| &departure.address);
-        let away = newcomers.map(|(address, _)| address).chain(departed).filter(|_| returned);
+    /// The place of a node that knows nobody yet, until [`Self::review`].
+    pub fn new(cx: &Context) -> Self {
+        let (copies, radius) = (cx.network.params().copies(), Radius::UNLIMITED);
+        let nowhere = Prefix::of(&cx.address, Prefix::MAX_DEPTH);
+        let nothing = Share::new((cx.address, radius), nowhere, [], copies);
         Self {
             own: cx.address,
             copies,
             table: BTreeMap::new(),
             adult_since: None,
+            radius,
+            aim: radius,
             duty: nothing.clone(),
-            share: nothing.clone(),
-            patient: nothing,
-            present: BTreeSet::new(),
-            away: away.map(|address| (*address, cx.now + RETURN_WAIT)).collect(),
-            grown_at: 0,
-            reconciled: false,
+            share: nothing,
             leaving: false,
             stirred: true,
         }
@@ -158,7 +143,6 @@ impl Neighbours {
         let before = state(neighbour);
         change(neighbour);
         self.stirred |= before != state(neighbour);
-        self.check_reconciled();
     }
 
     /// Takes a doubted adult into view, if it still is an adult and there is room.
@@ -167,7 +151,11 @@ impl Neighbours {
     }
 
     pub fn leave(&mut self) {
-        (self.leaving, self.stirred) = (true, true);
+        self.stirred |= !std::mem::replace(&mut self.leaving, true);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving
     }
 
     /// What to tell the others, who may have to stand in.
@@ -187,13 +175,23 @@ impl Neighbours {
         self.duty.covers(chunk)
     }
 
-    pub fn is_reconciled(&self) -> bool {
-        self.reconciled
+    pub fn radius(&self) -> Radius {
+        self.radius
     }
 
-    /// Whether it knows of every chunk in its share, and none of their sources has fallen silent.
-    pub fn is_informed(&self) -> bool {
-        self.reconciled && self.table.values().all(|n| n.answers() || !n.close)
+    pub fn aim(&self) -> Radius {
+        self.aim
+    }
+
+    /// Whether `chunk` is in the radius that an adult aims at, and not in the one that it has.
+    pub fn is_growing_into(&self, chunk: &Address) -> bool {
+        self.aim.covers(&self.own, chunk) && !self.radius.covers(&self.own, chunk)
+    }
+
+    pub fn set_aim(&mut self, aim: Radius) {
+        let least = if self.is_adult() { self.radius } else { aim.min(self.aim) };
+        self.stirred |= aim.max(least) != self.aim.max(least);
+        self.aim = aim;
     }
 
     /// All that the node may want.
@@ -201,138 +199,109 @@ impl Neighbours {
         &self.share
     }
 
-    /// The node's share by membership alone.
+    /// The node's share by the signed state alone.
     pub fn duty(&self) -> &Share {
         &self.duty
     }
 
-    /// The share of another adult, by membership alone.
+    /// The same for another adult.
     pub fn duty_of(&self, cx: &Context, other: Address) -> Share {
-        Share::new(other, cx.section.prefix(), cx.section.adults().map(|(a, _)| a), self.copies)
+        let radius = cx.section.members.get(&other).map(|member| member.radius).unwrap_or_default();
+        Share::new((other, radius), cx.section.prefix(), cx.section.places(), self.copies)
     }
 
-    pub fn grown_at(&self) -> Generation {
-        self.grown_at
-    }
-
-    /// **The rule for keeping.** Gives a function that counts the usable adults that are closer to
-    /// a chunk than this node, if they are few enough for the node to want it.
+    /// **The rule for fetching.** Gives a function that counts the usable adults that are ahead of
+    /// this node in a chunk's order, if they are few enough for the node to want it.
     pub fn wants(&self) -> impl Fn(&Address, &Known) -> Option<usize> {
-        let counts = |n: &Neighbour| self.is_adult() && n.is_sound() && n.full;
+        let counts = |n: &Neighbour| self.stands_in() && n.is_sound() && n.full;
         let full: Vec<_> = self.iter().filter(|(_, neighbour)| counts(neighbour)).collect();
+        let own = (self.own, self.radius.max(self.aim));
         move |chunk, known| {
+            let order = |(at, radius): Place| (!radius.covers(&at, chunk), at.distance(chunk));
             let usable = |(address, full): &&(&Address, &Neighbour)| {
                 (!full.heard || known.claims & full.flag != 0)
-                    && address.distance(chunk) < self.own.distance(chunk)
+                    && order((**address, full.radius)) < order(own)
             };
             let rank = self.share.rank(chunk)? + full.iter().filter(usable).count();
             (rank < self.copies).then_some(rank)
         }
     }
 
-    /// Whether the node would not want `chunk` if those who have lately gone came back.
-    pub fn is_reserved(&self, chunk: &Address) -> bool {
-        !self.patient.covers(chunk)
+    /// A newcomer or a leaver goes by the signed state alone: it stands in for nobody.
+    pub fn stands_in(&self) -> bool {
+        self.is_adult() && !self.leaving
     }
 
-    /// When [`Self::review`] is next due, apart from changes of the section.
-    pub fn review_at(&self) -> Option<Time> {
-        if self.stirred { Some(Time::default()) } else { self.away.values().min().copied() }
+    /// Whether [`Self::review`] is due, apart from changes of the section.
+    pub fn is_stirred(&self) -> bool {
+        self.stirred
     }
 
-    /// Works the node's place out afresh. Says whether there is reason to ask all neighbours.
-    pub fn review(&mut self, cx: &Context, catalog: &mut Catalog) -> bool {
+    /// Works the node's place out afresh, `with_newcomers` if they are expected to be adults soon.
+    /// Says whether there is reason to ask all neighbours.
+    pub fn review(&mut self, cx: &Context, catalog: &mut Catalog, with_newcomers: bool) -> bool {
         let stirred = std::mem::take(&mut self.stirred);
         let replaced = |address: &Address, neighbour: &Neighbour| {
-            let member = cx.section.members.get(address).filter(|m| m.role == Role::Adult);
-            cx.section.prefix().covers(address)
-                && member.is_none_or(|m| m.key != neighbour.peer.key)
+            !cx.section.is_adult(address) || !cx.section.is_member(address, &neighbour.peer.key)
         };
         let orphans = catalog.orphans();
         self.dismiss(catalog, replaced);
-        // Others may have got a chunk from its last known source, or be a leaver's heirs.
-        let bequeathed = cx.section.bequeathed(self.duty.prefix());
-        let has_moved = catalog.orphans() > orphans || bequeathed > Some(self.grown_at);
+        // Others may have got a chunk from its last known source.
+        let has_moved = catalog.orphans() > orphans;
         let has_forgotten = catalog.shed(self.flags(Neighbour::is_sound));
-        let grown = self.measure(cx, has_moved || has_forgotten);
+        let grown = self.measure(cx, with_newcomers) || has_moved || has_forgotten;
+        for (address, neighbour) in &mut self.table {
+            neighbour.radius = cx.section.members[address].radius;
+            neighbour.heard &= !grown;
+        }
         self.choose(cx, catalog);
         catalog.forget(|chunk, _| !self.share.covers(chunk));
-        self.check_reconciled();
         grown || stirred
     }
 
-    /// Finds the shares, and says whether the neighbours must be heard anew.
-    fn measure(&mut self, cx: &Context, has_lost_track: bool) -> bool {
-        let prefix = cx.section.prefix();
-        let adults = || cx.section.adults().map(|(address, _)| address);
+    /// Finds the shares, and says whether the node may want more than before.
+    fn measure(&mut self, cx: &Context, with_newcomers: bool) -> bool {
         let own = cx.member().filter(|member| member.role == Role::Adult);
-        let promoted = std::mem::replace(&mut self.adult_since, own.map(|member| member.since))
-            != self.adult_since;
-        // A newcomer or a leaver goes by membership alone: it stands in for nobody.
-        let passes = |address: &Address, test: fn(&Neighbour) -> bool| {
-            own.is_none() || self.leaving || self.table.get(address).is_none_or(test)
-        };
-        let present: BTreeSet<_> =
-            adults().filter(|a| passes(a, Neighbour::is_sound)).copied().collect();
-        let usable: Vec<_> = adults().filter(|a| passes(a, Neighbour::takes_copies)).collect();
-        for gone in self.present.difference(&present) {
-            self.away.insert(*gone, cx.now + RETURN_WAIT);
+        let since = own.map(|member| member.since);
+        let has_changed = std::mem::replace(&mut self.adult_since, since) != since;
+        if has_changed {
+            self.aim = own.map_or(Radius::UNLIMITED, |member| member.radius);
         }
-        self.away.retain(|a, until| *until > cx.now && prefix.covers(a) && !present.contains(a));
-        self.present = present;
-
-        let duty = Share::new(self.own, prefix, adults(), self.copies);
-        let share = Share::new(self.own, prefix, usable.iter().copied(), self.copies);
-        let hoped = usable.into_iter().chain(self.away.keys());
-        self.patient = Share::new(self.own, prefix, hoped, self.copies);
-        let gained = promoted || has_lost_track || duty.may_exceed(&self.duty);
-        let grown = gained || share.may_exceed(&self.share);
-        (self.duty, self.share) = (duty, share);
-        self.reconciled &= !gained;
-        if grown {
-            self.grown_at = cx.section.generation;
-            self.table.values_mut().for_each(|neighbour| neighbour.heard = false);
-        }
-        grown
+        self.radius = own.map_or(self.aim, |member| member.radius);
+        let (prefix, places) = (cx.section.prefix(), || cx.section.places());
+        let members =
+            cx.section.members.iter().filter(|(_, m)| with_newcomers || m.role == Role::Adult);
+        let others = members.map(|(address, member)| (*address, member.radius));
+        let usable = others.filter(|(other, _)| !self.stands_in() || self.is_usable(other));
+        let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, self.copies);
+        self.duty = Share::new((self.own, self.radius), prefix, places(), self.copies);
+        let before = std::mem::replace(&mut self.share, share);
+        // Nobody has offered it what was written while it fetched for its promotion or its growth.
+        has_changed || self.share.may_exceed(&before)
     }
 
-    /// Decides who is kept in view.
+    /// Decides who is kept in view. If they are too many for the table, the nearest come first.
     fn choose(&mut self, cx: &Context, catalog: &mut Catalog) {
-        let by_age: Vec<_> = cx.section.adults().map(|(a, member)| (*a, member.since)).collect();
-        let usable = |address: &_| self.is_usable(address);
-        let (takers, idle): (Vec<_>, Vec<_>) = by_age.iter().map(|(a, _)| *a).partition(usable);
-        let stays = |address: &Address| *address != self.own || !self.leaving;
-        let takers: Vec<_> = takers.into_iter().filter(stays).map(|address| (address, 0)).collect();
+        let (mut takers, idle): (Vec<_>, Vec<_>) =
+            cx.section.places().partition(|(adult, _)| self.is_usable(adult));
+        takers.retain(|(adult, _)| *adult != self.own || !self.leaving);
+        let mut close = companions(&self.own, cx.section.prefix(), &takers, self.copies);
         // Those that take no copies stay in view, so that their recovery is noticed.
-        let close = [companions(&self.own, &takers, self.copies), idle].concat();
-        let mut witnesses = Vec::new();
-        if self.is_adult() && !self.reconciled {
-            witnesses = match cx.section.bequeathed(self.duty.prefix()) {
-                Some(_) => by_age.iter().map(|(address, _)| *address).collect(),
-                None => companions(&self.own, &by_age, self.copies),
-            };
-        }
+        close.extend(idle.into_iter().map(|(adult, _)| adult));
+        close.sort_unstable_by_key(|adult| adult.distance(&self.own));
+        close.truncate(MAX_CLOSE);
 
         let owed = catalog.missing().fold(0, |flags, (_, known)| flags | known.claims);
-        let reconciled = self.reconciled;
+        let others = self.table.keys().filter(|adult| !close.contains(adult));
+        let is_crowded = others.count() + close.len() > Flags::BITS as usize;
         self.dismiss(catalog, |address, n| {
-            let has_more = owed & n.flag != 0;
-            if cx.section.prefix().covers(address) {
-                let doubted = n.doubted_at.is_some_and(|at| cx.now - at < DOUBT_LASTS);
-                !(close.contains(address) || witnesses.contains(address) || doubted || has_more)
-            } else {
-                // Split off. Its own section may have removed it, and this one would never hear.
-                reconciled && !has_more || n.silent_since.is_some_and(|t| cx.now - t > RETURN_WAIT)
-            }
+            let doubted = n.doubted_at.is_some_and(|at| cx.now - at < DOUBT_LASTS);
+            !(close.contains(address) || !is_crowded && (doubted || owed & n.flag != 0))
         });
-        for address in witnesses.iter().chain(&close) {
+        for address in &close {
             self.admit(cx, *address);
         }
-        for (address, neighbour) in &mut self.table {
-            let split_off = !cx.section.prefix().covers(address);
-            neighbour.close = close.contains(address);
-            neighbour.witness = witnesses.contains(address) || split_off && !reconciled;
-        }
+        self.table.iter_mut().for_each(|(address, n)| n.close = close.contains(address));
     }
 
     fn admit(&mut self, cx: &Context, address: Address) -> Option<&mut Neighbour> {
@@ -341,8 +310,8 @@ impl Neighbours {
             let neighbour = Neighbour {
                 peer: cx.book.peer(adult.key),
                 flag: Flags::checked_shl(1, self.flags(|_| true).trailing_ones())?,
+                radius: adult.radius,
                 close: false,
-                witness: false,
                 heard: false,
                 silent_since: None,
                 failing: false,
@@ -363,12 +332,5 @@ impl Neighbours {
         if flags != 0 {
             catalog.disclaim_all(flags, Prefix::ROOT);
         }
-    }
-
-    fn check_reconciled(&mut self) {
-        // A full table may have left a witness out.
-        self.reconciled |= self.is_adult()
-            && self.table.len() < Flags::BITS as usize
-            && self.table.values().all(|neighbour| neighbour.heard || !neighbour.witness);
     }
 }

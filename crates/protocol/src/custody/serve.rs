@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::denial::denies;
 use super::neighbours::Neighbours;
 use super::shelf::{Ask, Job, Purpose, Question, Shelf, Work};
 use crate::Time;
@@ -58,11 +57,7 @@ impl Server {
     ) {
         match self.work_for(cx, shelf, place, &question) {
             Ok(Some(work)) => shelf.submit(cx, question.address, work, Purpose::Answer(question)),
-            Ok(None) => {
-                let denies =
-                    place.is_some_and(|p| denies(cx, &shelf.catalog, p, &question.address));
-                cx.out.reply(question.id, absent(shelf, &question.asks, denies));
-            }
+            Ok(None) => cx.out.reply(question.id, absent(cx, shelf, &question.asks)),
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
         }
     }
@@ -75,17 +70,23 @@ impl Server {
         place: Option<&Neighbours>,
         Question { from, address, asks, .. }: &Question,
     ) -> Result<Option<Work>, Refusal> {
-        if let Ask::Receipt { .. } = asks {
+        let writes = matches!(asks, Ask::Receipt { .. } | Ask::Keep(_));
+        if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
-            ensure(place.is_keeper(address), Refusal::NotResponsible)?;
+            let share = if matches!(asks, Ask::Keep(_)) { place.share() } else { place.duty() };
+            ensure(share.covers(address), Refusal::NotResponsible)?;
         }
-        let (writes, expected) = (matches!(asks, Ask::Receipt { .. }), shelf.expects(address));
+        let expected = shelf.expects(address);
         if !writes && !expected {
+            // A reader must look one place farther for each node that others stand in for.
+            let is_replaced = shelf.is_full() || place.is_some_and(Neighbours::is_leaving);
+            ensure(!is_replaced || !matches!(asks, Ask::Read(_)), Refusal::TakesNoCopies)?;
             return Ok(None);
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
-        let brings = !expected || matches!(asks, Ask::Receipt { chunk: Some(_), .. });
+        let brings =
+            !expected || matches!(asks, Ask::Receipt { chunk: Some(_), .. } | Ask::Keep(_));
         ensure(has_time(cx, shelf, from, brings), Refusal::Busy)?;
         Ok(Some(match asks {
             Ask::Read(None) => Work::Load,
@@ -98,8 +99,22 @@ impl Server {
             Ask::Receipt { chunk: None, .. } => Work::Measure,
             Ask::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
-                let fits = footprint(chunk.bytes.len() as u32) <= shelf.room_for_publishers();
-                if !fits && !shelf.has_file(address) {
+                if !shelf.has_file(address) {
+                    let admitted = shelf.room().admit(footprint(chunk.bytes.len() as u32));
+                    if admitted == Err(Refusal::Busy) && !shelf.fits(address, chunk) {
+                        // Where all are short of room, too few others may have the copies that should go.
+                        let is_stuck = shelf.is_full() && cx.section.is_tight(cx.network.params());
+                        ensure(!is_stuck, Refusal::Full)?;
+                        shelf.turned_away();
+                    }
+                    admitted?;
+                }
+                Work::Store(Chunk::clone(chunk))
+            }
+            Ask::Keep(_) if expected => Work::Check,
+            Ask::Keep(chunk) => {
+                chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
+                if !shelf.fits(address, chunk) {
                     shelf.turned_away();
                     return Err(Refusal::Full);
                 }
@@ -149,10 +164,11 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
         (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
+        (Ask::Keep(_), Ok(_)) => custody::Response::Noted { full: shelf.is_full() }.into(),
         (Ask::Receipt { .. }, Ok(Done::Free(free))) => {
-            Response::Lacks { room: shelf.room_for_publishers().min(free) }
+            Response::Lacks { room: room_for_publishers(cx, shelf).min(free) }
         }
-        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(shelf, asks, false),
+        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, shelf, asks),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
@@ -160,12 +176,16 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
     cx.out.reply(question.id, response);
 }
 
-fn absent(shelf: &Shelf, asks: &Ask, denies: bool) -> Response {
+fn absent(cx: &Context, shelf: &Shelf, asks: &Ask) -> Response {
     match asks {
-        Ask::Read(_) => Response::Absent { denies },
-        Ask::Receipt { .. } => Response::Lacks { room: shelf.room_for_publishers() },
-        Ask::Proof(_) | Ask::Copy(_) => custody::Response::Missing.into(),
+        Ask::Read(_) => Response::Absent,
+        Ask::Receipt { .. } => Response::Lacks { room: room_for_publishers(cx, shelf) },
+        Ask::Proof(_) | Ask::Copy(_) | Ask::Keep(_) => custody::Response::Missing.into(),
     }
+}
+
+fn room_for_publishers(cx: &Context, shelf: &Shelf) -> u64 {
+    shelf.room().for_publishers(footprint(cx.network.params().chunk_bytes() as u32))
 }
 
 fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> bool {

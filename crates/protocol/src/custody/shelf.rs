@@ -13,15 +13,13 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use super::catalog::Catalog;
+use super::room::{Load, Room, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
 use crate::io::{Context, DiskId, Origin, RequestId, back_off};
 use crate::wire::custody::Need;
 use crate::{Address, Hash, Time};
 
-/// The last tenth of a node's capacity is for the chunks of which it is a holder. Spare copies
-/// would otherwise take up every byte that is freed, and writes would never come back.
-const HEADROOM: u64 = 10;
 /// The rest before each pass over the copies that are set aside. It starts short, as many errors
 /// pass at once, and doubles, as a failing read is hard on a disk.
 const SALVAGE_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
@@ -75,6 +73,7 @@ pub struct Question {
 pub enum Ask {
     Read(Option<Range<u32>>),
     Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
+    Keep(Box<Chunk>),
     Proof(Range<u32>),
     Copy(Need),
 }
@@ -124,6 +123,7 @@ pub struct Shelf {
     /// Copies found damaged or gone.
     pub damaged: u64,
     capacity: Option<u64>,
+    pub load: Load,
     /// Whether the last store failed, and no room has been made since.
     stuck: bool,
     /// Bytes in files that could not be deleted.
@@ -170,32 +170,47 @@ impl Shelf {
         self.catalog.holds(address) || self.jobs().any(stores)
     }
 
-    /// The bytes that can still be stored: for a holder's copy, or for a spare one.
-    pub fn room(&self, spare: bool) -> u64 {
-        let Some(capacity) = self.capacity else { return u64::MAX };
-        let moving = self.jobs().map(|job| match &job.work {
-            Work::Store(chunk) => footprint(chunk.bytes.len() as u32),
-            Work::Delete(len) => footprint(*len),
-            _ => 0,
-        });
-        let headroom = if spare { capacity / HEADROOM } else { 0 };
-        capacity.saturating_sub(self.used() + moving.sum::<u64>() + headroom)
+    pub fn set_capacity(&mut self, capacity: Option<u64>) {
+        self.stuck &= capacity.unwrap_or(u64::MAX) <= self.capacity.unwrap_or(u64::MAX);
+        self.capacity = capacity;
     }
 
-    /// The bytes that publishers may still bring. This alone decides what they are told, and
-    /// which of their writes are refused.
-    pub fn room_for_publishers(&self) -> u64 {
-        self.room(false)
+    /// The room, as it is while the work that has been asked for goes on.
+    pub fn room(&self) -> Room {
+        let mut room = Room { capacity: self.capacity, load: self.load, used: self.used() };
+        for job in self.jobs() {
+            match &job.work {
+                Work::Store(chunk) => {
+                    let bytes = footprint(chunk.bytes.len() as u32);
+                    room.used += bytes;
+                    room.load.add(bytes);
+                }
+                Work::Delete(len) => room.used += footprint(*len),
+                _ => {}
+            }
+        }
+        room
     }
 
     /// Whether storing this chunk keeps to the capacity.
     pub fn fits(&self, address: &Address, chunk: &Chunk) -> bool {
-        self.has_file(address) || footprint(chunk.bytes.len() as u32) <= self.room(false)
+        self.has_file(address) || footprint(chunk.bytes.len() as u32) <= self.room().free()
+    }
+
+    /// Whether it is time to delete.
+    pub fn is_overfull(&self) -> bool {
+        self.stuck || self.used() > self.room().at(Watermark::EvictAbove)
+    }
+
+    /// How many bytes to delete then. If the disk itself has run out, no watermark says.
+    pub fn excess(&self) -> u64 {
+        let above = self.used().saturating_sub(self.room().at(Watermark::EvictTo));
+        above.max(self.stuck.into())
     }
 
     /// Whether others should stand in for the chunks that this node lacks.
     pub fn is_full(&self) -> bool {
-        self.stuck || self.capacity.is_some_and(|all| self.used() >= all - all / HEADROOM)
+        self.stuck
     }
 
     /// A chunk that the node should have does not fit.
@@ -264,6 +279,7 @@ impl Shelf {
             (Work::Store(chunk), Ok(_)) => {
                 self.stuck &= self.catalog.holds(&address);
                 self.aside.remove(&address);
+                self.load.add(footprint(chunk.bytes.len() as u32));
                 self.catalog.hold(address, chunk.bytes.len() as u32);
             }
             (Work::Store(_), Err(_)) => self.stuck = true,

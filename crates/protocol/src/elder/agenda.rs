@@ -166,11 +166,6 @@ impl Agenda {
         Ok(())
     }
 
-    /// How many elders report `finding`.
-    pub fn reporters(&self, finding: Finding) -> usize {
-        self.evidence.reports.values().filter(|report| report.findings.contains(&finding)).count()
-    }
-
     pub fn add_ready(
         &mut self,
         network: &Network,
@@ -210,13 +205,16 @@ impl Agenda {
     /// The split or handover, if its evidence is in. A handover that frees the seat of an elder that
     /// is gone does not wait for others who seem to have died since. One that answers probes is
     /// waited for, and so found unfit if it never gets ready.
-    pub fn succession(&self, section: &Section, liveness: &Liveness) -> Option<Change> {
+    pub fn succession(
+        &self,
+        section: &Section,
+        liveness: &Liveness,
+        may_split: bool,
+    ) -> Option<Change> {
         let evidence = &self.evidence;
-        let split = evidence.split.as_ref().and_then(|seats| {
+        let split = evidence.split.as_ref().filter(|_| may_split).and_then(|seats| {
             let (ready, silent) = evidence.readiness(seats);
-            let reports = evidence.backing(&[Finding::Gathered].into());
-            (silent.is_empty() && reports.len() >= section.authority.quorum())
-                .then_some(Change::Split { ready, reports })
+            silent.is_empty().then_some(Change::Split { ready })
         });
         split.or_else(|| {
             let seats = evidence.handover.as_ref()?;
@@ -256,8 +254,7 @@ impl Agenda {
 
     /// As many changes to members as fit together, the most urgent first.
     pub fn batch(&self, network: &Network, section: &Section) -> Option<Change> {
-        let (places, adults) = (Batch::MAX_CHANGES, section.adults().count());
-        let mut room = Room { section, named: BTreeSet::new(), places, adults };
+        let mut room = Room { section, named: BTreeSet::new(), adults: section.adults().count() };
         let mut batch = Batch::default();
         let banned = |evidence: &&Equivocation| {
             section.equivocator(evidence).is_ok_and(|address| room.take(address, 1))
@@ -271,12 +268,8 @@ impl Agenda {
             _ => false,
         }));
         let granted = |petition: &&Petition| match petition.wish {
-            Wish::Leave { .. } => room.take(petition.address, 1),
-            Wish::Promote => room.name(petition.address),
-            Wish::Vouch => {
-                let member = section.members.get(&petition.address);
-                member.is_some_and(|m| section.losses.awaits(&m.key)) && room.name(petition.address)
-            }
+            Wish::Leave => room.take(petition.address, 1),
+            Wish::Serve(_) => room.name(petition.address),
         };
         batch.petitions = self.petitions.values().filter(granted).copied().collect();
         // Last of those that cost an adult, as the floor holds for the batch as a whole.
@@ -286,29 +279,13 @@ impl Agenda {
             Finding::Unfit(address) => section.is_adult(&address) && room.name(address),
             _ => false,
         }));
-        // These mostly matter only to a later failure, and are not worth an entry of their own.
-        let matter = !batch.findings.is_empty() || section.losses.are_pressing();
-        let spare = if matter { room.spare() } else { 0 };
-        let is_open = |address| section.losses.vacancies.contains_key(address);
-        let mended = agreed.iter().filter(|f| matches!(f, Finding::Mended(a) if is_open(a)));
-        for finding in mended.take(spare) {
-            batch.findings.insert(*finding);
-            room.places -= 1;
-        }
         batch.reports = self.evidence.backing(&batch.findings);
 
         let mut keys = BTreeSet::new();
         let joins =
             self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
         batch.joins = joins.map(|(_, (join, _))| join.clone()).collect();
-        if batch.changes() == 0 {
-            return None;
-        }
-        // Nor is a vouch, unless a blind spot waits for it.
-        let vouches =
-            self.petitions.values().filter(|p| p.wish == Wish::Vouch && room.name(p.address));
-        batch.petitions.extend(vouches);
-        Some(Change::Batch(batch))
+        (batch.changes() > 0).then_some(Change::Batch(batch))
     }
 }
 
@@ -316,19 +293,13 @@ impl Agenda {
 struct Room<'a> {
     section: &'a Section,
     named: BTreeSet<Address>,
-    /// How many may be named.
-    places: usize,
     adults: usize,
 }
 
 impl Room<'_> {
-    fn spare(&self) -> usize {
-        self.places - self.named.len()
-    }
-
     /// Makes room for a change to `address`, if there is any.
     fn name(&mut self, address: Address) -> bool {
-        self.spare() > 0 && self.named.insert(address)
+        self.named.len() < Batch::MAX_CHANGES && self.named.insert(address)
     }
 
     /// The same for a change after which it is no adult, if `floor` others remain.

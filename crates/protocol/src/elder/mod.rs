@@ -27,7 +27,7 @@ use voter::{Voter, VoterEvent};
 use crate::consensus::Logged;
 use crate::custody::Custody;
 use crate::disk::DiskResult;
-use crate::history::{Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Section, Wish};
+use crate::history::{Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Map;
@@ -263,15 +263,8 @@ impl Elder {
                 Ok(())
             }
             Notice::Ready(said) => self.agenda.add_ready(network, said),
-            Notice::Petition(petition)
-                if petition.wish != Wish::Promote
-                    || self.throttles.promotions.allows(cx.now, &petition.address) =>
-            {
-                self.agenda.add_petition(network, section, petition)?;
-                if petition.wish == Wish::Vouch && !section.authority.has(&from) {
-                    cx.notify_elders(&notice);
-                }
-                Ok(())
+            Notice::Petition(petition) if self.throttles.allow(cx.now, section, &petition) => {
+                self.agenda.add_petition(network, section, petition)
             }
             Notice::Equivocation(evidence) => self.agenda.add_ban(network, section, *evidence),
             _ => Err(Invalid::NotDue),
@@ -339,8 +332,6 @@ impl Elder {
 
     /// Reports and proposes whatever has become due, and says what the node must do next.
     pub fn poll(&mut self, cx: &mut Context, senses: &Senses) -> Option<Need> {
-        self.stirred |=
-            self.finds_gathered(cx, senses) != self.findings.contains(&Finding::Gathered);
         loop {
             if std::mem::take(&mut self.stirred) {
                 let findings = self.find(cx, senses);
@@ -376,30 +367,15 @@ impl Elder {
         }
     }
 
-    /// One honest elder's search is enough, and more than f include one. Or an adult that answers only
-    /// half of the searches would be neither passed nor demoted.
-    fn finds_gathered(&self, cx: &Context, senses: &Senses) -> bool {
-        let is_attested =
-            self.agenda.reporters(Finding::Gathered) > cx.section.authority.tolerated();
-        (senses.custody.is_gathered() || is_attested) && self.leavers.allow_split(cx)
-    }
-
     fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Finding> {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
-        let failures: Vec<_> = (unreachable.map(|(address, _)| Finding::Unreachable(address)))
-            .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
-            .chain(senses.custody.refusers().into_iter().map(Finding::Refuses))
-            .collect();
-        // Said only when it matters, as an elder repeats its findings and should be quiet.
-        let matters = !failures.is_empty() || section.losses.are_pressing();
-        let mended = senses.custody.mended().filter(|_| matters);
         (self.envoy.findings(section, senses.map))
             .chain(self.leavers.finding(cx))
-            .chain(self.finds_gathered(cx, senses).then_some(Finding::Gathered))
-            .chain(failures.iter().copied())
-            .chain(mended.map(Finding::Mended))
+            .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
+            .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
+            .chain(senses.custody.refusers().map(Finding::Refuses))
             .take(Report::MAX_FINDINGS)
             .collect()
     }
@@ -415,13 +391,16 @@ impl Elder {
     /// is good for one slot only, so steady churn could otherwise outrun it.
     fn next_change(&self, cx: &Context, senses: &Senses) -> Option<Change> {
         let (network, section, map) = (cx.network, cx.section, senses.map);
-        self.agenda.succession(section, senses.liveness).or_else(|| {
-            if self.fresh && self.agenda.awaits_succession() {
-                return None;
-            }
-            let sibling = section.prefix().sibling().and_then(|side| map.section(&side.first()));
-            let merge = self.agenda.merge(network, section, sibling);
-            merge.or_else(|| self.agenda.batch(network, section))
-        })
+        self.agenda.succession(section, senses.liveness, self.leavers.allow_split(cx)).or_else(
+            || {
+                if self.fresh && self.agenda.awaits_succession() {
+                    return None;
+                }
+                let sibling =
+                    section.prefix().sibling().and_then(|side| map.section(&side.first()));
+                let merge = self.agenda.merge(network, section, sibling);
+                merge.or_else(|| self.agenda.batch(network, section))
+            },
+        )
     }
 }

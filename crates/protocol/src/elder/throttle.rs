@@ -5,21 +5,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::{Role, Section};
+use crate::history::{Petition, Role, Section, Wish};
 use crate::io::back_off;
 use crate::{Address, Time};
 
-/// Admissions of one address that come without a wait, and the first wait after them.
-const ADMISSIONS: (u32, Duration) = (2, Duration::from_secs(5));
+/// Admissions of one address that come without a wait, and the first and the longest wait after them.
+const ADMISSIONS: (u32, Waits) = (2, (Duration::from_secs(5), Duration::from_secs(30 * 60)));
 /// The same for promotions after a demotion.
-const PROMOTIONS: (u32, Duration) = (0, Duration::from_secs(60));
-/// Waits are doubled up to this, and an address that was calm for twice as long is forgiven.
-const LONGEST: Duration = Duration::from_secs(30 * 60);
+const PROMOTIONS: (u32, Waits) = (0, (Duration::from_secs(60), Duration::from_secs(30 * 60)));
+/// The same for a larger radius. A radius can shrink only so often before it must grow again.
+const GROWTH: (u32, Waits) = (0, (Duration::from_secs(60), Duration::from_secs(24 * 3600)));
+
+/// Each wait is twice the last, and an address that was calm for twice the longest is forgiven.
+type Waits = (Duration, Duration);
 
 #[derive(Debug)]
 pub struct Throttles {
     pub admissions: Throttle,
-    pub promotions: Throttle,
+    promotions: Throttle,
+    growth: Throttle,
 }
 
 impl Throttles {
@@ -30,17 +34,29 @@ impl Throttles {
             (Throttle::new(ADMISSIONS), Throttle::new(PROMOTIONS));
         section.departures.iter().for_each(|gone| admissions.record(now, gone.address));
         section.demoted().for_each(|address| promotions.record(now, *address));
-        Self { admissions, promotions }
+        Self { admissions, promotions, growth: Throttle::new(GROWTH) }
     }
 
-    /// Records who has been admitted or demoted since `before`.
+    /// Whether to take up a petition now.
+    pub fn allow(&self, now: Time, section: &Section, petition: &Petition) -> bool {
+        let throttle = match (petition.wish, section.members.get(&petition.address)) {
+            (Wish::Serve(_), Some(member)) if member.role == Role::Newcomer => &self.promotions,
+            (Wish::Serve(radius), Some(member)) if radius > member.radius => &self.growth,
+            _ => return true,
+        };
+        throttle.allows(now, &petition.address)
+    }
+
+    /// Records who has been admitted or demoted since `before`, or has grown.
     pub fn handle_section(&mut self, now: Time, section: &Section, before: &Section) {
-        for (address, _) in section.members.iter().filter(|(_, m)| m.role == Role::Newcomer) {
-            match before.members.get(address).map(|was| was.role) {
-                None => self.admissions.record(now, *address),
-                Some(Role::Adult) => self.promotions.record(now, *address),
-                Some(Role::Newcomer) => {}
-            }
+        for (address, member) in &section.members {
+            let throttle = match (before.members.get(address), member.role) {
+                (None, Role::Newcomer) => &mut self.admissions,
+                (Some(was), Role::Newcomer) if was.role == Role::Adult => &mut self.promotions,
+                (Some(was), Role::Adult) if was.radius < member.radius => &mut self.growth,
+                _ => continue,
+            };
+            throttle.record(now, *address);
         }
     }
 }
@@ -49,19 +65,19 @@ impl Throttles {
 #[derive(Debug)]
 pub struct Throttle {
     free: u32,
-    first_wait: Duration,
+    waits: Waits,
     /// How often, and when last.
     seen: BTreeMap<Address, (u32, Time)>,
 }
 
 impl Throttle {
     /// There is no wait after the first `free` times.
-    fn new((free, first_wait): (u32, Duration)) -> Self {
-        Self { free, first_wait, seen: BTreeMap::new() }
+    fn new((free, waits): (u32, Waits)) -> Self {
+        Self { free, waits, seen: BTreeMap::new() }
     }
 
     fn record(&mut self, now: Time, address: Address) {
-        self.seen.retain(|_, (_, last)| now - *last < 2 * LONGEST);
+        self.seen.retain(|_, (_, last)| now - *last < 2 * self.waits.1);
         let times = self.seen.get(&address).map_or(0, |(times, _)| *times);
         self.seen.insert(address, (times.saturating_add(1), now));
     }
@@ -70,6 +86,6 @@ impl Throttle {
         let Some((times, last)) = self.seen.get(address) else { return true };
         times
             .checked_sub(self.free + 1)
-            .is_none_or(|doublings| now - *last >= back_off((self.first_wait, LONGEST), doublings))
+            .is_none_or(|doublings| now - *last >= back_off(self.waits, doublings))
     }
 }

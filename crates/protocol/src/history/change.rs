@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Generation, SeatIndex, Section, SignedVote, Slot, Vote};
 use crate::admission::Invitation;
 use crate::crypto::Statement;
-use crate::{Address, Hash, Invite, Network, PublicKey, SecretKey, Signature, Zone};
+use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone};
 
 /// What one entry does: it changes members, or authority, never both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,9 +18,8 @@ pub enum Change {
     /// Installs the preferred elders, each of whom is [`Ready`] or
     /// [excused](super::State::excuses).
     Handover { ready: BTreeMap<Address, Option<Signature>> },
-    /// Creates both children, whose preferred elders are all [`Ready`]. The reports find the
-    /// chunks [gathered](Finding::Gathered).
-    Split { ready: BTreeMap<Address, Option<Signature>>, reports: BTreeMap<SeatIndex, Report> },
+    /// Creates both children, whose preferred elders are all [`Ready`].
+    Split { ready: BTreeMap<Address, Option<Signature>> },
     /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
     /// if the section is too small itself and `depth` is its parent's.
     Pledge { depth: u8, reports: BTreeMap<SeatIndex, Report> },
@@ -49,11 +48,11 @@ impl Change {
 pub struct Batch {
     /// Admitted as newcomers.
     pub joins: Vec<Join>,
-    /// Promoted, taken at their word or let go, at their own wish.
+    /// Promoted, given another radius or let go, at their own wish.
     pub petitions: Vec<Petition>,
     /// Banned for good.
     pub bans: Vec<Equivocation>,
-    /// Removed, passed over, demoted or made up for, as each finding says.
+    /// Removed, passed over or demoted, as each finding says.
     pub findings: BTreeSet<Finding>,
     /// The evidence for the findings.
     pub reports: BTreeMap<SeatIndex, Report>,
@@ -135,22 +134,10 @@ impl Join {
 /// What a member asks for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wish {
-    /// It has fetched its share.
-    Promote,
+    /// To be an adult with this radius. A newcomer is promoted, and an adult changes its radius.
+    Serve(Radius),
     /// It is going.
-    Leave {
-        /// How many adults have proved each of its chunks: four, unless fewer stay in the root.
-        heirs: u8,
-    },
-    /// It is a [novice](super::Losses), and has lacked nothing as a holder since its promotion.
-    Vouch,
-}
-
-impl Wish {
-    /// Whether it is going.
-    pub fn is_leave(self) -> bool {
-        matches!(self, Self::Leave { .. })
-    }
+    Leave,
 }
 
 /// A member's signed wish.
@@ -158,7 +145,7 @@ impl Wish {
 pub struct Petition {
     /// The member.
     pub address: Address,
-    /// From [`State::wish_since`](super::State::wish_since), so that the petition cannot be replayed.
+    /// The member's last change, so that the petition cannot be replayed after it has been granted.
     pub since: Generation,
     /// What it wants.
     pub wish: Wish,
@@ -229,10 +216,6 @@ pub enum Finding {
     SiblingWaits,
     /// The sibling has sealed, in the entry with this hash.
     SiblingSealed(Hash),
-    /// A split is due, and neither half depends on the other for a saved chunk.
-    Gathered,
-    /// The adults around this [vacancy](super::Losses) have all the chunks that they should hold.
-    Mended(Address),
 }
 
 /// All that one elder finds, said for one slot and worthless in any other.

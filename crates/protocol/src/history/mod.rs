@@ -14,7 +14,6 @@
 mod ancestry;
 mod change;
 mod entry;
-mod losses;
 mod refounding;
 mod rules;
 mod state;
@@ -27,7 +26,6 @@ pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
     SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
-pub use losses::{Losses, Vacancy};
 pub use refounding::{Consent, JUMP, Mandate, Motion};
 pub use rules::Invalid;
 pub use state::{Departure, Mark, Member, Role, Section, State};

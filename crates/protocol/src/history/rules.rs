@@ -6,10 +6,10 @@ use std::sync::Arc;
 use super::{
     Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
     Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
-    Section, State, Vacancy, Wish,
+    Section, State, Wish,
 };
 use crate::network::HOLDERS;
-use crate::{Address, Network, Params, Prefix, PublicKey, Signature};
+use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature};
 
 /// Why a change cannot follow a state.
 #[derive(
@@ -37,6 +37,8 @@ pub enum Invalid {
     TooFewAdults,
     #[error("the batch is too large, or names a member twice")]
     BadBatch,
+    #[error("the radius is too small, or is the one that the member has")]
+    BadRadius,
     #[error("a quorum has not reported this")]
     NoEvidence,
     #[error("an elder-to-be has not said that it is ready")]
@@ -123,11 +125,10 @@ impl Section {
                 let silent = self.check_ready(network, ready, &seats)?;
                 ensure(self.excuses(&seats, &silent), Invalid::NotReady)
             }
-            Change::Split { ready, reports } => {
+            Change::Split { ready } => {
                 let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
                 let silent = self.check_ready(network, ready, &[zero, one].concat())?;
-                ensure(silent.is_empty(), Invalid::NotReady)?;
-                self.check_reports(network, reports, &[Finding::Gathered])
+                ensure(silent.is_empty(), Invalid::NotReady)
             }
             Change::Pledge { depth, reports } => {
                 let asked = self.due_pledge(params) != Some(*depth);
@@ -244,22 +245,14 @@ impl State {
         Ok(address)
     }
 
-    /// The generation that `member` must name in a petition. A wish to leave lapses with each failure,
-    /// as that may have been an heir's.
-    pub fn wish_since(&self, member: &Member, wish: Wish) -> Generation {
-        member.since.max(if wish.is_leave() { self.losses.last_failure } else { 0 })
-    }
-
     /// The member whom `petition` is from, if it can be granted. Checks no signature.
     pub fn petitioner(&self, petition: &Petition) -> Result<&Member, Invalid> {
         let member = self.members.get(&petition.address).ok_or(Invalid::NoSuchMember)?;
-        ensure(self.wish_since(member, petition.wish) == petition.since, Invalid::Stale)?;
-        let applies = match petition.wish {
-            Wish::Promote => member.role == Role::Newcomer,
-            Wish::Vouch => self.losses.novices.contains(&petition.address),
-            Wish::Leave { .. } => true,
-        };
-        ensure(applies, Invalid::Stale)?;
+        ensure(member.since == petition.since, Invalid::Stale)?;
+        if let Wish::Serve(radius) = petition.wish {
+            let is_change = member.role == Role::Newcomer || radius != member.radius;
+            ensure(is_change && radius >= Radius::least(self.prefix()), Invalid::BadRadius)?;
+        }
         Ok(member)
     }
 
@@ -303,18 +296,13 @@ impl State {
         for join in &batch.joins {
             let address = once(parent.joiner(network, join)?)?;
             ensure(self.member_with(&join.key).is_none(), Invalid::KeyInUse)?;
-            let member = Member { key: join.key, role: Role::Newcomer, since, zone: join.zone };
-            self.members.insert(address, member);
+            self.members.insert(address, Member::new(join.key, Role::Newcomer, since, join.zone));
         }
         for petition in &batch.petitions {
-            let (key, address) = (parent.petitioner(petition)?.key, once(petition.address)?);
+            parent.petitioner(petition)?;
             match petition.wish {
-                Wish::Promote => {
-                    self.set_role(address, Role::Adult);
-                    self.losses.novices.insert(address);
-                }
-                Wish::Vouch => self.losses.vouch(&address, &key),
-                Wish::Leave { .. } => self.depart(address),
+                Wish::Serve(radius) => self.set_role(once(petition.address)?, Role::Adult, radius),
+                Wish::Leave => self.depart(once(petition.address)?),
             }
         }
         for evidence in &batch.bans {
@@ -329,41 +317,24 @@ impl State {
                     self.depart(once(address)?);
                 }
                 Finding::Refuses(address) if parent.is_adult(&address) => {
-                    self.set_role(once(address)?, Role::Newcomer);
+                    self.set_role(once(address)?, Role::Newcomer, Radius::UNLIMITED);
                     self.unfit.insert(address, since);
                     floor = parent.demotion_floor(network.params());
                 }
                 Finding::Unfit(address) if parent.is_adult(&address) => {
                     self.unfit.insert(once(address)?, since);
                 }
-                Finding::Mended(address) if parent.losses.vacancies.contains_key(&address) => {
-                    self.losses.vacancies.remove(&address);
-                }
                 _ => return Err(Invalid::NoSuchMember),
             }
         }
-        self.record_losses(parent, batch);
         ensure(self.adults().count() >= floor, Invalid::TooFewAdults)
     }
 
-    /// Each adult of `parent` that is none now leaves a vacancy, with heirs if it asked to leave.
-    fn record_losses(&mut self, parent: &Self, batch: &Batch) {
-        let adults: BTreeSet<_> = self.adults().map(|(address, _)| *address).collect();
-        let since = self.generation;
-        let gone = parent.adults().filter(|(address, _)| !adults.contains(address));
-        let gone = gone.map(|(address, member)| {
-            let wish = batch.petitions.iter().find(|p| p.address == *address).map(|p| p.wish);
-            let heirs = if let Some(Wish::Leave { heirs }) = wish { heirs } else { 0 };
-            (*address, Vacancy { key: member.key, promoted: member.since, since, heirs })
-        });
-        self.losses.open(self.prefix(), &adults, gone.collect());
-    }
-
-    fn set_role(&mut self, address: Address, role: Role) {
+    fn set_role(&mut self, address: Address, role: Role, radius: Radius) {
         let since = self.generation;
         self.members
             .entry(address)
-            .and_modify(|member| *member = Member { role, since, ..*member });
+            .and_modify(|member| *member = Member { role, radius, since, ..*member });
     }
 
     fn depart(&mut self, address: Address) {
@@ -386,16 +357,12 @@ impl State {
         ensure(present.adults().count() == consenting.len(), Invalid::NoSuchMember)?;
         ensure(consenting.len() >= parent.consents_needed(), Invalid::TooFewAdults)?;
         self.generation = parent.generation.checked_add(JUMP).ok_or(Invalid::Forged)?;
-        if parent.may_have_gone_on(consenting) {
-            self.losses.blind_spots.insert(parent.prefix(), parent.keys());
-        }
         Ok(present.preferred(params, parent.prefix()))
     }
 
     fn restrict(&mut self, prefix: Prefix) {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
-        self.losses.restrict(prefix);
         self.ancestry.restrict(prefix);
         self.unfit.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));
@@ -414,7 +381,6 @@ impl State {
             self.depart(*address);
         }
         self.departures.extend(&sealed.departures);
-        self.losses.absorb(&sealed.losses);
         self.unfit.extend(&sealed.unfit);
         self.banned.extend(&sealed.banned);
         let pledges = [self.pledge, sealed.pledge].into_iter().flatten();

@@ -7,16 +7,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::entry::tolerated;
-use super::{
-    Ancestry, Authority, Certified, Finding, Generation, Losses, Outcome, Seat, Slot, Term,
-};
+use super::{Ancestry, Authority, Certified, Finding, Generation, Outcome, Seat, Slot, Term};
 use crate::network::HOLDERS;
-use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Zone};
+use crate::radius::Coverage;
+use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Radius, Zone};
 
 /// What a member is responsible for. An elder is an adult with a [`Seat`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// Still fetching its share, and responsible for nothing.
+    /// Serves what it has, but is responsible for nothing until it has fetched what it would hold.
     Newcomer,
     /// Stores.
     Adult,
@@ -29,10 +28,19 @@ pub struct Member {
     pub key: PublicKey,
     /// Its role.
     pub role: Role,
-    /// The generation that gave it this role.
+    /// How far from its address it stores, once it is an adult.
+    pub radius: Radius,
+    /// The generation that last changed its role or its radius.
     pub since: Generation,
     /// Its zone, as recorded at admission.
     pub zone: Zone,
+}
+
+impl Member {
+    /// A member with an unlimited radius.
+    pub fn new(key: PublicKey, role: Role, since: Generation, zone: Zone) -> Self {
+        Self { key, role, radius: Radius::UNLIMITED, since, zone }
+    }
 }
 
 /// A recent end of an admission. It stops replays, and lets a ban catch up with the key.
@@ -77,8 +85,6 @@ pub struct State {
     pub members: BTreeMap<Address, Member>,
     /// The departures of the last [`State::JOIN_WINDOW`] generations.
     pub departures: BTreeSet<Departure>,
-    /// The failures that repair has not made good.
-    pub losses: Losses,
     /// Addresses that rank last for a seat, and when they were last found unfit.
     pub unfit: BTreeMap<Address, Generation>,
     /// Addresses that are never admitted again.
@@ -157,18 +163,43 @@ impl State {
         self.is_member(&seat.address, &seat.key)
     }
 
-    /// The `count` adults closest to `target`, closest first.
-    pub fn closest(&self, target: &Address, count: usize) -> Vec<(Address, PublicKey)> {
-        let mut adults: Vec<_> = self.adults().map(|(address, m)| (*address, m.key)).collect();
-        if count < adults.len() {
-            adults.select_nth_unstable_by_key(count, |(address, _)| address.distance(target));
-            adults.truncate(count);
-        }
-        adults.sort_unstable_by_key(|(address, _)| address.distance(target));
-        adults
+    /// Each adult's address and radius.
+    pub fn places(&self) -> impl Iterator<Item = (Address, Radius)> {
+        self.adults().map(|(address, member)| (*address, member.radius))
     }
 
-    /// The holders of `chunk`, closest first; fewer than five only in a section without five adults.
+    /// The first `count` adults in **the order of `chunk`**: those whose radius covers it, closest
+    /// first, and then the rest, closest first.
+    pub fn closest(&self, chunk: &Address, count: usize) -> Vec<(Address, PublicKey)> {
+        let order = |a: &Address, m: &Member| (!m.radius.covers(a, chunk), a.distance(chunk));
+        let mut adults: Vec<_> = self.adults().map(|(a, m)| (order(a, m), a, &m.key)).collect();
+        if count < adults.len() {
+            adults.select_nth_unstable_by_key(count, |(order, ..)| *order);
+            adults.truncate(count);
+        }
+        adults.sort_unstable_by_key(|(order, ..)| *order);
+        adults.into_iter().map(|(_, address, key)| (*address, *key)).collect()
+    }
+
+    /// How many adults under `prefix` cover the address there that the fewest of them cover.
+    pub fn least_coverage(&self, prefix: Prefix) -> usize {
+        Coverage::new(self.places().filter(|(adult, _)| prefix.covers(adult))).least_under(prefix)
+    }
+
+    /// The copies of each chunk that the section must have room for before it takes more. The
+    /// spares' room is what repair has when a third of the adults are off for the night. A young
+    /// network plans for fewer, or a single small disk would fill it.
+    pub fn planned_copies(&self, params: &Params) -> usize {
+        params.copies().min(self.adults().count() / 2).max(HOLDERS)
+    }
+
+    /// Whether some address has no adult to spare. An adult that is short of room may then be unable
+    /// to shrink its radius, and so has a right to refuse publishers.
+    pub fn is_tight(&self, params: &Params) -> bool {
+        self.least_coverage(self.prefix()) <= self.planned_copies(params)
+    }
+
+    /// The first five in the order of `chunk`; fewer than five only in a section without five adults.
     pub fn holders(&self, chunk: &Address) -> Vec<(Address, PublicKey)> {
         self.closest(chunk, HOLDERS)
     }
@@ -228,12 +259,14 @@ impl State {
         self.unfit.get(address).is_some_and(|at| *at > self.authority.since)
     }
 
-    /// The children and their elders, if a split is due.
+    /// The children and their elders, if a split is due: each half has enough adults, and they cover
+    /// all of its addresses without help from the other half.
     pub fn due_split(&self, params: &Params) -> Option<[(Prefix, Vec<Seat>); 2]> {
         let children = self.prefix().children()?;
         let grown = |child: &Prefix| {
             self.adults().filter(|(address, _)| child.covers(address)).count()
                 >= params.split_at.into()
+                && self.least_coverage(*child) >= params.copies()
         };
         (self.pledge.is_none() && children.iter().all(grown))
             .then(|| children.map(|child| (child, self.preferred(params, child))))
@@ -306,9 +339,8 @@ impl Section {
             authority: authority.into(),
             splits: Vec::new(),
             ancestry: Ancestry::default(),
-            members: [(address, Member { key, role: Role::Adult, since: 0, zone })].into(),
+            members: [(address, Member::new(key, Role::Adult, 0, zone))].into(),
             departures: BTreeSet::new(),
-            losses: Losses::default(),
             unfit: BTreeMap::new(),
             banned: BTreeSet::new(),
             pledge: None,

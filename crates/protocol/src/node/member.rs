@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use crate::custody::Custody;
-use crate::history::{Petition, Ready, Role, Wish};
+use crate::history::{Petition, Ready, Wish};
 use crate::io::Context;
 use crate::wire::Notice;
-use crate::{Hash, PublicKey, Time};
+use crate::{Hash, Time};
 
 /// Notices get lost, so each is repeated while it matters.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
@@ -44,17 +44,13 @@ impl Member {
     /// Takes what the node's owner wants, and what its chunks allow.
     pub fn set_wish(&mut self, now: Time, leaving: bool, custody: &Custody) {
         let wish = match leaving {
-            true => custody.heirs().map(|heirs| Wish::Leave { heirs }),
-            false if custody.may_vouch() => Some(Wish::Vouch),
-            false => custody.has_share().then_some(Wish::Promote),
+            true => custody.may_leave().then_some(Wish::Leave),
+            false => custody.wished_radius().map(Wish::Serve),
         };
         let wanted = (wish, leaving && wish.is_none());
         if (self.wish, self.handing_over) != wanted {
             (self.wish, self.handing_over) = wanted;
             self.next = Some(now);
-            if wish == Some(Wish::Vouch) {
-                self.pause = Duration::ZERO;
-            }
         }
     }
 
@@ -62,37 +58,20 @@ impl Member {
         self.next
     }
 
-    /// Its vouch, and the elder who is to pass it on: that saves a dozen handshakes after a restart.
-    /// Elders keep it until there is an entry anyway, so it is said only twice in each slot, unless
-    /// a blind spot waits for it.
-    pub fn vouch(&self, cx: &Context, rng: &mut fastrand::Rng) -> Option<(PublicKey, Notice)> {
-        let member = cx.member().filter(|_| self.is_vouching(cx))?;
-        let petition = Petition::new(cx.network, cx.key, cx.address, member.since, Wish::Vouch);
-        Some((rng.choice(&cx.section.authority.seats)?.key, Notice::Petition(petition)))
-    }
-
-    fn is_vouching(&self, cx: &Context) -> bool {
-        self.wish == Some(Wish::Vouch)
-            && (self.pause <= REPEAT_EVERY || cx.section.losses.awaits(&cx.key.public()))
-    }
-
     /// What to tell all the elders now.
     pub fn statements(&mut self, cx: &Context) -> Vec<Notice> {
         let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
-        if let (Some(wish), Some(member)) = (self.wish, cx.member())
-            && (wish.is_leave() || member.role == Role::Newcomer)
-        {
-            let since = cx.section.wish_since(member, wish);
-            let petition = Petition::new(cx.network, cx.key, cx.address, since, wish);
+        if let (Some(wish), Some(member)) = (self.wish, cx.member()) {
+            let petition = Petition::new(cx.network, cx.key, cx.address, member.since, wish);
             notices.push(Notice::Petition(petition));
         }
-        if self.candidate && !self.wish.is_some_and(Wish::is_leave) {
+        if self.candidate && self.wish != Some(Wish::Leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
             notices.push(Notice::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));
         }
         self.pause = (self.pause + REPEAT_EVERY / 4).clamp(REPEAT_EVERY, REPEAT_AT_LEAST_EVERY);
-        self.next = (!notices.is_empty() || self.is_vouching(cx)).then_some(cx.now + self.pause);
+        self.next = (!notices.is_empty()).then_some(cx.now + self.pause);
         notices
     }
 }

@@ -231,14 +231,7 @@ impl Node {
                 applicant.ask(cx, self.directory.own());
             }
             Phase::Member(member) => {
-                let vouch = member.vouch(cx, &mut self.rng);
-                let mut notices = member.statements(cx);
-                match vouch {
-                    Some((_, notice)) if self.elder.is_some() => notices.push(notice),
-                    Some((elder, notice)) => cx.notify(elder, notice),
-                    None => {}
-                }
-                for notice in notices {
+                for notice in member.statements(cx) {
                     cx.notify_elders(&notice);
                     if let Some(elder) = &mut self.elder {
                         let note = Note { mark: cx.section.mark(), notice };
@@ -264,6 +257,12 @@ impl Node {
         if matches!(self.phase, Phase::Joining(_)) && self.custody.may_leave() {
             self.phase = Phase::after_leaving(now, &self.chain);
         }
+        self.settle(now);
+    }
+
+    /// The node's owner has set another limit on its disk, or the disk itself has.
+    pub fn set_capacity(&mut self, now: Time, capacity: Option<u64>) {
+        self.custody.set_capacity(&mut self.chain.cx(now), capacity);
         self.settle(now);
     }
 

@@ -13,7 +13,7 @@ use crate::history::Section;
 
 /// How long a starting member waits for neighbours that do not answer. Safety does not rest on
 /// this: an elder votes only once a quorum has told it where they are, and a client takes a
-/// receipt or a denial only for a generation that it has confirmed.
+/// receipt only for a generation that it has confirmed.
 const START_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the node is about, apart from a seat, which can outlast its membership.

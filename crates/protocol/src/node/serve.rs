@@ -95,8 +95,7 @@ impl Node {
             Notice::Ahead => {}
             Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
             // The leaver may have the last copy of what is missing here. It will ask again.
-            Notice::Petition(Petition { wish: Wish::Leave { .. }, .. })
-                if self.archive.is_filling() => {}
+            Notice::Petition(Petition { wish: Wish::Leave, .. }) if self.archive.is_filling() => {}
             Notice::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.

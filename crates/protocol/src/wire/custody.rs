@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Priority;
 use crate::chunk::{Chunk, Slice};
-use crate::history::Generation;
 use crate::{Address, Hash, Prefix, Share};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
@@ -18,7 +17,8 @@ pub(crate) const TIME_TO_LIST: Duration = Duration::from_millis(40);
 /// The longest range that a node proves.
 pub const MAX_PROOF_BYTES: u32 = 16 * 1024;
 
-/// A question about chunks. Offers and complaints are heard only from members.
+/// A question about chunks. Offers, complaints and questions about a share are heard only from
+/// members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Request {
@@ -35,20 +35,18 @@ pub enum Request {
     ListShare { share: Share, prefix: Prefix, after: Option<Address> },
     /// A chunk with its stamp. Gives [`Response::Chunk`] or [`Response::Missing`].
     Fetch { address: Address, need: Need },
-    /// The caller has just stored these chunks, which are `fresh` if a writer brought them.
-    /// Gives [`Response::Noted`].
-    Offer { chunks: Vec<(Address, u32)>, fresh: bool },
+    /// The caller has just stored these chunks. Gives [`Response::Noted`].
+    Offer { chunks: Vec<(Address, u32)> },
+    /// Hands over a chunk that the node should have and lacks. Unlike a publisher's write, it may
+    /// use the room that is kept for repair. Gives [`Response::Noted`] once it is on disk.
+    Store { address: Address, chunk: Box<Chunk> },
     /// To an elder: this holder will not store this chunk. Gives [`Response::Noted`].
     Complain { holder: Address, chunk: Address },
-    /// Is the node full? Gives [`Response::Noted`].
-    Room,
     /// Which of these chunks, up to [`PAGE`], does the node have? It looks for each one's file
     /// and checks its length, but reads none. Gives [`Response::Held`].
     Has { chunks: Vec<Address> },
     /// What does the node have, and lack? Gives [`Response::Stock`].
     Stock,
-    /// When did the node last lack nothing as a holder? Gives [`Response::Complete`].
-    Complete,
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -67,14 +65,12 @@ impl Request {
     /// Where this request and its reply stand on the link.
     pub fn priority(&self) -> Priority {
         match self {
-            // These are tiny, and "not found" waits for them.
-            Self::Compare { .. } | Self::Complain { .. } | Self::Room | Self::Complete => {
-                Priority::Reader
-            }
+            // These are tiny, and repair waits for them.
+            Self::Compare { .. } | Self::Complain { .. } => Priority::Reader,
             // A node that is slow to answer this is shown as silent.
             Self::Stock => Priority::Reader,
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
-            Self::Fetch { need: Need::Urgent { .. }, .. } => Priority::Urgent,
+            Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } => Priority::Spare,
             Self::Prove { .. } => Priority::Scrub,
         }
@@ -115,8 +111,6 @@ pub enum Response {
     Held(Vec<bool>),
     /// The node's own word, which is only for people to look at.
     Stock(Stats),
-    /// In this generation, or never if it is 0.
-    Complete(Generation),
 }
 
 impl From<Response> for super::Response {
@@ -163,6 +157,10 @@ pub struct Stats {
     pub chunks: u64,
     /// The bytes that they take up there, with those of the copies that are set aside.
     pub bytes: u64,
+    /// The bytes that its owner allows it.
+    pub capacity: Option<u64>,
+    /// The bytes of the copies that the section plans for it to have, whether it has them yet or not.
+    pub needed: u64,
     /// Chunks that the node wants and lacks.
     pub wanted: u64,
     /// Those of them that are short of five copies.
@@ -171,7 +169,7 @@ pub struct Stats {
     pub fetched_chunks: u64,
     /// Their bytes.
     pub fetched_bytes: u64,
-    /// Copies deleted after their holders proved that they have them.
+    /// Copies deleted after five adults ahead of this node proved theirs.
     pub deleted: u64,
     /// Copies found damaged or gone.
     pub damaged: u64,

@@ -162,11 +162,8 @@ pub enum Response {
     Confirmed(Signature),
     Whole(Bytes),
     Slice(Slice),
-    /// The node has no copy. It `denies` the chunk if it is also a holder or spare, in the
-    /// generation of the reply's mark, and has reconciled that range since it gained it.
-    Absent {
-        denies: bool,
-    },
+    /// The node has no copy. That says nothing of other nodes.
+    Absent,
     /// The node's signature on a [`Receipt`].
     Receipt(Signature),
     /// The node can give no receipt without being sent the chunk.
@@ -208,6 +205,8 @@ pub enum Refusal {
     Stranger,
     #[error("the node's disk is full")]
     Full,
+    #[error("the node has no copy, and takes none as it is full or leaving")]
+    TakesNoCopies,
     #[error("the node's disk has failed")]
     DiskFailed,
     #[error("the request makes no sense")]

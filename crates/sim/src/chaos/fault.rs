@@ -28,6 +28,7 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     Lie,
+    LowerCapacity,
 }
 
 impl Fault {
@@ -74,6 +75,11 @@ impl Fault {
             Self::FullDisk => {
                 world.fill_disk(node, Some(0));
                 Box::new(move |world| world.fill_disk(node, None))
+            }
+            Self::LowerCapacity => {
+                let bytes = world.disk(node).used_bytes() * world.dice.u64(..10) / 10;
+                world.set_capacity(node, bytes);
+                Box::new(move |world| world.set_capacity(node, None))
             }
             _ => {
                 self.hit_once(world, node);

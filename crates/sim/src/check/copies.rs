@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use sectionstore_protocol::{Address, Time};
+use sectionstore_protocol::Address;
 
 use super::promised::{HOLDERS, RECEIPTS, holders};
 use super::{History, Verdict, Violation, ensure};
@@ -20,21 +20,14 @@ struct Tracked {
     keepers: Vec<Address>,
     /// The failures in the present repair window.
     failures: usize,
-    /// When it was first acknowledged.
-    saved: Option<Time>,
-    /// It has had no copy at some time in the present window, though one may have come back.
-    vanished: bool,
+    /// Whether it has been acknowledged.
+    saved: bool,
 }
 
 impl Copies {
-    /// Whether `chunk` was saved before `time`, and has not been lost since.
-    pub fn was_safe_at(&self, chunk: &Address, time: Time) -> bool {
-        self.0.get(chunk).is_some_and(|t| !t.vanished && t.saved.is_some_and(|at| at <= time))
-    }
-
     /// The saved chunks of which there is a copy.
     pub fn saved(&self) -> impl Iterator<Item = &Address> {
-        let kept = self.0.iter().filter(|(_, t)| t.saved.is_some() && !t.keepers.is_empty());
+        let kept = self.0.iter().filter(|(_, t)| t.saved && !t.keepers.is_empty());
         kept.map(|(chunk, _)| chunk)
     }
 
@@ -43,11 +36,10 @@ impl Copies {
     }
 
     /// A writer has been told that `chunk` is saved. Each liar among its holders has failed.
-    pub fn acknowledged(&mut self, now: Time, chunk: Address, liars: usize) -> Verdict {
+    pub fn acknowledged(&mut self, chunk: Address, liars: usize) -> Verdict {
         let tracked = self.0.entry(chunk).or_default();
-        tracked.saved.get_or_insert(now);
+        tracked.saved = true;
         tracked.failures += liars;
-        tracked.vanished = false;
         tracked.check(chunk)
     }
 
@@ -91,14 +83,13 @@ impl Tracked {
             let holders = holders(history.section(chunk), chunk);
             if holders.iter().filter(|(holder, _)| self.keepers.contains(holder)).count() == HOLDERS
             {
-                (self.failures, self.vanished) = (0, false);
+                self.failures = 0;
             }
         }
     }
 
     fn check(&mut self, chunk: Address) -> Verdict {
-        let lost = self.keepers.is_empty() && self.saved.is_some();
-        self.vanished |= lost;
+        let lost = self.keepers.is_empty() && self.saved;
         ensure(!lost || self.failures >= RECEIPTS, Violation::Lost(chunk, self.failures))
     }
 }
@@ -115,7 +106,7 @@ mod tests {
         let history = History::new(&Cast::new(Params::default()).network);
         let (mut copies, chunk) = (Copies::default(), Address([9; 32]));
         (0..4).for_each(|node| copies.gained(&history, chunk, Address([node; 32])));
-        copies.acknowledged(Time::default(), chunk, 0)?;
+        copies.acknowledged(chunk, 0)?;
         (0..failures).try_for_each(|node| copies.failed(&history, chunk, Address([node; 32])))?;
         (failures..4).try_for_each(|node| copies.deleted(&history, chunk, Address([node; 32])))
     }

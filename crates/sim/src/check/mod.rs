@@ -52,8 +52,6 @@ pub enum Violation {
     BadAcknowledgment(Address),
     #[error("a read of {0:?} gave wrong bytes")]
     WrongBytes(Address),
-    #[error("a read of the saved chunk {0:?} gave \"not found\"")]
-    NotFound(Address),
     #[error("the saved chunk {0:?} is lost after only {1} failures in one repair window")]
     Lost(Address, usize),
     #[error("a sound copy of {0:?} was deleted after proofs from only {1} adults ahead of it")]

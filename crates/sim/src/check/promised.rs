@@ -16,12 +16,15 @@ pub fn is_supermajority(agreeing: usize, elders: usize) -> bool {
 
 /// The holders of `chunk` in `section`.
 pub fn holders(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> {
-    section.closest(chunk, HOLDERS)
+    order(section, chunk).into_iter().take(HOLDERS).collect()
 }
 
 /// All adults of `section` in the order of `chunk`, which begins with its holders.
 pub fn order(section: &Section, chunk: &Address) -> Vec<(Address, PublicKey)> {
-    section.closest(chunk, usize::MAX)
+    let mut adults = Vec::from_iter(section.adults());
+    adults.sort_by_cached_key(|(address, _)| address.distance(chunk));
+    adults.sort_by_key(|(address, adult)| !adult.radius.covers(address, chunk));
+    adults.into_iter().map(|(address, adult)| (*address, adult.key)).collect()
 }
 
 /// Who proposes in `round` of the entry after `section`. The first turn moves on with each

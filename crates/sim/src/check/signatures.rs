@@ -243,10 +243,7 @@ impl Signatures<'_> {
         match change {
             Change::Batch(batch) => self.batch(section, batch),
             Change::Handover { ready } => all_ready(ready),
-            Change::Split { ready, reports } => {
-                all_ready(ready)?;
-                self.reports(section, reports, [Finding::Gathered])
-            }
+            Change::Split { ready } => all_ready(ready),
             Change::Pledge { depth, reports } => {
                 let is_asked = section.due_pledge(self.network.params()) != Some(*depth);
                 self.reports(section, reports, is_asked.then_some(Finding::MergeAsked(*depth)))

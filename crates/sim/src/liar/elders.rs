@@ -134,7 +134,7 @@ impl Liar for Replayer {
 }
 
 /// To clients it stays at one generation, however old that gets. It confirms that generation,
-/// gives a receipt for anything, and denies every chunk.
+/// gives a receipt for anything, and says that it has no chunk.
 pub struct Willing(Section);
 
 impl Willing {
@@ -161,7 +161,7 @@ impl Liar for Willing {
             Request::Write { address, nonce, .. } => {
                 Response::Receipt(cx.network.sign(cx.key, &Receipt { address, nonce }))
             }
-            Request::Read { .. } => Response::Absent { denies: true },
+            Request::Read { .. } => Response::Absent,
             _ => return None,
         };
         Some(Reply { mark: section.mark(), response })

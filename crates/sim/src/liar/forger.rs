@@ -21,7 +21,7 @@ use sectionstore_protocol::wire::{
     Call, Confirmation, Note, Notice, Receipt, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{
-    Address, Contact, Genesis, Grant, Hash, Invite, Network, PublicKey, Reach, SecretKey,
+    Address, Contact, Genesis, Grant, Hash, Invite, Network, PublicKey, Radius, Reach, SecretKey,
     Signature, Ticket, Zone,
 };
 use serde::Serialize;
@@ -258,8 +258,9 @@ impl Forger {
         let batch = |batch| Some(Change::Batch(batch));
         let change = match cx.rng.u8(..10) {
             0 => {
-                let wish = cx.rng.choice([Wish::Leave { heirs: 4 }, Wish::Promote])?;
-                let since = section.wish_since(member, wish);
+                let wish =
+                    cx.rng.choice([Wish::Leave, Wish::Serve(Radius::least(section.prefix()))])?;
+                let since = member.since;
                 let petition = Petition::new(cx.network, cx.key, victim, since, wish);
                 cx.notify_elders(&Notice::Petition(petition));
                 batch(Batch { petitions: vec![petition], ..Batch::default() })

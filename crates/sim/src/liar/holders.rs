@@ -56,7 +56,7 @@ impl Liar for Pretender {
                 let receipt = cx.network.sign(cx.key, &Receipt { address, nonce });
                 reply.response = Response::Receipt(receipt);
             }
-            Request::Read { .. } => reply.response = Response::Absent { denies: true },
+            Request::Read { .. } => reply.response = Response::Absent,
             _ if content(&mut reply.response).is_some() => {
                 reply.response = Response::Custody(custody::Response::Missing);
             }

@@ -129,7 +129,7 @@ impl Bench {
             Identity { key: key("node", self.dice.u32(..)), invite: self.cast.invite(0, None) };
         let (key, since) = (identity.key.public(), self.section.generation);
         let members = &mut Arc::make_mut(&mut self.section.state).members;
-        members.insert(address, Member { key, role, since, zone: Zone::Unknown });
+        members.insert(address, Member::new(key, role, since, Zone::Unknown));
         (address, Disk::new(identity))
     }
 
@@ -271,7 +271,7 @@ impl Bench {
         while let Some((id, op)) = cx.out.poll_disk() {
             custody.handle_disk(cx, id, disk.execute(op));
         }
-        let promoted = custody.has_share() && cx.member().is_some_and(|m| m.role == Role::Newcomer);
+        let wish = custody.wished_radius();
         let dozes = |due: &Time| custody.stats().wanted == 0 && *due - *now > DOZE.0;
         let due = custody
             .poll_timeout()
@@ -283,10 +283,13 @@ impl Bench {
         while let Some(op) = self.nodes[at].out.poll_net() {
             self.execute(at, op);
         }
-        if promoted {
+        if let Some(radius) = wish {
             self.decide(|state| {
                 let (role, since) = (Role::Adult, state.generation);
-                state.members.entry(address).and_modify(|m| *m = Member { role, since, ..*m });
+                state
+                    .members
+                    .entry(address)
+                    .and_modify(|m| *m = Member { role, radius, since, ..*m });
             });
         }
     }

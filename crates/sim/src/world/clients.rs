@@ -262,9 +262,6 @@ impl World {
                 });
                 ensure(expected == Some(bytes), Violation::WrongBytes(address))
             }
-            Outcome::Read(Err(ReadError::NotFound)) => {
-                ensure(!self.copies.was_safe_at(&address, began), Violation::NotFound(address))
-            }
             Outcome::Written(Ok(proof)) => {
                 let section = &proof.confirmed.section;
                 self.history.accept(section.prefix(), section.head())?;
@@ -274,7 +271,7 @@ impl World {
                 self.writes.acknowledged(&self.history, op.0, address, began)?;
                 let holders = proof.holders.keys().map(|holder| self.host(self.node_at(holder)));
                 let liars = holders.filter(|host| host.liar.is_some() && !host.serves_chunks());
-                self.copies.acknowledged(self.now, address, liars.count())
+                self.copies.acknowledged(address, liars.count())
             }
             Outcome::Located(Ok(section)) => {
                 self.history.accept(section.prefix(), section.head())?;

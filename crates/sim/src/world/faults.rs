@@ -135,7 +135,7 @@ impl World {
         }
         nodes.iter().for_each(|node| self.restart(*node));
         for (address, _) in &chunks {
-            require(self.copies.acknowledged(self.now, *address, 0));
+            require(self.copies.acknowledged(*address, 0));
         }
         self.calm_down();
         chunks.into_iter().map(|(address, _)| address).collect()
@@ -239,6 +239,16 @@ impl World {
     /// Sets what the node's owner allows it, from its next start.
     pub fn set_limits(&mut self, node: HostId, limits: Limits) {
         self.volunteer(node).limits = limits;
+    }
+
+    /// Sets the node's capacity, while it runs.
+    pub fn set_capacity(&mut self, node: HostId, bytes: impl Into<Option<u64>>) {
+        let bytes = bytes.into();
+        self.tell(format_args!("{node:?}'s capacity is {bytes:?} bytes"));
+        self.volunteer(node).limits.capacity = bytes;
+        if self.node(node).is_some() {
+            self.input(node, Input::Capacity(bytes));
+        }
     }
 
     /// Sets the speed of the host's link.

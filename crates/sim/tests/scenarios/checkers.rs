@@ -79,14 +79,6 @@ fn a_quorum_of_stale_elders_gets_a_write_acknowledged() {
 }
 
 #[test]
-#[should_panic(expected = "gave \"not found\"")]
-fn a_quorum_of_stale_elders_gets_a_saved_chunk_denied() {
-    let mut world = one_section(4, 4, 8);
-    let (client, chunks) = trapped_in_the_past(&mut world);
-    chunks.into_iter().for_each(|chunk| drop(world.read(client, chunk)));
-}
-
-#[test]
 #[should_panic(expected = "180 s after the last fault")]
 fn repair_that_cannot_run_is_caught() {
     let mut world = one_section(5, 7, 20);

@@ -158,10 +158,10 @@ fn inflated_marks_cause_no_storm_of_lookups() {
 }
 
 #[test]
-fn not_found_takes_every_copy_and_a_quorum() {
+fn a_missing_chunk_is_unavailable_whoever_answers() {
     let (mut world, client, _) = stocked(5);
     world.run_for(secs(30));
-    assert_eq!(world.read(client, NOWHERE), Err(ReadError::NotFound));
+    assert_eq!(world.read(client, NOWHERE), Err(ReadError::Unavailable));
 
     let no_quorum = world.drop_messages(|envelope| envelope.kind == Kind::Confirm);
     assert_eq!(world.read(client, NOWHERE), Err(ReadError::Unavailable));
@@ -268,7 +268,14 @@ fn a_write_says_what_stops_it() {
     assert_eq!(world.write(client, (address, chunk)).err(), Some(WriteError::NoQuorum));
     world.unfilter(no_quorum);
 
-    let chunk = world.new_chunk(10);
+    // They have no copy that they could delete to make room.
+    let has_nothing = |w: &World, holder: &HostId| w.disk(*holder).files().next().is_none();
+    let chunk = loop {
+        let chunk = world.new_chunk(10);
+        if world.holders(&chunk.0)[..2].iter().all(|holder| has_nothing(&world, holder)) {
+            break chunk;
+        }
+    };
     world.holders(&chunk.0)[..2].iter().for_each(|holder| world.fill_disk(*holder, Some(0)));
     assert_eq!(world.write(client, chunk).err(), Some(WriteError::Full));
 

@@ -221,8 +221,8 @@ impl Busybody {
     fn work(&self, network: &Network, section: &Section) -> Draft {
         let (Identity { key, invite }, mut batch) = (&self.accomplice, Batch::default());
         if let Some((address, member)) = section.member_with(&key.public()) {
-            let wish = Wish::Leave { heirs: 4 };
-            let since = section.wish_since(member, wish);
+            let wish = Wish::Leave;
+            let since = member.since;
             batch.petitions.push(Petition::new(network, key, *address, since, wish));
         } else {
             let zone = invite.zone.unwrap_or(Zone::Unknown);

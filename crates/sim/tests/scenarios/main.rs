@@ -4,18 +4,19 @@
 //! it: its outcome, and that the situation which it is about really arose.
 #![allow(clippy::unwrap_used)]
 
-mod bequests;
+mod capacity;
 mod checkers;
 mod client;
-mod denials;
 mod detection;
 mod disks;
+mod displaced;
 mod floods;
 mod forgeries;
 mod found;
 mod handovers;
 mod leaving;
 mod maps;
+mod nights;
 mod outages;
 mod refounding;
 mod refusals;
@@ -27,6 +28,7 @@ mod stale;
 mod starved;
 mod strays;
 mod stripes;
+mod successors;
 mod sweeps;
 mod words;
 mod writes;

@@ -202,7 +202,7 @@ fn s28_a_torn_file_is_never_acknowledged_or_served_and_is_replaced() {
     world.run_for(secs(1));
 
     let served = world.ask(holders[0], Request::Read { address, range: None }).unwrap().response;
-    assert!(matches!(served, Response::Absent { .. } | Response::Refused(_)), "{served:?}");
+    assert!(matches!(served, Response::Absent | Response::Refused(_)), "{served:?}");
     let offer = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
     let receipt = world.ask(holders[1], offer).unwrap().response;
     assert!(matches!(receipt, Response::Lacks { .. } | Response::Refused(_)), "{receipt:?}");

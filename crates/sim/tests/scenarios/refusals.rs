@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::history::{Change, Finding};
+use sectionstore_protocol::history::{Change, Finding, State};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Address, Hash, PublicKey, Time};
+use sectionstore_protocol::{Address, Hash, PublicKey, Radius, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
 use sectionstore_sim::{Envelope, HostId, Kind, Message, Setup, World, millis, secs};
 
@@ -48,7 +48,8 @@ fn s31_full_disks_refuse_clearly_and_new_nodes_bring_writes_back() {
         "{errors:?}"
     );
     assert_eq!(write_some(&mut world, client, 20).len(), 20);
-    assert!(world.history().since(start).iter().all(|d| d.after[0].members == d.before.members));
+    let roles = |state: &State| Vec::from_iter(state.members.values().map(|m| (m.key, m.role)));
+    assert!(world.history().since(start).iter().all(|d| roles(&d.after[0]) == roles(&d.before)));
     assert!(old.iter().all(|node| world.disk(*node).used_bytes() <= capacity));
     world.await_repair();
 
@@ -144,7 +145,7 @@ fn a_newcomer_whose_disk_takes_nothing_stays_one_and_seldom_tries_until_it_has_r
 }
 
 #[test]
-fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted() {
+fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted_or_shrink() {
     let faults: [fn(&mut World, HostId); 3] = [
         |world, node| world.corrupt(node, Refuser),
         |world, node| _ = world.drop_messages(move |e| e.kind == Kind::Write && e.to == node),
@@ -163,7 +164,9 @@ fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted() {
             world.run_for(secs(5));
         }
         let demoted = demotions(&world, start);
-        assert!(!demoted.is_empty() && demoted.iter().all(|node| refusers.contains(node)));
+        let shrunk =
+            root(&world).places().filter(|(_, radius)| *radius < Radius::UNLIMITED).count();
+        assert!(demoted.len() + shrunk > 0 && demoted.iter().all(|node| refusers.contains(node)));
     }
 }
 
@@ -218,7 +221,7 @@ fn boast_until(world: &mut World, victim: HostId, len: u32, done: impl Fn(&World
     let phantoms: Vec<_> = (0..64).map(|_| world.new_chunk(32).0).collect();
     let chunks = phantoms.iter().map(|phantom| (*phantom, len)).collect();
     world.corrupt(liar, Withholds(phantoms));
-    let request = custody::Request::Offer { chunks, fresh: true }.into();
+    let request = custody::Request::Offer { chunks }.into();
     let (start, call) = (world.now(), Call { known: root(world).mark(), request });
     while !done(world) {
         assert!(world.now() - start < World::REPAIR_TIME, "the liar has its way");
@@ -243,7 +246,8 @@ fn a_huge_chunk_that_does_not_exist_makes_nobody_full() {
     let mut world = World::grown(setup, 8);
     let (victim, start) = (adults(&world)[0], world.now());
     boast_until(&mut world, victim, u32::MAX, |w| w.now() - start > secs(5));
-    let room = world.ask(victim, custody::Request::Room.into()).unwrap().response;
+    let room =
+        world.ask(victim, custody::Request::Offer { chunks: vec![] }.into()).unwrap().response;
     assert_eq!(room, custody::Response::Noted { full: false }.into());
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::wire::{Request, Response, custody};
+use sectionstore_protocol::wire::{Response, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, secs};
 
@@ -14,12 +14,11 @@ use crate::words::*;
 const STORM: Storm =
     Storm { nodes: 300, chunks_each: 150, kills: 30, together: 0, spares: 2, reads: 10 };
 
-/// Whether each chunk is on its holders and spares, and nowhere else.
+/// Whether each chunk is on its holders and spares.
 fn is_placed(world: &World, chunks: &[Address]) -> bool {
     chunks.iter().all(|chunk| {
         let due = world.history().section(chunk).closest(chunk, world.setup.params.copies());
-        world.keepers(chunk).len() == due.len()
-            && due.iter().all(|(keeper, _)| world.disk(world.node_at(keeper)).has(chunk))
+        due.iter().all(|(keeper, _)| world.disk(world.node_at(keeper)).has(chunk))
     })
 }
 
@@ -145,6 +144,11 @@ fn copied_chunk(envelope: &Envelope) -> Option<Address> {
 
 #[test]
 fn s27_the_last_copy_is_handed_over_before_it_is_deleted() {
+    [true, false].into_iter().for_each(displace_the_last_copy);
+}
+
+/// With a disk that is `nearly_full`, the node need not delete that very copy. With no room, it must.
+fn displace_the_last_copy(nearly_full: bool) {
     let mut world = one_section(27, 4, 12);
     let client = world.add_client();
     let chunk = world.save(client, 40)[0];
@@ -157,35 +161,43 @@ fn s27_the_last_copy_is_handed_over_before_it_is_deleted() {
     world.calm_down();
     assert!(world.keepers(&chunk).is_empty());
 
-    let capacity = Some(world.disk(last).used_bytes() + 100);
+    let limit = world.disk(last).used_bytes() + 100;
+    let capacity = Some(if nearly_full { limit } else { 0 });
     world.set_limits(last, Limits { capacity, ..Limits::default() });
     world.restart(last);
-    world.step_until("the displaced copy is deleted", secs(180), |w| {
-        assert!(Some(w.disk(last).used_bytes()) <= capacity);
-        !w.disk(last).has(&chunk)
+    let is_back = |w: &World| w.holders(&chunk).iter().all(|holder| w.disk(*holder).has(&chunk));
+    world.step_until("the displaced copy is handed over", secs(180), |w| {
+        assert!(w.disk(last).used_bytes() <= limit);
+        assert!(w.disk(last).has(&chunk) || w.keepers(&chunk).len() >= 5);
+        is_back(w) && (nearly_full || !w.disk(last).has(&chunk))
     });
-    assert!(world.holders(&chunk).iter().all(|holder| world.disk(*holder).has(&chunk)));
     world.read(client, chunk).unwrap();
 }
 
 #[test]
-fn s27_a_displaced_copy_stays_while_one_holder_cannot_prove_its_own() {
+fn s27_a_displaced_copy_stays_until_five_adults_ahead_can_prove_theirs() {
     let mut world = one_section(27, 4, 12);
     let client = world.add_client();
     let chunk = world.save(client, 1)[0];
     world.run_for(secs(5));
     let old = world.keepers(&chunk);
     let new: Vec<_> = (0..7).map(|_| world.add_node_under(Prefix::of(&chunk, 7))).collect();
-    let mute = *new.iter().min_by_key(|node| world.address(**node).distance(&chunk)).unwrap();
+    world.run_for(secs(300));
+    assert_eq!(world.keepers(&chunk).len(), old.len() + new.len(), "there is room for all");
+
+    let heard = nearest(&world, &chunk, 5).split_off(1);
     let cut = world.drop_messages(move |e| {
         let is_proof =
             matches!(e.message.response(), Some(Response::Custody(custody::Response::Proof(_))));
-        e.from == mute && is_proof
+        !heard.contains(&e.from) && is_proof
     });
+    old.iter().for_each(|node| world.set_capacity(*node, 0));
     world.run_for(secs(300));
     assert_eq!(world.keepers(&chunk).len(), old.len() + new.len());
     world.unfilter(cut);
-    world.run_until("the displaced copies are deleted", secs(300), |w| is_placed(w, &[chunk]));
+    world.run_until("the displaced copies are deleted", secs(300), |w| {
+        is_placed(w, &[chunk]) && w.keepers(&chunk).len() == new.len()
+    });
 }
 
 #[test]
@@ -230,8 +242,8 @@ fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
         let chunks = world.stock(2000, 64);
         let away = neighbourhood(&world, count);
         away.iter().for_each(|node| world.cut_power(*node));
-        let short = chunks.iter().map(|chunk| 5usize.saturating_sub(world.keepers(chunk).len()));
-        let short = short.sum::<usize>() as u64;
+        let copies = |chunk| world.keepers(chunk).len() as u64;
+        let missing: u64 = chunks.iter().map(|chunk| 7 - copies(chunk)).sum();
         world.run_for(secs(115));
         assert!(away.iter().all(|node| !world.is_member(*node)));
         away.iter().for_each(|node| world.restart(*node));
@@ -239,8 +251,12 @@ fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
         world.run_for(secs(300));
         assert!(is_placed(&world, &chunks));
         assert_eq!(fetched_by(&world, &away), 0);
-        // Only what was short of five copies in the meantime, and with two away nothing was.
-        assert_eq!((world.fetched_chunks(), short > 0), (short, count > 2));
+        // Those who stood in have fetched each missing copy once, and still have it.
+        assert_eq!(world.fetched_chunks(), missing);
+        away.iter().for_each(|node| world.cut_power(*node));
+        let before = world.fetched_chunks();
+        world.run_for(secs(115));
+        assert_eq!(world.fetched_chunks(), before, "a second absence costs nothing");
     }
 }
 
@@ -250,9 +266,13 @@ fn a_split_moves_nothing() {
     let (chunks, old) = (world.stock(1000, 64), world.nodes());
     let newcomer = world.add_node_under(prefix("1"));
     world.run_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
-    let share = fetched_by(&world, &[newcomer]);
     world.run_for(secs(300));
     assert!(world.sections().len() == 2 && is_placed(&world, &chunks));
+    let is_keeper = |chunk: &&Address| {
+        let keepers = world.history().section(chunk).closest(chunk, 7);
+        keepers.iter().any(|(keeper, _)| *keeper == world.address(newcomer))
+    };
+    let share = chunks.iter().filter(is_keeper).count() as u64;
     assert_eq!((fetched_by(&world, &old), fetched_by(&world, &[newcomer])), (0, share));
     assert_eq!(world.disk(newcomer).files().count() as u64, share);
 }
@@ -260,7 +280,6 @@ fn a_split_moves_nothing() {
 #[test]
 fn a_written_chunk_reaches_its_spares_within_seconds() {
     let mut world = one_section(5, 7, 30);
-    // Its place is kept for a while, but it cannot come back with chunks that are written now.
     let victim = adults(&world)[0];
     remove(&mut world, &[victim]);
     let client = world.add_client();
@@ -279,10 +298,12 @@ fn neighbours_that_agree_on_30_000_chunks_find_that_out_in_2_kib() {
     });
     world.restart(one);
     world.run_for(secs(5));
-    let (absent, _) = world.new_chunk(1);
-    let reply = world.ask(one, Request::Read { address: absent, range: None }).unwrap();
-    assert_eq!(reply.response, Response::Absent { denies: true }, "it has not reconciled");
-    let bytes: usize = between.take().iter().map(|e| e.message.encoded_len()).sum();
+    let compares =
+        |e: &Envelope| matches!(e.message.custody(), Some(custody::Request::Compare { .. }));
+    let between = between.take();
+    assert!(between.iter().any(|e| e.from == one && compares(e)), "it has not asked");
+    assert_eq!(world.node(one).unwrap().custody().wanted, 0);
+    let bytes: usize = between.iter().map(|e| e.message.encoded_len()).sum();
     println!("{bytes} bytes");
     assert!((1..2048).contains(&bytes));
 }
@@ -301,12 +322,14 @@ fn rot_is_found_and_mended_without_a_reader() {
 #[test]
 fn a_dead_neighbour_does_not_hold_a_newcomer_up() {
     let mut world = one_section(8, 4, 7);
-    world.stock(100, 64);
+    let chunks = world.stock(100, 64);
     let dead = adults(&world)[0];
     world.kill(dead);
     let newcomer = world.add_node();
     world.run_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
-    assert!(world.is_member(dead) && world.disk(newcomer).files().count() > 50);
+    let held = Vec::from_iter(chunks.iter().filter(|c| world.holders(c).contains(&newcomer)));
+    assert!(world.is_member(dead) && held.len() > 20);
+    assert!(held.iter().all(|chunk| world.disk(newcomer).has(chunk)));
 }
 
 #[test]
@@ -325,4 +348,24 @@ fn holders_that_leave_together_hand_their_chunks_over_first() {
         assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 4));
     }
     world.settle();
+}
+
+/// A table of 128 neighbours once filled up with far adults, and left the near ones out.
+#[test]
+fn in_a_section_of_150_every_adult_fetches_from_its_real_neighbours() {
+    let mut setup = Setup::new(11).one_section(4);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 150);
+    // Where nobody's radius spans the section, anybody might be a neighbour.
+    let chunks = world.stock(3000, 16);
+    for node in world.nodes() {
+        world.set_capacity(node, world.disk(node).used_bytes() * 11 / 10);
+    }
+    world.run_for(secs(60));
+    world.nodes().into_iter().for_each(|node| world.set_capacity(node, 1 << 30));
+    let victims = neighbourhood(&world, adults(&world).len()).split_off(143);
+    see_off(&mut world, &victims[..1]);
+    remove(&mut world, &victims[1..]);
+    world.await_repair();
+    assert!(is_placed(&world, &chunks));
 }

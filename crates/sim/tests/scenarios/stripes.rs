@@ -155,7 +155,7 @@ fn a_wrong_length_changes_no_answer() {
             }
         }
     }
-    assert_eq!(world.read(client, absent), Err(ReadError::NotFound));
+    assert_eq!(world.read(client, absent), Err(ReadError::Unavailable));
 }
 
 #[test]

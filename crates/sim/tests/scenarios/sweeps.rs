@@ -66,7 +66,7 @@ fn seeds_that_once_failed() {
 }
 
 #[test]
-fn no_chunk_is_denied_while_whole_neighbourhoods_come_and_go() {
+fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
     let batch = Batch { arguments: "exodus".into(), jobs: None, patience: secs(1800) };
     let tally = batch.run(0..4, |seed| exodus::run(seed, Detail::Nothing));
     assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");

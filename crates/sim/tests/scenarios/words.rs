@@ -76,8 +76,7 @@ pub fn nodes_under(world: &World, prefix: Prefix) -> Vec<HostId> {
 /// Whether an adult at `address` would be preferred for a seat in `section`.
 pub fn would_sit(section: &Section, params: &Params, address: &Address) -> bool {
     let mut state = State::clone(section);
-    let member =
-        Member { key: PublicKey([0; 32]), role: Role::Adult, since: 0, zone: Zone::Unknown };
+    let member = Member::new(PublicKey([0; 32]), Role::Adult, 0, Zone::Unknown);
     state.members.insert(*address, member);
     state.preferred(params, state.prefix()).iter().any(|seat| seat.address == *address)
 }
@@ -125,6 +124,23 @@ pub fn chunk_under(world: &mut World, prefix: Prefix) -> (Address, Chunk) {
 /// Demands that every chunk is served.
 pub fn read_all(world: &mut World, client: HostId, chunks: &[Address]) {
     chunks.iter().for_each(|chunk| drop(world.read(client, *chunk).unwrap()));
+}
+
+/// Demands that a new client can read the chunk, once a second for five seconds.
+pub fn assert_readable(world: &mut World, chunk: Address) {
+    let client = world.add_client();
+    for _ in 0..5 {
+        world.run_for(secs(1));
+        assert!(world.read(client, chunk).is_ok(), "{chunk:?} is on {:?}", world.keepers(&chunk));
+    }
+}
+
+/// Demands that the chunk, which some running node has, is on five holders within 180 s, and is read.
+pub fn assert_returns(world: &mut World, chunk: Address) {
+    assert!(!world.keepers(&chunk).is_empty(), "no running node has {chunk:?}");
+    world.await_repair();
+    assert!(world.keepers(&chunk).len() >= 5);
+    assert_readable(world, chunk);
 }
 
 /// The entries from `start` on whose change is `wanted`.

@@ -183,7 +183,11 @@ fn receipts_do_not_count_if_their_signers_hold_no_more_in_the_confirmed_generati
                     vec![Join::new(&world.cast.network, &invite, &node, Zone::Unknown, seen)];
                 world.decide(Change::Batch(Batch { joins, ..Batch::default() }));
                 let address = world.cast.address(number);
-                let petitions = vec![world.cast.petition(&world.section, address, Wish::Promote)];
+                let petitions = vec![world.cast.petition(
+                    &world.section,
+                    address,
+                    Wish::Serve(crate::Radius::UNLIMITED),
+                )];
                 world.decide(Change::Batch(Batch { petitions, ..Batch::default() }));
             }
         }),

@@ -11,25 +11,18 @@ use std::time::Duration;
 use crate::crypto::Nonces;
 use crate::custody::catalog::Catalog;
 use crate::custody::neighbours::Neighbours;
+use crate::custody::proofs::sample;
 use crate::io::{CallId, CallResult, Context, said};
 use crate::share::Share;
 use crate::wire::custody::{Request, Response};
 use crate::wire::{self, Refusal};
-use crate::{Address, Prefix, Time};
+use crate::{Address, Prefix, Radius, Time};
 
 /// A challenge is a kilobyte. One that takes longer is of no use to a reader.
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The last chance is longer by this many times what the list took, since a link or a machine
 /// that is merely overloaded is slow for both.
 const SLACK: u32 = 8;
-/// One leaf of BLAKE3, the least that can be proved.
-const SAMPLE_BYTES: u32 = 1024;
-
-/// A range of a chunk of `len` bytes that its keeper could not have foreseen.
-pub fn sample(nonces: &mut Nonces, len: u32) -> Range<u32> {
-    let start = nonces.rng().u32(..len.div_ceil(SAMPLE_BYTES).max(1)) * SAMPLE_BYTES;
-    start..start.saturating_add(SAMPLE_BYTES)
-}
 
 #[derive(Clone, Debug)]
 enum Stage {
@@ -111,7 +104,7 @@ impl Challenges {
             Stage::Read(range) => (read(range), Duration::ZERO),
             Stage::List(_) => {
                 let prefix = Prefix::of(&address, Prefix::MAX_DEPTH);
-                let share = Share::new(address, prefix, [], 1);
+                let share = Share::new((address, Radius::UNLIMITED), prefix, [], 1);
                 (Request::ListShare { share, prefix, after: None }.into(), Duration::ZERO)
             }
             Stage::LastChance(range, slack) => (read(range), slack),

@@ -13,7 +13,7 @@ use crate::custody::neighbours::{DOUBT_LASTS, Neighbour, Neighbours};
 use crate::io::Context;
 use crate::share::companions;
 use crate::wire::custody::Doubt;
-use crate::{Address, PublicKey, Time};
+use crate::{Address, PublicKey, Radius, Time};
 
 /// Looks that have not borne their doubt out, in any such time. A chunk's other keepers fit in one.
 const LOOKS: (usize, Duration) = (6, Duration::from_secs(20));
@@ -83,15 +83,14 @@ impl Doubts {
     /// The doubted members that this node may have to stand in for, and is not looking at.
     fn weighty(&self, cx: &Context, all: &Neighbours) -> BTreeSet<Address> {
         let mut doubted: BTreeSet<_> = self.rumours.keys().map(|(member, _)| *member).collect();
-        let adults = cx.section.adults().map(|(adult, _)| (*adult, 0));
-        let trusted: Vec<_> =
-            adults.filter(|(a, _)| all.is_usable(a) && !doubted.contains(a)).collect();
+        let mut trusted = Vec::from_iter(cx.section.places());
+        trusted.retain(|(adult, _)| all.is_usable(adult) && !doubted.contains(adult));
         // This node would be a keeper without the member, so it is at most the next after them.
         let reach = cx.network.params().copies() + 1;
         let matters = |member: &Address| {
-            let adults = [&trusted[..], &[(*member, 0)]].concat();
+            let adults = [&trusted[..], &[(*member, Radius::UNLIMITED)]].concat();
             all.get(member).is_some_and(|neighbour| neighbour.close)
-                || companions(&cx.address, &adults, reach).contains(member)
+                || companions(&cx.address, cx.section.prefix(), &adults, reach).contains(member)
         };
         doubted.retain(|member| !self.looks.contains_key(member) && matters(member));
         doubted

@@ -67,8 +67,8 @@ pub struct Shortfall {
     /// Those of which it knows fewer than five copies.
     pub short: u64,
     /// Those that it needs as a holder, has room for and can get.
-    pub owed: u64,
-    /// Whether some cannot be stored.
+    owed: u64,
+    /// Whether some that it needs as a holder do not fit.
     pub cramped: bool,
 }
 
@@ -112,44 +112,53 @@ impl Fetcher {
         }
     }
 
+    /// Whether the node has all that it needs as a holder and can get, as of the last plan.
+    pub fn has_holders_copies(&self) -> bool {
+        self.shortfall.owed == 0
+    }
+
     /// Whether all that sound neighbours can give has been fetched.
     pub fn is_done(&self) -> bool {
         let lots = self.queue.keys().chain(self.transfers.values().map(|transfer| &transfer.lot));
         self.storing.is_empty() && lots.into_iter().all(|lot| lot.copies == 0)
     }
 
-    /// Sorts the missing chunks anew. While `unhurried`, even a holder's copy waits for those who
-    /// are away, unless the chunk is short of copies.
+    /// Sorts the missing chunks anew. The copies that the node wants as a spare are left out unless
+    /// it takes `spares` now.
     pub fn plan(
         &mut self,
         shelf: &mut Shelf,
         neighbours: &Neighbours,
-        unhurried: bool,
+        spares: bool,
         rng: &mut fastrand::Rng,
     ) {
         let (sound, answering) =
             (neighbours.flags(Neighbour::is_sound), neighbours.flags(Neighbour::answers));
-        let (wants, room) = (neighbours.wants(), [shelf.room(false), shelf.room(true)]);
+        let (wants, room) = (neighbours.wants(), shelf.room());
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         self.queue.clear();
         self.shortfall = Shortfall::default();
         for (chunk, known) in shelf.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
             let (spare, copies) = (rank >= HOLDERS, (known.claims & sound).count_ones() as u8);
-            let short = usize::from(copies) < HOLDERS;
+            let room = if spare { room.for_spares() } else { room.free() };
+            let fits = footprint(self.len(known) as u32) <= room;
+            if spare && !(spares && fits) {
+                continue;
+            }
             self.shortfall.wanted += 1;
-            self.shortfall.short += u64::from(short);
+            self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims & if copies > 0 { sound } else { answering };
             let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
             let copies = if is_rumour { 0 } else { copies };
-            let fits = footprint(self.len(known) as u32) <= room[usize::from(spare)];
             self.shortfall.owed += u64::from(!spare && copies > 0 && fits);
-            let can_wait = !known.fresh && (spare || unhurried && !short);
-            if sources == 0 || can_wait && neighbours.is_reserved(chunk) {
+            if sources == 0 {
                 continue;
             } else if !fits {
                 self.shortfall.cramped |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
+                // What it fetches for a larger radius is as little pressing as a spare.
+                let spare = spare || neighbours.is_growing_into(chunk);
                 self.queue.entry(Lot { spare, copies, sources }).or_default().push(*chunk);
             }
         }
@@ -195,10 +204,13 @@ impl Fetcher {
             let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| self.len(known));
             let needs = |chunk| footprint(len(chunk) as u32);
             let coming: u64 = self.transfers.values().map(|transfer| needs(&transfer.chunk)).sum();
-            if shelf.expects(&address) || coming + needs(&address) > shelf.room(lot.spare) {
+            let room = if lot.spare { shelf.room().for_spares() } else { shelf.room().free() };
+            if shelf.expects(&address) || coming + needs(&address) > room {
                 continue;
             }
-            let urgent = Need::Urgent { copies: lot.copies };
+            // Not `lot.copies`: a source that has been busy with last copies for a minute looks
+            // barren, and this would then plead a greater need than they have.
+            let urgent = Need::Urgent { copies: lot.sources.count_ones() as u8 };
             let need = if lot.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
             let fetch = Request::Fetch { address, need };
             let timeout = self.timeout(len(&address));

@@ -1,27 +1,24 @@
-//! All that a member does about its chunks unasked. This file decides when each part runs.
+//! How a member comes to have its share. This file decides when each part runs.
 //!
 //! It is one loop. A *review* works out the node's share and neighbours. Surveys find out what those
-//! have. A *plan* sorts what is wanted and missing, and it is fetched. Events only make a step come
-//! sooner: whatever has been missed, the next visit finds.
+//! have. A *plan* fits the radius to the disk and sorts what is wanted and missing, which is then
+//! fetched. Events only make a step come sooner: whatever has been missed, the next visit finds.
 //!
 //! | to find out | | to act | |
 //! |---|---|---|---|
 //! | `survey` | what a neighbour claims | `fetch` | pulls what is wanted |
 //! | `probe` | whether it answers | `offer` | tells others what has come |
-//! | `challenge` | whether its claims are true | `delete` | the rule for deleting |
-//! | `scrub` | whether the node's own copies are sound | `leave` | the rule for leaving |
+//! | `challenge` | whether its claims are true | `resize` | the rule for the radius |
+//! | `scrub` | whether the node's own copies are sound | | |
 //!
 //! `visit` picks whom to look at as a routine, and `doubts` whom to look at on others' word.
-//! `complete` says when nothing is left to do.
 
 mod challenge;
-mod complete;
-mod delete;
 mod doubts;
 mod fetch;
-mod leave;
 mod offer;
 mod probe;
+mod resize;
 mod scrub;
 mod survey;
 mod visit;
@@ -29,13 +26,11 @@ mod visit;
 use std::time::Duration;
 
 use challenge::Challenges;
-use complete::Completeness;
-use delete::Deleter;
 use doubts::Doubts;
 use fetch::{Fetcher, Shortfall};
-use leave::Bequest;
 use offer::{Checked, Offers};
 use probe::Probes;
+use resize::Resizer;
 use scrub::Scrubber;
 use survey::{Progress, Surveys};
 use visit::Visits;
@@ -43,11 +38,11 @@ use visit::Visits;
 use super::neighbours::{MAX_DOUBTS, Neighbours};
 use super::shelf::{Job, Purpose, Shelf, Work};
 use crate::crypto::Nonces;
-use crate::disk::{DiskResult, Done};
+use crate::disk::DiskResult;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
 use crate::wire::custody::Doubt;
-use crate::{Address, Prefix, PublicKey, Time};
+use crate::{Address, Prefix, PublicKey, Radius, Time};
 
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
 /// time while surveys are running, so that copies are counted before the fewest are chosen.
@@ -56,28 +51,28 @@ const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::
 const REVIEW_REST: Duration = Duration::from_secs(4);
 /// How long a newcomer waits for a neighbour that has not begun to answer.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
-/// Nodes that return together are promoted one by one. For this long the first does not take it
-/// that it must hold all that the others have.
+/// Nodes that return together are promoted one by one, and each that is leaves less for the others to
+/// keep. So for this long after its start or its promotion, one that has returned counts the other
+/// newcomers as adults, and fetches no spares.
 const REUNION: Duration = Duration::from_secs(20);
 
-/// What the owner of a [`Repair`] must act on.
+/// What the owner of a [`Repair`] may have to act on.
 pub enum Report {
     /// This holder will not store this chunk.
     Refuses { holder: Address, chunk: Address },
-    /// A copy has been deleted.
-    Deleted,
+    /// This neighbour has told what it has.
+    Surveyed(Address),
 }
 
 pub struct Repair {
     pub neighbours: Neighbours,
-    pub deleter: Deleter,
-    pub completeness: Completeness,
     surveys: Surveys,
     probes: Probes,
     challenges: Challenges,
     fetcher: Fetcher,
     offers: Offers,
     scrubber: Scrubber,
+    resizer: Resizer,
     nonces: Nonces,
     visits: Visits,
     doubts: Doubts,
@@ -87,9 +82,10 @@ pub struct Repair {
     stale_since: Option<Time>,
     /// Until when every neighbour's first answer is waited for.
     patience: Option<Time>,
+    /// Whether it had chunks when it became a member.
+    has_returned: bool,
     reunion: Option<Time>,
     demoted: bool,
-    bequest: Option<Bequest>,
 }
 
 impl Repair {
@@ -99,10 +95,9 @@ impl Repair {
         shelf.catalog.disclaim_all(!0, Prefix::ROOT);
         let returned = shelf.catalog.usage().0 > 0;
         Self {
-            neighbours: Neighbours::new(cx, returned),
-            deleter: Deleter::default(),
+            neighbours: Neighbours::new(cx),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
-            completeness: Completeness::default(),
+            resizer: Resizer::default(),
             surveys: Surveys::default(),
             probes: Probes::default(),
             challenges: Challenges::default(),
@@ -114,9 +109,9 @@ impl Repair {
             unhurried_until: cx.now,
             stale_since: None,
             patience: None,
+            has_returned: returned,
             reunion: returned.then_some(cx.now + REUNION),
             demoted: false,
-            bequest: None,
         }
     }
 
@@ -124,13 +119,21 @@ impl Repair {
         self.fetcher.shortfall
     }
 
-    /// Whether the node has all of its share that it can get. One that has no room for the rest may
+    /// The radius to ask the elders for: as a newcomer, or in place of the one that it has.
+    pub fn wished_radius(&self) -> Option<Radius> {
+        let (aim, radius) = (self.neighbours.aim(), self.neighbours.radius());
+        let gains = !self.neighbours.is_adult() || aim > radius;
+        (if gains { self.has_share() } else { aim < radius }).then_some(aim)
+    }
+
+    /// Whether the node has all that it would hold and can get. One that has no room for the rest may
     /// still be of use to a section that is full; but not if it has been demoted.
-    pub fn has_share(&self) -> bool {
+    fn has_share(&self) -> bool {
         let close = self.neighbours.iter().filter(|(_, neighbour)| neighbour.close);
         let awaited = |address| self.patience.is_some() || self.surveys.is_advancing(address);
         self.stale_since.is_none()
-            && self.fetcher.is_done()
+            && !self.neighbours.is_stirred()
+            && self.fetcher.has_holders_copies()
             && !(self.demoted && self.shortfall().cramped)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
             // So many could be all who know of a chunk.
@@ -138,35 +141,22 @@ impl Repair {
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }
 
-    pub fn leave(&mut self, now: Time, shelf: &Shelf) {
-        if self.bequest.is_none() {
-            self.bequest = Some(Bequest::new(now, &shelf.catalog));
-            self.neighbours.leave();
-        }
-    }
-
-    /// Whether the node is about to leave, and takes no more chunks.
-    pub fn is_closed(&self) -> bool {
-        self.bequest.as_ref().is_some_and(Bequest::is_closed)
-    }
-
-    pub fn owed(&self) -> Option<u64> {
-        self.bequest.as_ref().map(Bequest::owed)
-    }
-
-    pub fn heirs(&self) -> Option<u8> {
-        self.bequest.as_ref()?.heirs()
+    /// The node has another capacity, which is a reason to grow at once.
+    pub fn handle_capacity(&mut self, now: Time) {
+        self.resizer.grow_at = now;
+        self.stir(now);
     }
 
     pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
-        self.deleter.hurry();
-        self.bequest.iter_mut().for_each(|bequest| bequest.handle_section(cx, &shelf.catalog));
+        if self.has_returned && !self.neighbours.is_adult() && cx.section.is_adult(&cx.address) {
+            self.reunion = Some(cx.now + REUNION);
+        }
         self.review(cx, shelf);
     }
 
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
-        let ask_all = self.neighbours.review(cx, &mut shelf.catalog);
+        let ask_all = self.neighbours.review(cx, &mut shelf.catalog, self.reunion.is_some());
         self.unhurried_until = cx.now + REVIEW_REST * self.probes.strain;
         self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
@@ -176,18 +166,18 @@ impl Repair {
     }
 
     fn review_at(&self) -> Option<Time> {
-        self.neighbours.review_at().map(|at| at.max(self.unhurried_until))
+        self.neighbours.is_stirred().then_some(self.unhurried_until)
     }
 
     fn request_surveys(&mut self, now: Time, all: bool) {
         for (address, neighbour) in self.neighbours.iter().filter(|(_, n)| n.answers()) {
             let unheard = !neighbour.heard && !self.surveys.is_pending(address);
-            let matters = neighbour.close || neighbour.witness;
-            if all && (matters || self.surveys.is_pending(address)) || unheard && matters {
+            if all && self.surveys.is_pending(address) || neighbour.close && (all || unheard) {
                 self.surveys.request(now, *address);
             }
         }
-        if all && !self.neighbours.is_adult() {
+        let gains = !self.neighbours.is_adult() || self.neighbours.aim() > self.neighbours.radius();
+        if all && gains {
             self.patience = Some(now + SURVEY_PATIENCE);
         }
     }
@@ -199,11 +189,9 @@ impl Repair {
 
     fn plan(&mut self, cx: &Context, shelf: &mut Shelf) {
         self.stale_since = None;
-        if let Some(bequest) = &mut self.bequest {
-            bequest.plan(&shelf.catalog);
-        }
-        self.fetcher.plan(shelf, &self.neighbours, self.reunion.is_some(), &mut self.nonces.rng());
-        self.completeness.update(cx, &shelf.catalog, &self.neighbours, self.shortfall().owed);
+        self.resizer.update(cx, shelf, &mut self.neighbours);
+        let spares = self.neighbours.stands_in() && self.reunion.is_none();
+        self.fetcher.plan(shelf, &self.neighbours, spares, &mut self.nonces.rng());
     }
 
     fn plan_at(&self) -> Option<Time> {
@@ -245,7 +233,6 @@ impl Repair {
         shelf: &mut Shelf,
         from: &PublicKey,
         chunks: impl Iterator<Item = (Address, u32)>,
-        fresh: bool,
     ) {
         let Some((_, neighbour)) = self.neighbours.with_key(from).filter(|(_, n)| !n.failing)
         else {
@@ -253,7 +240,7 @@ impl Repair {
         };
         let mut chunks = chunks.filter(|(chunk, _)| self.neighbours.share().covers(chunk));
         // What there is no room to remember now, a later survey brings.
-        chunks.all(|chunk| shelf.catalog.claim(neighbour.flag, chunk, fresh));
+        chunks.all(|chunk| shelf.catalog.claim(neighbour.flag, chunk));
         self.stir(now);
     }
 
@@ -261,13 +248,12 @@ impl Repair {
     pub fn handle_disk(&mut self, cx: &mut Context, job: &Job, result: &DiskResult) {
         let (now, address) = (cx.now, job.address);
         match (&job.purpose, &job.work, result) {
-            (Purpose::Answer(_), Work::Store(_), Ok(_)) => self.offers.stored(now, address, true),
+            (Purpose::Answer(_), Work::Store(_), Ok(_)) => {
+                self.offers.stored(now, address, true);
+                self.stir(now);
+            }
             (Purpose::Fetch, ..) => self.fetched(now, address, result.is_ok()),
             (Purpose::Scrub, ..) => self.scrubber.finished(),
-            (Purpose::HandOver, _, Ok(Done::Chunk(chunk))) => {
-                self.deleter.hand_over(cx, address, Some(chunk.clone()));
-            }
-            (Purpose::HandOver, ..) => self.deleter.hand_over(cx, address, None),
             (Purpose::Nobody, ..) => self.stir(now),
             _ => {}
         }
@@ -299,9 +285,7 @@ impl Repair {
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.deleter.awaits(id)
-            || self.callee(id).is_some()
-            || self.bequest.as_ref().is_some_and(|bequest| bequest.awaits(id))
+        self.callee(id).is_some()
     }
 
     pub fn handle_reply(
@@ -311,14 +295,7 @@ impl Repair {
         id: CallId,
         result: CallResult,
     ) -> Option<Report> {
-        if let Some(bequest) = self.bequest.as_mut().filter(|bequest| bequest.awaits(id)) {
-            bequest.handle_reply(cx, &mut self.nonces, (id, result));
-            return None;
-        }
-        let Some(callee) = self.callee(id) else {
-            let deleted = self.deleter.handle_reply(cx, shelf, &self.neighbours, (id, result));
-            return deleted.then_some(Report::Deleted);
-        };
+        let callee = self.callee(id)?;
         match result {
             Ok(_) => self.probes.answered(&mut self.neighbours, callee),
             Err(_) if self.probes.callee(id).is_some() => {
@@ -347,17 +324,15 @@ impl Repair {
                 self.ask_around(cx.now, Some(callee));
             }
             self.stir(cx.now);
-            let bequest =
-                self.bequest.as_ref().filter(|_| matches!(progress, Progress::Ended { .. }))?;
-            let chunk = bequest.held_up_by(cx, (&shelf.catalog, &self.neighbours), callee)?;
-            return Some(Report::Refuses { holder: callee, chunk });
+            return matches!(progress, Progress::Ended { .. }).then_some(Report::Surveyed(callee));
         } else {
             self.challenges.handle_reply(cx, &mut shelf.catalog, neighbours, nonces, (id, result));
         }
         None
     }
 
-    fn ask_around(&mut self, now: Time, except: Option<Address>) {
+    /// Surveys every neighbour within reach.
+    pub fn ask_around(&mut self, now: Time, except: Option<Address>) {
         for (address, _) in self.neighbours.within_reach() {
             if Some(*address) != except && !self.surveys.is_pending(address) {
                 self.surveys.request(now, *address);
@@ -365,16 +340,12 @@ impl Repair {
         }
     }
 
-    /// Does all that is due, and says when to come back.
-    pub fn drive(&mut self, cx: &mut Context, shelf: &mut Shelf) -> Option<Time> {
+    /// Does all that is due, and says when to come back. A node that is about to leave `fetches` no more.
+    pub fn drive(&mut self, cx: &mut Context, shelf: &mut Shelf, fetches: bool) -> Option<Time> {
         let now = cx.now;
         self.patience.take_if(|until| *until <= now);
         if self.reunion.take_if(|until| *until <= now).is_some() {
-            self.stir(now);
-        }
-        if self.bequest.as_mut().is_some_and(|bequest| bequest.take_due(now)) {
-            self.ask_around(now, None);
-            self.stir(now);
+            self.review(cx, shelf);
         }
         if self.visits.next_at <= now {
             self.visit(cx, shelf);
@@ -387,21 +358,17 @@ impl Repair {
         self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
         self.offers.send_due(cx, &shelf.catalog, &self.neighbours);
-        if let Some(bequest) = &mut self.bequest {
-            bequest.pump(cx, shelf, (&self.neighbours, &self.deleter), &mut self.nonces);
-        }
-        // A leaver fetches only while it is somebody's keeper, and may be one for long.
-        let fetches = self.bequest.is_none() || self.neighbours.is_adult() && !self.is_closed();
+        // Those that have returned with it may be admitted a moment later.
+        let waits = self.reunion.and(self.patience).is_some() && !self.neighbours.is_adult();
+        let fetches = fetches && !waits;
         if fetches {
             self.fetcher.pump(cx, shelf, &self.neighbours);
         }
-        self.deleter.pump(cx, shelf, &mut self.nonces);
         self.scrubber.pump(cx, shelf);
         earliest([
             Some(self.visits.next_at),
             self.patience,
             self.reunion,
-            self.bequest.as_ref().and_then(Bequest::poll_timeout),
             self.plan_at(),
             self.review_at(),
             self.doubts.poll_timeout(),
@@ -420,12 +387,15 @@ impl Repair {
         if let Some(address) = visited.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }
+        // A radius that should shrink and does not may be waiting for the next holders' word.
+        if shelf.room().is_shrinking() && self.wished_radius().is_none() {
+            self.ask_around(cx.now, None);
+        }
         let Self { visits, challenges, neighbours, nonces, .. } = self;
         for address in visits.whom_to_challenge(cx, &shelf.catalog, neighbours, nonces) {
             challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }
         visit::report_overdue(cx, neighbours, nonces);
-        self.deleter.begin(shelf, &self.neighbours, &mut self.nonces.rng());
         self.scrubber.allow(shelf, false);
     }
 }

@@ -89,22 +89,23 @@ impl Offers {
     /// A written chunk goes to all its keepers: those that have it are this node's wardens.
     /// A fetched one goes to the holders that lack it, for which this node is now one more source.
     fn offer(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
-        let mut sound: Vec<_> = neighbours.iter().filter(|(_, n)| n.is_sound()).collect();
         let mut offers = BTreeMap::<_, Vec<_>>::new();
-        for (chunk, fresh) in std::mem::take(&mut self.stored) {
+        for (chunk, written) in std::mem::take(&mut self.stored) {
             let Some(known) = catalog.copy(&chunk) else { continue };
-            sound.sort_unstable_by_key(|(address, _)| address.distance(&chunk));
-            let mut others = if fresh { cx.network.params().copies() } else { HOLDERS } - 1;
-            for (address, neighbour) in &sound {
+            let mut others = if written { cx.network.params().copies() } else { HOLDERS } - 1;
+            for (address, _) in cx.section.closest(&chunk, usize::MAX) {
+                let Some(neighbour) = neighbours.get(&address).filter(|n| n.is_sound()) else {
+                    continue;
+                };
                 let has = known.claims & neighbour.flag != 0;
-                if others > 0 && (fresh || !has) {
-                    offers.entry((**address, fresh)).or_default().push((chunk, known.len));
+                if others > 0 && (written || !has) {
+                    offers.entry(address).or_default().push((chunk, known.len));
                 }
                 others = others.saturating_sub(usize::from(has || !neighbour.full));
             }
         }
-        for ((address, fresh), chunks) in offers {
-            self.send(cx, neighbours, address, Request::Offer { chunks, fresh }, OFFER_REPEATS);
+        for (address, chunks) in offers {
+            self.send(cx, neighbours, address, Request::Offer { chunks }, OFFER_REPEATS);
         }
     }
 

@@ -11,7 +11,6 @@ use std::time::Duration;
 use crate::crypto::Nonces;
 use crate::custody::catalog::{Catalog, Flags, Known, parts};
 use crate::custody::neighbours::Neighbours;
-use crate::history::Generation;
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::share::Share;
 use crate::wire::custody::{Digest, PAGE, Request, Response, TIME_TO_LIST};
@@ -44,8 +43,6 @@ enum Step {
 #[derive(Debug)]
 struct Pass {
     share: Share,
-    /// The neighbour must have reached this generation, or it might store more afterwards.
-    since: Generation,
     salt: Hash,
     /// The last is under way.
     steps: Vec<Step>,
@@ -135,7 +132,6 @@ impl Surveys {
                 let mut pass = Box::new(Pass {
                     steps: vec![Step::Compare(share.prefix())],
                     share,
-                    since: neighbours.grown_at(),
                     salt: nonces.draw(),
                     taken: 0,
                     failures,
@@ -162,7 +158,7 @@ impl Surveys {
             && why != Refusal::Busy
         {
             // No honest node says this. A liar could as well say that it has nothing, so it is
-            // taken at that, and cannot hold every denial up. Nor can it prove the chunk named.
+            // taken at that, and cannot keep a newcomer waiting. Nor can it prove the chunk named.
             catalog.disclaim_all(neighbours.flag(&from), Prefix::ROOT);
             neighbours.note(&from, |n| (n.heard, n.failing, n.unproved) = (true, true, Some(from)));
             return Progress::Failed;
@@ -212,7 +208,7 @@ impl Pass {
         catalog: &mut Catalog,
         neighbours: &mut Neighbours,
         from: Address,
-        Reply { mark, response }: Reply,
+        Reply { response, .. }: Reply,
     ) -> Option<()> {
         let flag = neighbours.get(&from)?.flag;
         let wire::Response::Custody(response) = response else { return None };
@@ -236,12 +232,12 @@ impl Pass {
                     self.news |= news && sound;
                     // A liar must not use up the room that honest claims need.
                     (sound || !news || !catalog.is_crowded()).then_some(())?;
-                    catalog.claim(flag, chunk, false).then_some(())?;
+                    catalog.claim(flag, chunk).then_some(())?;
                 }
             }
             _ => return None,
         }
-        (mark.generation >= self.since && self.taken < MAX_STEPS).then_some(())
+        (self.taken < MAX_STEPS).then_some(())
     }
 
     /// Takes the digest of each part of `prefix`, and adds the steps for those that are news.

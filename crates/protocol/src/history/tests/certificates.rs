@@ -152,7 +152,7 @@ fn not_even_a_quorum_can_pass_a_change_that_is_not_due() {
     let (ready, reports) = (Default::default, Default::default);
     let changes = [
         Change::Handover { ready: ready() },
-        Change::Split { ready: ready(), reports: reports() },
+        Change::Split { ready: ready() },
         Change::Pledge { depth: 0, reports: reports() },
         Change::Seal { reports: reports() },
     ];

@@ -11,8 +11,8 @@ use crate::testing::{Cast, key};
 use crate::{Address, Hash, Params, Prefix, Zone};
 
 const SMALL: Params = Params { elders: 4, split_at: 6, merge_at: 5, spares: 0, chunk_kib: 1 };
-const PROMOTE: Wish = Wish::Promote;
-const LEAVE: Wish = Wish::Leave { heirs: 4 };
+const PROMOTE: Wish = Wish::Serve(crate::Radius::UNLIMITED);
+const LEAVE: Wish = Wish::Leave;
 
 /// The root with nodes 0 to `count` - 1 as adults, and its preferred elders seated.
 fn grown(params: Params, count: u32) -> (Cast, Section) {
@@ -76,7 +76,7 @@ fn a_join_admits_once() {
     let joined = next(&cast, &section, admit(&join));
     assert_eq!(judge(&cast, &joined, admit(&join)), Err(Invalid::AddressInUse));
 
-    let leave = cast.petition(&joined, cast.address(9), Wish::Leave { heirs: 4 });
+    let leave = cast.petition(&joined, cast.address(9), Wish::Leave);
     let mut section = next(&cast, &joined, grant(leave));
     for _ in 0..2 * State::JOIN_WINDOW {
         assert_eq!(judge(&cast, &section, admit(&join)), Err(Invalid::Stale));
@@ -172,8 +172,7 @@ fn a_ban_follows_the_key_out_of_the_section_and_is_for_good() {
     };
     let ban = |evidence| Change::Batch(Batch { bans: vec![evidence], ..Batch::default() });
     let value = Some(Hash([1; 32]));
-    let left =
-        next(&cast, &section, grant(cast.petition(&section, liar, Wish::Leave { heirs: 4 })));
+    let left = next(&cast, &section, grant(cast.petition(&section, liar, Wish::Leave)));
     for innocent in
         [Equivocation(vote(0, None), vote(0, None)), Equivocation(vote(0, None), vote(1, value))]
     {
@@ -201,8 +200,9 @@ fn no_zone_has_more_than_f_seats_while_others_can_serve() {
         |n: u32| Zone::labelled(if n < 7 { ["a", "b", "c"][n as usize % 3] } else { "big" }).ok();
     let joins = (1..40).map(|n| cast.join(&section, n, zone(n))).collect();
     section = next(&cast, &section, Change::Batch(Batch { joins, ..Batch::default() }));
-    let petitions =
-        (1..40).map(|n| cast.petition(&section, cast.address(n), Wish::Promote)).collect();
+    let petitions = (1..40)
+        .map(|n| cast.petition(&section, cast.address(n), Wish::Serve(crate::Radius::UNLIMITED)))
+        .collect();
     section = next(&cast, &section, Change::Batch(Batch { petitions, ..Batch::default() }));
 
     let mut seats = BTreeMap::<Zone, Vec<Address>>::new();

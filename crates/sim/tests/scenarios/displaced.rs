@@ -1,18 +1,22 @@
-//! When the holders change, and when a reader is told that a chunk does not exist.
+//! A chunk stays readable while its holders change, and returns to them. A missing one is cheap to ask for.
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Change, State};
-use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
-fn denies(world: &mut World, node: HostId, address: Address) -> bool {
-    let reply = world.ask(node, Request::Read { address, range: None }).unwrap();
-    reply.response == Response::Absent { denies: true }
+/// Asks for a chunk that was never saved, and demands an answer at once and for at most 20 calls.
+fn assert_cheap_miss(world: &mut World, client: HostId, missing: Address) {
+    let calls = world.record(move |e| e.from == client && e.message.request().is_some());
+    let read = world.begin_read(client, missing, None);
+    world.finish(read);
+    assert!(!world.succeeded(read) && world.latency(read) < Some(secs(5)));
+    assert!((1..=20).contains(&calls.count()), "{} calls", calls.count());
 }
 
 /// Saves `chunk` on the old holders after `waves` of newcomers have fetched their shares, and then
@@ -36,10 +40,8 @@ fn overtake(world: &mut World, old: &[HostId], waves: &[Vec<HostId>], chunk: (Ad
     }
     assert!(world.holders(&address).iter().all(|holder| !world.disk(*holder).has(&address)));
     for _ in 0..5 {
-        for node in waves.concat() {
-            assert!(!denies(world, node, address), "{node:?} denies a saved chunk");
-        }
-        assert_ne!(world.read(client, address), Err(ReadError::NotFound));
+        // A reader does not look in the other half of a split, from which nothing gets through yet.
+        assert!(world.read(client, address).is_ok() || world.sections().len() == 2);
         world.run_for(secs(2));
     }
     world.unfilter(cut);
@@ -53,7 +55,7 @@ fn surround(world: &mut World, chunk: &Address, bits: u8) -> Vec<HostId> {
 }
 
 #[test]
-fn s25_newcomers_promoted_at_once_never_deny_a_saved_chunk() {
+fn s25_newcomers_promoted_at_once_never_make_a_saved_chunk_unreadable() {
     let mut world = one_section(25, 7, 12);
     let (old, chunk) = (world.nodes(), world.new_chunk(1024));
     // Each wave displaces all of the one before.
@@ -89,7 +91,7 @@ fn s25_a_merge_makes_new_holders_and_they_fetch() {
 }
 
 #[test]
-fn a_missing_chunk_is_not_found_soon_after_the_last_change() {
+fn a_missing_chunk_costs_at_most_20_calls_soon_after_the_last_change() {
     let mut world = one_section(1, 7, 30);
     let client = world.add_client();
     world.save(client, 200);
@@ -99,12 +101,7 @@ fn a_missing_chunk_is_not_found_soon_after_the_last_change() {
     world.run_for(secs(3));
     for _ in 0..50 {
         let (address, _) = world.new_chunk(1);
-        let keepers = root(&world).closest(&address, 7);
-        for (keeper, _) in keepers {
-            let keeper = world.node_at(&keeper);
-            assert!(denies(&mut world, keeper, address));
-        }
-        assert_eq!(world.read(client, address), Err(ReadError::NotFound));
+        assert_cheap_miss(&mut world, client, address);
     }
 }
 
@@ -119,7 +116,7 @@ fn remove_all_keepers(world: &mut World, client: HostId) -> (Address, Vec<HostId
 }
 
 #[test]
-fn a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them() {
+fn a_chunk_whose_keepers_are_all_removed_is_unavailable_and_comes_back_with_them() {
     let mut world = one_section(3, 13, 60);
     let client = world.add_client();
     let (chunk, keepers) = remove_all_keepers(&mut world, client);
@@ -131,7 +128,7 @@ fn a_chunk_whose_keepers_are_all_removed_is_not_denied_and_comes_back_with_them(
 }
 
 #[test]
-fn a_chunk_whose_keepers_stay_away_is_not_denied_whatever_happens_meanwhile() {
+fn a_chunk_whose_keepers_stay_away_comes_back_with_them_whatever_happens_meanwhile() {
     let mut world = one_section(3, 13, 60);
     let client = world.add_client();
     let (chunk, keepers) = remove_all_keepers(&mut world, client);
@@ -145,17 +142,16 @@ fn a_chunk_whose_keepers_stay_away_is_not_denied_whatever_happens_meanwhile() {
     world.calm_down();
     world.run_for(secs(10));
     assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
-    assert_eq!(world.read(client, chunk.flip(0)), Err(ReadError::NotFound));
 
     keepers.iter().for_each(|node| world.restart(*node));
     world.settle();
     world.run_for(secs(10));
     assert!(world.read(client, chunk).is_ok());
-    assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
+    assert_cheap_miss(&mut world, client, chunk.flip(255));
 }
 
 #[test]
-fn a_missing_chunk_is_not_found_after_its_holders_have_died_in_turn_or_left_together() {
+fn a_missing_chunk_costs_at_most_20_calls_after_its_holders_have_died_in_turn_or_left_together() {
     let mut world = one_section(4, 7, 30);
     let (client, missing) = (world.add_client(), world.new_chunk(1).0);
     world.stock(300, 64);
@@ -163,16 +159,16 @@ fn a_missing_chunk_is_not_found_after_its_holders_have_died_in_turn_or_left_toge
         let holder = world.holders(&missing)[0];
         remove(&mut world, &[holder]);
         world.run_for(secs(10));
-        assert_eq!(world.read(client, missing), Err(ReadError::NotFound));
+        assert_cheap_miss(&mut world, client, missing);
     }
     let holders = world.holders(&missing);
     see_off(&mut world, &holders);
     world.run_for(secs(10));
-    assert_eq!(world.read(client, missing), Err(ReadError::NotFound));
+    assert_cheap_miss(&mut world, client, missing);
 }
 
 #[test]
-fn a_chunk_whose_copies_have_all_rotted_is_unavailable_and_not_denied() {
+fn a_chunk_whose_copies_have_all_rotted_is_unavailable() {
     let mut world = one_section(2, 4, 10);
     let client = world.add_client();
     let chunk = world.save(client, 1)[0];
@@ -185,7 +181,7 @@ fn a_chunk_whose_copies_have_all_rotted_is_unavailable_and_not_denied() {
 }
 
 #[test]
-fn a_holder_with_an_old_disk_denies_nothing_until_it_has_reconciled() {
+fn a_holder_with_an_old_disk_hides_nothing_and_catches_up() {
     let mut world = one_section(3, 4, 12);
     let (client, chunk) = (world.add_client(), world.new_chunk(1024));
     let address = chunk.0;
@@ -197,7 +193,7 @@ fn a_holder_with_an_old_disk_denies_nothing_until_it_has_reconciled() {
         .drop_messages(move |e| matches!(e.kind, Kind::Custody | Kind::Write) && e.to == holder);
     world.restart_from(holder, backup);
     for _ in 0..20 {
-        assert!(!denies(&mut world, holder, address));
+        world.read(client, address).unwrap();
         world.run_for(secs(1));
     }
     assert!(world.is_adult(holder) && !world.disk(holder).has(&address));
@@ -205,16 +201,22 @@ fn a_holder_with_an_old_disk_denies_nothing_until_it_has_reconciled() {
     world.settle();
 }
 
-/// Reads `chunk`, whose every copy is away, and again after the section has forgotten all that it
-/// knew only in memory.
-fn assert_unavailable(world: &mut World, client: HostId, chunk: Address) {
+/// Reads `chunk`, whose every copy is on the nodes that are `away`, and again after the section has
+/// forgotten all that it knew only in memory. Then they come back, and so must the chunk.
+fn assert_comes_back(world: &mut World, client: HostId, (chunk, away, cut): Displaced) {
     for _ in 0..2 {
         world.run_for(secs(10));
         assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
         world.nodes().into_iter().for_each(|node| world.restart(node));
         world.calm_down();
     }
+    cut.into_iter().for_each(|filter| world.unfilter(filter));
+    away.into_iter().for_each(|node| world.restart(node));
+    assert_returns(world, chunk);
 }
+
+/// A chunk, the only nodes that have it, and what keeps it from the others.
+type Displaced = (Address, Vec<HostId>, [FilterId; 2]);
 
 /// From now on nobody can get a chunk from `nodes`, or hear which they have.
 fn isolate(world: &mut World, nodes: &[HostId]) -> FilterId {
@@ -226,7 +228,7 @@ fn isolate(world: &mut World, nodes: &[HostId]) -> FilterId {
 
 /// Saves a chunk with four receipts, and promotes `count` newcomers next to it that never hear of
 /// it. Gives the four.
-fn displace_receipts(world: &mut World, client: HostId, count: usize) -> (Address, Vec<HostId>) {
+fn displace_receipts(world: &mut World, client: HostId, count: usize) -> Displaced {
     let (address, chunk) = world.new_chunk(1024);
     let holders = world.holders(&address);
     let petitions = world.drop_messages(Envelope::is_petition);
@@ -234,36 +236,37 @@ fn displace_receipts(world: &mut World, client: HostId, count: usize) -> (Addres
     let newcomers: Vec<_> = (0..count).map(near).collect();
     world.run_for(secs(4));
     let (closest, witnesses) = (holders[0], holders[1..].to_vec());
-    isolate(world, &witnesses);
-    world.drop_messages(move |e| e.kind == Kind::Write && e.to == closest);
+    let isolated = isolate(world, &witnesses);
+    let missed = world.drop_messages(move |e| e.kind == Kind::Write && e.to == closest);
     world.write(client, (address, chunk)).unwrap();
     world.unfilter(petitions);
     world.run_until("they are promoted", secs(30), |w| newcomers.iter().all(|n| w.is_adult(*n)));
-    (address, witnesses)
+    world.read(client, address).unwrap();
+    (address, witnesses, [isolated, missed])
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_its_holders_fail_just_after_newcomers_have_displaced_them() {
+fn a_chunk_comes_back_if_its_holders_fail_just_after_newcomers_have_displaced_them() {
     for newcomers in [1, 2, 7] {
         let mut world = one_section(5, 13, 40);
         let client = world.add_client();
-        let (chunk, witnesses) = displace_receipts(&mut world, client, newcomers);
-        remove(&mut world, &witnesses);
-        assert_unavailable(&mut world, client, chunk);
+        let displaced = displace_receipts(&mut world, client, newcomers);
+        remove(&mut world, &displaced.1);
+        assert_comes_back(&mut world, client, displaced);
     }
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_its_displaced_holders_fail_in_turn_before_anyone_has_heard_them() {
+fn a_chunk_comes_back_if_its_displaced_holders_fail_in_turn_before_anyone_has_heard_them() {
     let mut world = one_section(5, 13, 40);
     let client = world.add_client();
-    let (chunk, witnesses) = displace_receipts(&mut world, client, 7);
-    fail_in_turn(&mut world, &witnesses, 40);
-    assert_unavailable(&mut world, client, chunk);
+    let displaced = displace_receipts(&mut world, client, 7);
+    fail_in_turn(&mut world, &displaced.1, 40);
+    assert_comes_back(&mut world, client, displaced);
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_a_holder_returns_and_fails_again_before_anyone_has_heard_it() {
+fn a_chunk_comes_back_if_a_holder_returns_and_fails_again_before_anyone_has_heard_it() {
     let mut world = one_section(3, 13, 60);
     let client = world.add_client();
     let (chunk, keepers) = remove_all_keepers(&mut world, client);
@@ -284,6 +287,8 @@ fn a_chunk_is_not_denied_if_a_holder_returns_and_fails_again_before_anyone_has_h
         world.run_for(secs(10));
         assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
     }
+    world.restart(keepers[0]);
+    assert_returns(&mut world, chunk);
 }
 
 /// Has the seven keepers of a saved chunk die in turn, while the next `count` adults have no room.
@@ -301,24 +306,56 @@ fn outlive_keepers(world: &mut World, count: usize) -> (Address, Vec<HostId>) {
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_the_next_are_full() {
+fn a_chunk_comes_back_if_its_keepers_die_in_turn_while_the_next_are_full() {
     let mut world = one_section(43, 13, 60);
-    let client = world.add_client();
     let (chunk, full) = outlive_keepers(&mut world, 14);
-    for stand_in in world.keepers(&chunk) {
-        remove(&mut world, &[stand_in]);
-    }
+    assert_readable(&mut world, chunk);
+    let stand_ins = world.keepers(&chunk);
+    fail_in_turn(&mut world, &stand_ins, 0);
     full.iter().for_each(|node| world.restart(*node));
-    for _ in 0..10 {
-        world.run_for(secs(1));
-        assert_ne!(world.read(client, chunk), Err(ReadError::NotFound));
-    }
+    world.run_for(secs(10));
+    stand_ins.iter().for_each(|node| world.restart(*node));
+    assert_returns(&mut world, chunk);
 }
 
 #[test]
-fn a_missing_chunk_is_not_found_after_its_keepers_have_died_in_turn_beside_one_that_is_full() {
+fn a_missing_chunk_costs_at_most_20_calls_after_its_keepers_have_died_in_turn_beside_one_that_is_full()
+ {
     let mut world = one_section(43, 13, 60);
     let client = world.add_client();
     let (chunk, _) = outlive_keepers(&mut world, 1);
-    assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
+    assert_cheap_miss(&mut world, client, chunk.flip(255));
+}
+
+#[test]
+fn s44_the_only_copies_are_on_running_nodes_that_are_no_members() {
+    let mut world = one_section(44, 13, 60);
+    let client = world.add_client();
+    let (chunk, keepers) = remove_all_keepers(&mut world, client);
+    world.drop_messages(|e| matches!(e.message.request(), Some(Request::Join(_))));
+    keepers.iter().for_each(|node| world.restart(*node));
+    assert_returns(&mut world, chunk);
+    assert!(keepers.iter().all(|node| !world.is_member(*node) && world.disk(*node).has(&chunk)));
+}
+
+#[test]
+fn s44_an_extra_copy_far_from_the_holders_returns_when_all_nearer_ones_have_died() {
+    let mut world = one_section(44, 4, 20);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let address = chunk.0;
+    world.write(client, chunk).unwrap();
+    world.run_for(secs(5));
+    let far = world.keepers(&address);
+    // The closest come first, so that only they ever get a copy.
+    for bits in [12, 11, 10, 9] {
+        let near = Prefix::of(&address.flip(bits), bits + 1);
+        (0..7).for_each(|_| _ = add_ranked(&mut world, near, false));
+        world.calm_down();
+    }
+    world.run_for(secs(60));
+    let mut near = world.keepers(&address);
+    near.retain(|node| !far.contains(node));
+    assert_eq!(near.len(), 7);
+    near.iter().for_each(|node| world.kill(*node));
+    assert_returns(&mut world, address);
 }

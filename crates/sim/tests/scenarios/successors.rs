@@ -1,7 +1,8 @@
-//! A chunk whose holders go before their successors have it is never "not found".
+//! A chunk whose holders go before their successors have it stays readable, and returns to them.
 
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::client::ReadError;
+use sectionstore_protocol::history::Wish;
+use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::custody::Request::{Fetch, Prove};
 use sectionstore_protocol::wire::{Notice, custody};
 use sectionstore_protocol::{Address, Prefix};
@@ -9,18 +10,17 @@ use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
-fn assert_not_denied(world: &mut World, chunk: Address) {
-    let client = world.add_client();
-    for _ in 0..5 {
-        world.run_for(secs(1));
-        assert_ne!(world.read(client, chunk), Err(ReadError::NotFound));
-    }
-}
-
 /// Makes the nodes forget the chunks that they have only heard of, and any wish to leave.
 fn restart(world: &mut World, nodes: &[HostId]) {
     nodes.iter().for_each(|node| world.restart(*node));
     world.run_for(secs(5));
+}
+
+/// The `dead`, who have the only copies, come back, and copies can be made again.
+fn revive(world: &mut World, dead: &[HostId], copies: FilterId, chunk: Address) {
+    world.unfilter(copies);
+    dead.iter().for_each(|node| world.restart(*node));
+    assert_returns(world, chunk);
 }
 
 /// The elders do not hear that the nodes are ready to go.
@@ -28,7 +28,7 @@ fn detain(world: &mut World, nodes: &[HostId]) -> FilterId {
     let nodes = nodes.to_vec();
     world.drop_messages(move |e| {
         nodes.contains(&e.from)
-            && matches!(notice(e), Some(Notice::Petition(p)) if p.wish.is_leave())
+            && matches!(notice(e), Some(Notice::Petition(p)) if p.wish == Wish::Leave)
     })
 }
 
@@ -50,7 +50,7 @@ fn surround(world: &mut World, chunk: &Address, bits: u8) -> Vec<HostId> {
     (0..7).map(|_| add_ranked(world, Prefix::of(&chunk.flip(bits), bits + 1), false)).collect()
 }
 
-/// Makes an entry, which every vouch travels with.
+/// Lets the section settle, and makes one more entry.
 fn end_novitiates(world: &mut World, chunk: &Address) {
     world.calm_down();
     world.run_for(secs(5));
@@ -58,8 +58,7 @@ fn end_novitiates(world: &mut World, chunk: &Address) {
     world.calm_down();
 }
 
-/// One section, with so many rings of seven adults around a chunk. The closer are the older, so
-/// they are not each other's witnesses.
+/// One section, with so many rings of seven adults around a chunk. The closer are the older.
 fn rings(seed: u32, count: u8) -> (World, (Address, Chunk)) {
     let mut world = one_section(seed, 7, 20);
     let chunk = world.new_chunk(1024);
@@ -80,37 +79,33 @@ fn save(world: &mut World, chunk: (Address, Chunk)) -> Address {
 }
 
 #[test]
-fn a_chunk_is_not_denied_while_its_holders_are_leavers_that_lack_it() {
+fn a_chunk_stays_readable_while_its_holders_are_leavers_that_lack_it() {
     let (mut world, chunk) = rings(50, 3);
     let chunk = save(&mut world, chunk);
     let passed = pass_over(&mut world, &chunk, 7);
-    assert_not_denied(&mut world, chunk);
+    assert_readable(&mut world, chunk);
     restart(&mut world, &passed);
-    assert_not_denied(&mut world, chunk);
+    assert_readable(&mut world, chunk);
 
-    world.settle();
-    world.run_for(secs(60));
-    let client = world.add_client();
-    assert_eq!(world.read(client, chunk.flip(255)), Err(ReadError::NotFound));
-    assert!(root(&world).losses.vacancies.is_empty());
+    assert_returns(&mut world, chunk);
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_its_holders_lack_it_and_the_heirs_of_leavers_fail() {
+fn a_chunk_comes_back_if_its_holders_lack_it_and_the_heirs_of_leavers_fail() {
     for apart in [0, 100] {
         let (mut world, chunk) = rings(51, 3);
         let chunk = save(&mut world, chunk);
         let passed = pass_over(&mut world, &chunk, 7);
-        world.drop_messages(Envelope::is_copy);
+        let copies = world.drop_messages(Envelope::is_copy);
         let heirs = world.keepers(&chunk);
         fail_in_turn(&mut world, &heirs, apart);
         restart(&mut world, &passed);
-        assert_not_denied(&mut world, chunk);
+        revive(&mut world, &heirs, copies, chunk);
     }
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_a_split_takes_the_heirs_of_leavers_away() {
+fn a_chunk_comes_back_if_a_split_takes_the_heirs_of_leavers_away() {
     let mut world = World::new(Setup::new(52).sections(4, 14, 7));
     let far = Prefix::of(&world.address(world.nodes()[0]), 2);
     let mut chunks = std::iter::repeat_with(|| world.new_chunk(1024));
@@ -129,31 +124,30 @@ fn a_chunk_is_not_denied_if_a_split_takes_the_heirs_of_leavers_away() {
     world.add_node_under(far);
     world.run_for(secs(120));
     restart(&mut world, &passed);
-    assert_not_denied(&mut world, address);
 
     world.unfilter(copies);
+    assert_returns(&mut world, address);
     world.settle();
     assert_eq!(world.sections().len(), 2);
     let client = world.add_client();
     world.read(client, address).unwrap();
-    assert_eq!(world.read(client, address.flip(255)), Err(ReadError::NotFound));
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() {
+fn a_chunk_comes_back_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() {
     let (mut world, chunk) = rings(53, 3);
     let chunk = save(&mut world, chunk);
-    world.drop_messages(Envelope::is_copy);
+    let copies = world.drop_messages(Envelope::is_copy);
     let mut keepers = nearest(&world, &chunk, 14);
     let successors = keepers.split_off(7);
     fail_in_turn(&mut world, &keepers, 300);
     restart(&mut world, &successors);
-    assert_not_denied(&mut world, chunk);
+    revive(&mut world, &keepers, copies, chunk);
 }
 
 /// Saves a chunk, and has seven novices displace all its keepers. They get no copy, and hear nothing
-/// of it while the filter lasts. Gives the chunk, the keepers and the novices.
-fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], FilterId) {
+/// of it while the filters last. Gives the chunk, the keepers and the novices.
+fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], [FilterId; 2]) {
     let (mut world, chunk) = rings(seed, 0);
     let petitions = world.drop_messages(Envelope::is_petition);
     let (keepers, novices) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
@@ -163,15 +157,15 @@ fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], FilterId) {
         e.kind == Kind::Custody && to.contains(&e.to) && from.contains(&e.from)
     });
     let chunk = save(&mut world, chunk);
-    world.drop_messages(Envelope::is_copy);
+    let copies = world.drop_messages(Envelope::is_copy);
     world.unfilter(petitions);
     world.calm_down();
-    (world, chunk, [keepers, novices], deaf)
+    (world, chunk, [keepers, novices], [deaf, copies])
 }
 
 #[test]
-fn a_flood_of_false_claims_does_not_make_holders_forget_a_chunk_and_deny_it() {
-    let (mut world, chunk, [keepers, novices], deaf) = displace(56);
+fn a_flood_of_false_claims_does_not_make_holders_lose_track_of_a_chunk() {
+    let (mut world, chunk, [keepers, novices], [deaf, copies]) = displace(56);
     world.unfilter(deaf);
     keepers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(60));
@@ -183,26 +177,28 @@ fn a_flood_of_false_claims_does_not_make_holders_forget_a_chunk_and_deny_it() {
                 (phantom, 1)
             };
             let chunks = (0..custody::PAGE).map(claim).collect();
-            let request = custody::Request::Offer { chunks, fresh: false }.into();
+            let request = custody::Request::Offer { chunks }.into();
             world.inject_call(*liar, *victim, request);
         }
     }
     world.run_for(secs(1));
     // Any entry makes them tidy up.
     add_ranked(&mut world, Prefix::of(&chunk.flip(0), 2), false);
-    assert_not_denied(&mut world, chunk);
+    assert_readable(&mut world, chunk);
+    world.unfilter(copies);
+    assert_returns(&mut world, chunk);
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_novices_leave_before_they_have_heard_of_it() {
-    let (mut world, chunk, [keepers, novices], _) = displace(54);
-    // They hide the chunk from these, which so vouch without it.
+fn a_chunk_comes_back_if_novices_leave_before_they_have_heard_of_it() {
+    let (mut world, chunk, [keepers, novices], [_, copies]) = displace(54);
+    // They hide the chunk from these, which so are promoted without it.
     let veterans = surround(&mut world, &chunk, 11);
     end_novitiates(&mut world, &chunk);
     see_off(&mut world, &novices);
     fail_in_turn(&mut world, &keepers, 0);
     restart(&mut world, &veterans);
-    assert_not_denied(&mut world, chunk);
+    revive(&mut world, &keepers, copies, chunk);
 }
 
 #[test]
@@ -230,7 +226,7 @@ fn a_leaver_does_not_go_on_the_proofs_of_heirs_that_have_failed_since() {
 }
 
 #[test]
-fn a_request_to_leave_lapses_if_the_heirs_fail_before_the_elders_hear_it() {
+fn a_leaver_stays_if_those_who_had_its_chunks_fail_before_the_elders_hear_its_wish() {
     let (mut world, chunk) = rings(57, 2);
     let chunk = save(&mut world, chunk);
     let leavers = nearest(&world, &chunk, 7);
@@ -238,7 +234,7 @@ fn a_request_to_leave_lapses_if_the_heirs_fail_before_the_elders_hear_it() {
     let detained = detain(&mut world, &leavers);
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(60));
-    world.drop_messages(Envelope::is_copy);
+    let copies = world.drop_messages(Envelope::is_copy);
     let mut heirs = world.keepers(&chunk);
     heirs.retain(|node| !leavers.contains(node));
     let (late, seated) = (petitions.take(), elders(&world));
@@ -246,11 +242,17 @@ fn a_request_to_leave_lapses_if_the_heirs_fail_before_the_elders_hear_it() {
     world.unfilter(detained);
     replay(&mut world, &late, &seated);
     world.run_for(secs(30));
-    assert!(leavers.iter().all(|node| world.is_adult(*node)));
+    // The replayed wishes may be granted, but nobody may tell its owner that it can be stopped.
+    assert!(
+        leavers.iter().all(|n| world.is_member(*n) && world.standing(*n) != Some(Standing::Left))
+    );
+    assert_readable(&mut world, chunk);
+    world.unfilter(copies);
+    assert_returns(&mut world, chunk);
 }
 
 #[test]
-fn a_chunk_is_not_denied_if_the_only_adult_that_was_to_stay_fails() {
+fn a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails() {
     let mut world = one_section(58, 4, 4);
     let (seated, chunk) = (world.nodes(), world.new_chunk(1024));
     let keepers = surround(&mut world, &chunk.0, 9);
@@ -263,7 +265,7 @@ fn a_chunk_is_not_denied_if_the_only_adult_that_was_to_stay_fails() {
     let mut passed = world.nodes();
     passed.retain(|node| *node != heir && !keepers.contains(node));
     let stuck = passed.clone();
-    world.drop_messages(move |e| {
+    let copies = world.drop_messages(move |e| {
         stuck.contains(&e.from) && matches!(e.message.custody(), Some(Fetch { .. } | Prove { .. }))
     });
     passed.iter().for_each(|node| world.leave(*node));
@@ -272,5 +274,5 @@ fn a_chunk_is_not_denied_if_the_only_adult_that_was_to_stay_fails() {
     assert!(seated.iter().all(|node| world.is_adult(*node) && !world.disk(*node).has(&chunk)));
     fail_in_turn(&mut world, &[heir], 0);
     restart(&mut world, &passed);
-    assert_not_denied(&mut world, chunk);
+    revive(&mut world, &[heir], copies, chunk);
 }

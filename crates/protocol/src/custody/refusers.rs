@@ -5,15 +5,16 @@
 //! holder and writes it as a publisher would. Any receipt ends the inquiry. So all that a liar can do
 //! to an honest holder is to have it given a chunk that it should have.
 //!
-//! A full disk is no fault, but two of them block writes as surely as two liars. So it counts as
-//! a refusal only if it lasts, and only while two thirds of the adults have room to take over.
+//! A full disk is no fault, but two of them block writes as surely as two liars. An adult that is
+//! short of room shrinks its radius. So "full" counts as a refusal only if it lasts, and only while
+//! the signed state shows that others could take over.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
-use crate::history::{Member, Role};
+use crate::history::Member;
 use crate::io::{CallId, CallResult, Context, said};
 use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Receipt, Refusal};
@@ -33,7 +34,6 @@ const STRIKES_FOR_REFUSAL: u32 = 3;
 /// How long a verdict stands. A quorum must hold it at once, and while a holder is cleared
 /// complaints about it cost nothing.
 const VERDICT_LASTS: Duration = Duration::from_secs(60);
-const CENSUS_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 enum Stage {
@@ -63,20 +63,10 @@ struct Verdict {
     until: Time,
 }
 
-/// How many adults say that they have room.
-#[derive(Debug)]
-struct Census {
-    began: Time,
-    calls: Vec<CallId>,
-    asked: usize,
-    roomy: usize,
-}
-
 #[derive(Debug, Default)]
 pub struct Refusers {
     open: BTreeMap<Address, Inquiry>,
     verdicts: BTreeMap<Address, Verdict>,
-    census: Option<Census>,
 }
 
 impl Refusers {
@@ -107,7 +97,7 @@ impl Refusers {
     /// Drops whatever concerns a member that has gone or changed its role.
     pub fn handle_section(&mut self, cx: &Context) {
         let stands = |address: &Address, accused: &Member| {
-            accused.role == Role::Adult && cx.section.members.get(address) == Some(accused)
+            cx.section.is_adult(address) && cx.section.is_member(address, &accused.key)
         };
         self.open.retain(|address, inquiry| stands(address, &inquiry.accused));
         self.verdicts.retain(|address, verdict| stands(address, &verdict.accused));
@@ -144,18 +134,13 @@ impl Refusers {
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.accused(id).is_some() || self.census.as_ref().is_some_and(|c| c.calls.contains(&id))
+        self.accused(id).is_some()
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
         use wire::Response::{Custody, Lacks, Refused};
         let Some((holder, mut inquiry)) = self.accused(id).and_then(|a| self.open.remove_entry(&a))
         else {
-            if let Some(census) = &mut self.census {
-                census.calls.retain(|call| *call != id);
-                census.roomy +=
-                    usize::from(said(result) == Ok(Response::Noted { full: false }.into()));
-            }
             return;
         };
         let (address, key) = (inquiry.address, inquiry.accused.key);
@@ -183,12 +168,10 @@ impl Refusers {
             (Stage::Ask(..), Ok(Lacks { .. })) => {
                 return self.fetch(cx, holder, inquiry);
             }
-            (_, Ok(Refused(Refusal::Full))) => match self.others_have_room(cx) {
-                Some(false) => return self.conclude(cx.now, holder, &inquiry, false),
-                Some(true) => 1,
-                None => 0,
-            },
-            (_, Ok(Refused(Refusal::Busy | Refusal::Starting))) => 1,
+            (_, Ok(Refused(Refusal::Full))) if cx.section.is_tight(cx.network.params()) => {
+                return self.conclude(cx.now, holder, &inquiry, false);
+            }
+            (_, Ok(Refused(Refusal::Full | Refusal::Busy | Refusal::Starting))) => 1,
             _ => STRIKES_FOR_REFUSAL,
         };
         inquiry.strikes += strikes;
@@ -213,18 +196,5 @@ impl Refusers {
     fn conclude(&mut self, now: Time, holder: Address, inquiry: &Inquiry, refuses: bool) {
         let verdict = Verdict { accused: inquiry.accused, refuses, until: now + VERDICT_LASTS };
         self.verdicts.insert(holder, verdict);
-    }
-
-    /// None while the adults are being asked.
-    fn others_have_room(&mut self, cx: &mut Context) -> Option<bool> {
-        if let Some(census) = self.census.as_ref().filter(|c| cx.now - c.began < CENSUS_LASTS) {
-            return census.calls.is_empty().then_some(3 * census.roomy >= 2 * census.asked);
-        }
-        let others = cx.section.adults().filter(|(address, _)| **address != cx.address);
-        let keys: Vec<_> = others.map(|(_, adult)| adult.key).collect();
-        let calls: Vec<_> =
-            keys.iter().map(|key| cx.call(*key, Request::Room.into(), PAUSE / 2)).collect();
-        self.census = Some(Census { began: cx.now, asked: calls.len(), calls, roomy: 0 });
-        None
     }
 }

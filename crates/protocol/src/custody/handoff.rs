@@ -1,0 +1,221 @@
+//! **The rule for extra copies.** A node that has a chunk which its holders lack hands it to them,
+//! in whichever section, and whether or not it is still a member.
+//!
+//! Holders pull from each other and from their spares. They never ask the nodes that have *extra*
+//! copies: those that newer adults have displaced, newcomers, and nodes that are no members. So each
+//! of these asks the holders, in bulk, whether they have its extra chunks. It asks when it starts,
+//! and about a chunk again once so many of its holders have changed that none that said yes may be
+//! left. A slow round over all chunks catches whatever that misses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::catalog::Known;
+use super::peers::Peers;
+use super::proofs::MOST_ASKED;
+use super::shelf::{Purpose, Shelf, Work};
+use crate::chunk::Chunk;
+use crate::crypto::Nonces;
+use crate::history::{Mark, Section};
+use crate::io::{CallId, CallResult, Context, back_off, said};
+use crate::network::HOLDERS;
+use crate::wire::custody::{PAGE, Request, Response};
+use crate::{Address, Prefix, PublicKey, Share, Time, wire};
+
+/// A chunk is left alone if this many say that they have it. Fewer could all be liars, and with
+/// more, an ordinary storm would make every extra copy race the holders' own fetches.
+const ENOUGH: u8 = 3;
+/// The wait after a start or an entry, which lets the holders fetch first, and the longest wait
+/// between passes that leave chunks unconfirmed.
+const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(30));
+/// How often the slow round moves on, and in how many steps it is done: 17 hours. With 70,000 extra
+/// copies that is 200 bytes a second.
+const ROUND: (Duration, u64) = (Duration::from_secs(120), 512);
+/// For a page of addresses, and for a chunk, on a slow and busy link.
+const TIMEOUTS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(60));
+/// Chunks that are on their way at once.
+const AT_ONCE: usize = 4;
+
+/// What the adults that were asked have said of one chunk.
+#[derive(Debug, Default)]
+struct Answers {
+    /// How many must have it: fewer than [`ENOUGH`] only if fewer are ahead of this node.
+    needed: u8,
+    have: u8,
+    lacking: Vec<(PublicKey, Mark)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Handoff {
+    /// The section as of the last entry.
+    section: Option<Section>,
+    next_pass: Option<Time>,
+    /// In a pass, the last chunk that has been asked about.
+    cursor: Option<Option<Address>>,
+    /// Passes in a row that have left chunks unconfirmed, this one included.
+    unfinished: u32,
+    is_finished: bool,
+    round: (Time, Option<Address>),
+    batch: BTreeMap<Address, Answers>,
+    calls: BTreeMap<CallId, ((PublicKey, Mark), Vec<Address>)>,
+    /// The chunks that are being read from the disk, and whom each is for.
+    loading: BTreeMap<Address, (PublicKey, Mark)>,
+    sending: BTreeMap<CallId, (PublicKey, Mark)>,
+}
+
+impl Handoff {
+    /// Takes one off a chunk's confirmations for each of its holders that has changed.
+    pub fn handle_section(&mut self, cx: &Context, shelf: &mut Shelf) {
+        let Some(before) = self.section.replace(cx.section.clone()) else {
+            self.round.0 = cx.now + ROUND.0;
+            return self.hurry(cx.now + REST.0);
+        };
+        if before.prefix() != cx.section.prefix() {
+            shelf.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
+        }
+        for (one, other) in [(&before, cx.section), (cx.section, &before)] {
+            for (address, member) in one.adults().filter(|(a, m)| other.members.get(a) != Some(m)) {
+                let held =
+                    Share::new((*address, member.radius), one.prefix(), one.places(), HOLDERS);
+                shelf.catalog.unconfirm(held.prefix(), |chunk| held.covers(chunk).into());
+                self.hurry(cx.now + REST.0);
+            }
+        }
+        if before.prefix() != cx.section.prefix() {
+            self.hurry(cx.now + REST.0);
+        }
+    }
+
+    /// Has another pass begin no later than `at`.
+    pub fn hurry(&mut self, at: Time) {
+        self.next_pass = Some(self.next_pass.map_or(at, |next| next.min(at)));
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.calls.contains_key(&id) || self.sending.contains_key(&id)
+    }
+
+    /// Does what is due, and says when to come back. `duty` has the chunks that are no extra copies.
+    pub fn drive(
+        &mut self,
+        cx: &mut Context,
+        shelf: &mut Shelf,
+        duty: Option<&Share>,
+        (peers, nonces): (&mut Peers, &mut Nonces),
+    ) -> Option<Time> {
+        if self.round.0 <= cx.now {
+            self.advance_round(cx.now, shelf);
+        }
+        if self.cursor.is_none() && self.next_pass.take_if(|at| *at <= cx.now).is_some() {
+            (self.cursor, self.is_finished) = (Some(None), true);
+        }
+        while self.calls.is_empty() && self.loading.len() + self.sending.len() < AT_ONCE {
+            if let Some((chunk, answers)) = self.batch.pop_first() {
+                if answers.have >= answers.needed {
+                    shelf.catalog.set_confirmed(&chunk, answers.needed);
+                    continue;
+                }
+                self.is_finished = false;
+                // One is enough, as it offers the chunk to the others.
+                let lacking = answers.lacking.into_iter();
+                let willing = Vec::from_iter(lacking.filter(|to| !peers.is_avoided(cx.now, &to.0)));
+                if let Some(to) = nonces.rng().choice(willing)
+                    && self.loading.insert(chunk, to).is_none()
+                {
+                    shelf.submit(cx, chunk, Work::Check, Purpose::HandOver);
+                }
+            } else if let Some(after) = self.cursor {
+                self.ask(cx, shelf, duty, peers, after);
+            } else {
+                break;
+            }
+        }
+        let pass = self.next_pass.filter(|_| self.cursor.is_none());
+        Some(pass.map_or(self.round.0, |at| at.min(self.round.0)))
+    }
+
+    fn advance_round(&mut self, now: Time, shelf: &mut Shelf) {
+        let count = shelf.catalog.usage().0.div_ceil(ROUND.1) as usize;
+        let held = shelf.catalog.under(Prefix::ROOT, self.round.1).filter(|(_, known)| known.held);
+        let chunks = Vec::from_iter(held.take(count).map(|(chunk, _)| *chunk));
+        chunks.iter().for_each(|chunk| shelf.catalog.set_confirmed(chunk, 0));
+        self.round = (now + ROUND.0, chunks.last().copied());
+        self.hurry(now);
+    }
+
+    /// Asks about the next page of unconfirmed chunks, or ends the pass.
+    fn ask(
+        &mut self,
+        cx: &mut Context,
+        shelf: &Shelf,
+        duty: Option<&Share>,
+        peers: &mut Peers,
+        after: Option<Address>,
+    ) {
+        let due = shelf.catalog.under(Prefix::ROOT, after).filter(is_unconfirmed(duty));
+        let chunks = Vec::from_iter(due.take(PAGE).map(|(chunk, _)| *chunk));
+        self.cursor = chunks.last().map(|last| Some(*last));
+        if self.cursor.is_none() {
+            self.unfinished = if self.is_finished { 0 } else { self.unfinished.saturating_add(1) };
+            if !self.is_finished {
+                self.hurry(cx.now + back_off(REST, self.unfinished - 1));
+            }
+        }
+        let mut questions = BTreeMap::<PublicKey, (Mark, Vec<Address>)>::new();
+        for chunk in chunks {
+            let (mark, ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
+            let needed = ahead.len().clamp(1, ENOUGH.into()) as u8;
+            self.batch.insert(chunk, Answers { needed, ..Answers::default() });
+            // In the place of a holder that is dead or full, it asks the one that stands in.
+            for key in ahead.iter().filter(|key| !peers.is_avoided(cx.now, key)).take(HOLDERS) {
+                questions.entry(*key).or_insert((mark, Vec::new())).1.push(chunk);
+            }
+        }
+        for (key, (mark, chunks)) in questions {
+            let has = Request::Has { chunks: chunks.clone() };
+            let timeout = TIMEOUTS.0 + TIMEOUTS.1 * chunks.len() as u32 / PAGE as u32;
+            self.calls.insert(peers.call(cx, (key, mark), has, timeout), ((key, mark), chunks));
+        }
+    }
+
+    /// The disk has read, or failed to read, a chunk that is to be handed over.
+    pub fn loaded(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        address: Address,
+        chunk: Option<Chunk>,
+    ) {
+        if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
+            let store = Request::Store { address, chunk: chunk.into() };
+            self.sending.insert(peers.call(cx, to, store, TIMEOUTS.1), to);
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &Context,
+        peers: &mut Peers,
+        id: CallId,
+        result: CallResult,
+    ) {
+        if let Some(to) = self.sending.remove(&id) {
+            return peers.note(cx, to, &result);
+        }
+        let Some((asked, chunks)) = self.calls.remove(&id) else { return };
+        peers.note(cx, asked, &result);
+        let Ok(wire::Response::Custody(Response::Held(held))) = said(result) else { return };
+        for (chunk, has) in chunks.iter().zip(held) {
+            let answers = self.batch.get_mut(chunk).expect("a batch lasts as long as its calls");
+            answers.have += u8::from(has);
+            answers.lacking.extend((!has).then_some(asked));
+        }
+    }
+}
+
+/// Picks the extra copies that no holder is known to have.
+pub fn is_unconfirmed(duty: Option<&Share>) -> impl Fn(&(&Address, &Known)) -> bool {
+    move |(chunk, known)| {
+        known.held && known.confirmed == 0 && duty.is_none_or(|duty| !duty.covers(chunk))
+    }
+}

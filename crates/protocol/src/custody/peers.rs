@@ -1,0 +1,120 @@
+//! Whom to ask about a copy that the node means to rely on, in whichever section it belongs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::history::{Generation, Mark, Section};
+use crate::io::{CallId, CallResult, Context};
+use crate::wire::custody::Request;
+use crate::wire::{Reply, Response};
+use crate::{Address, Peer, PublicKey, Time};
+
+/// How long one that has failed a call is passed over, so that it costs one timeout and not one for
+/// each chunk. Another section is looked up again after the same time.
+const MEMORY: Duration = Duration::from_secs(20);
+
+/// Another section, and how to reach its adults.
+#[derive(Debug)]
+struct Foreign {
+    section: Section,
+    peers: BTreeMap<PublicKey, Peer>,
+    until: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Peers {
+    foreign: Vec<Foreign>,
+    wanted: Option<Address>,
+    asked: Option<Address>,
+    /// A reply has shown this later generation. The next lookup must reach it, or one stale contact
+    /// could name the same departed holders for ever.
+    shown: Option<Mark>,
+    avoided: BTreeMap<PublicKey, Time>,
+}
+
+impl Peers {
+    /// The generation of the section of `chunk`, and its first `count` adults in the chunk's order.
+    /// None if that section must be looked up first, which this sets going.
+    pub fn order(
+        &mut self,
+        cx: &Context,
+        chunk: &Address,
+        count: usize,
+    ) -> Option<(Mark, Vec<(Address, PublicKey)>)> {
+        self.foreign.retain(|foreign| foreign.until > cx.now);
+        let mut sections = [cx.section].into_iter().chain(self.foreign.iter().map(|f| &f.section));
+        let Some(section) = sections.find(|section| section.prefix().covers(chunk)) else {
+            self.wanted = Some(*chunk);
+            return None;
+        };
+        Some((section.mark(), section.closest(chunk, count)))
+    }
+
+    /// The same for those who are ahead of this node, which is all if it is no adult there.
+    pub fn ahead(
+        &mut self,
+        cx: &Context,
+        chunk: &Address,
+        count: usize,
+    ) -> Option<(Mark, Vec<PublicKey>)> {
+        let (mark, order) = self.order(cx, chunk, count)?;
+        let ahead = order.into_iter().take_while(|(address, _)| *address != cx.address);
+        Some((mark, ahead.map(|(_, key)| key).collect()))
+    }
+
+    pub fn is_avoided(&self, now: Time, key: &PublicKey) -> bool {
+        self.avoided.get(key).is_some_and(|until| *until > now)
+    }
+
+    pub fn call(
+        &self,
+        cx: &mut Context,
+        (key, mark): (PublicKey, Mark),
+        request: Request,
+        timeout: Duration,
+    ) -> CallId {
+        let foreign = self.foreign.iter().find_map(|foreign| foreign.peers.get(&key));
+        let peer = foreign.cloned().unwrap_or_else(|| cx.book.peer(key));
+        cx.out.call(peer, mark, request.into(), timeout)
+    }
+
+    /// Learns from the end of such a call.
+    pub fn note(&mut self, cx: &Context, (key, mark): (PublicKey, Mark), result: &CallResult) {
+        if matches!(result, Err(_) | Ok(Reply { response: Response::Refused(_), .. })) {
+            self.avoided.retain(|_, until| *until > cx.now);
+            self.avoided.insert(key, cx.now + MEMORY);
+        }
+        // A member follows its own section by other means.
+        let is_followed = cx.member().is_some() && mark.prefix.overlaps(cx.section.prefix());
+        if let Ok(Reply { mark: later, .. }) = result
+            && later.is_ahead_of(mark)
+            && !is_followed
+        {
+            self.foreign.retain(|foreign| foreign.section.mark() != mark);
+            self.shown = Some(*later);
+            if later.is_ahead_of(cx.section.mark()) {
+                self.wanted = Some(cx.address);
+            }
+        }
+    }
+
+    /// An address to look up, and the least generation that will do.
+    pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
+        let address = self.wanted.take_if(|_| self.asked.is_none())?;
+        self.asked = Some(address);
+        let shown = self.shown.take_if(|mark| mark.prefix.covers(&address));
+        Some((address, shown.map_or(0, |mark| mark.generation)))
+    }
+
+    /// Takes the end of a lookup, and says whether it has brought a section that was waited for.
+    pub fn handle_located(&mut self, cx: &Context, at: Address, found: Option<&Section>) -> bool {
+        let Some(section) = self.asked.take_if(|asked| *asked == at).and(found) else {
+            return false;
+        };
+        let peers = section.adults().map(|(_, adult)| (adult.key, cx.book.peer(adult.key)));
+        let (section, until) = (section.clone(), cx.now + MEMORY);
+        self.wanted.take_if(|wanted| section.prefix().covers(wanted));
+        self.foreign.push(Foreign { peers: peers.collect(), section, until });
+        true
+    }
+}

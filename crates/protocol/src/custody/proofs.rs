@@ -1,0 +1,123 @@
+//! Has other adults prove that they have a chunk, before this node deletes its copy or leaves.
+//!
+//! A *proof* is a kilobyte of the chunk from a place that the prover could not foresee, with the
+//! hashes that tie it to the address. It counts only if it was made at the generation asked about.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::peers::Peers;
+use crate::crypto::Nonces;
+use crate::history::Mark;
+use crate::io::{CallId, CallResult, Context};
+use crate::network::HOLDERS;
+use crate::wire::custody::{Request, Response};
+use crate::wire::{self, Refusal};
+use crate::{Address, PublicKey};
+
+/// The most adults that are asked about one chunk in one attempt.
+pub const MOST_ASKED: usize = 3 * HOLDERS;
+/// Chunks that are looked into at once. On home links that is 17 GB in about two minutes.
+const AT_ONCE: usize = 16;
+/// A proof is a kilobyte. One that does not come is asked for again in a later attempt.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// One leaf of BLAKE3, the least that can be proved.
+const SAMPLE_BYTES: u32 = 1024;
+
+/// A range of a chunk of `len` bytes that its keeper could not have foreseen.
+pub fn sample(nonces: &mut Nonces, len: u32) -> Range<u32> {
+    let start = nonces.rng().u32(..len.div_ceil(SAMPLE_BYTES).max(1)) * SAMPLE_BYTES;
+    start..start.saturating_add(SAMPLE_BYTES)
+}
+
+/// One attempt to have enough copies of one chunk proved.
+#[derive(Debug)]
+pub struct Attempt {
+    pub chunk: Address,
+    pub len: u32,
+    /// The generation whose adults are asked.
+    pub mark: Mark,
+    /// Those who have not been asked yet, in the order in which to ask them.
+    pub candidates: Vec<PublicKey>,
+    /// How many more of them may be asked. One that turns out to leave or to lie is not counted.
+    pub tries: usize,
+    pub needed: usize,
+    pub provers: Vec<PublicKey>,
+}
+
+impl Attempt {
+    pub fn has_succeeded(&self) -> bool {
+        self.provers.len() >= self.needed
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Proofs {
+    attempts: BTreeMap<Address, Attempt>,
+    calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>)>,
+}
+
+impl Proofs {
+    /// The attempts that are under way.
+    pub fn open(&self) -> &BTreeMap<Address, Attempt> {
+        &self.attempts
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.attempts.len() < AT_ONCE
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.calls.contains_key(&id)
+    }
+
+    /// Asks for the proofs that are lacking. Gives the attempt back once no answer is awaited.
+    pub fn pursue(
+        &mut self,
+        cx: &mut Context,
+        (peers, nonces): (&Peers, &mut Nonces),
+        mut attempt: Attempt,
+    ) -> Option<Attempt> {
+        let mut asked = self.calls.values().filter(|(chunk, ..)| *chunk == attempt.chunk).count();
+        while attempt.provers.len() + asked < attempt.needed
+            && attempt.tries > 0
+            && !attempt.candidates.is_empty()
+        {
+            let (key, range) = (attempt.candidates.remove(0), sample(nonces, attempt.len));
+            let prove = Request::Prove { address: attempt.chunk, range: range.clone() };
+            let call = peers.call(cx, (key, attempt.mark), prove, TIMEOUT);
+            self.calls.insert(call, (attempt.chunk, key, range));
+            (asked, attempt.tries) = (asked + 1, attempt.tries - 1);
+        }
+        if asked == 0 {
+            return Some(attempt);
+        }
+        self.attempts.insert(attempt.chunk, attempt);
+        None
+    }
+
+    /// Gives the attempt that this reply has ended.
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        (peers, nonces): (&mut Peers, &mut Nonces),
+        (id, result): (CallId, CallResult),
+    ) -> Option<Attempt> {
+        let (chunk, key, range) = self.calls.remove(&id)?;
+        let mut attempt = self.attempts.remove(&chunk).expect("it lasts as long as its calls");
+        peers.note(cx, (key, attempt.mark), &result);
+        match result.map(|reply| (reply.mark, reply.response)) {
+            Ok((mark, wire::Response::Custody(Response::Proof(slice)))) => {
+                if slice.verify(chunk, &range).is_err() {
+                    attempt.tries += 1;
+                } else if mark == attempt.mark {
+                    attempt.provers.push(key);
+                }
+            }
+            Ok((_, wire::Response::Refused(Refusal::NotResponsible))) => attempt.tries += 1,
+            _ => {}
+        }
+        self.pursue(cx, (peers, nonces), attempt)
+    }
+}

@@ -1,0 +1,126 @@
+//! **The rule for the radius.** A node takes the largest radius within which its share fits its disk.
+//!
+//! - It shrinks once the copies that the section plans for take more than [`Watermark::ShrinkAbove`] of its
+//!   capacity. It gives up only addresses that enough other adults cover, so a section that fills
+//!   up keeps its radii, and then refuses publishers. What falls to a node outside its radius is not
+//!   counted, or the radii of a full section would all go to nothing.
+//! - If even a holder's copies do not fit, it gives up whatever five others cover.
+//! - A newcomer starts from an unlimited radius, and cuts it down in the same way as it learns what
+//!   there is. So does an adult that has much room to spare, at most once a day. Both ask for the
+//!   radius only when they have what they would hold in it.
+
+use std::time::Duration;
+
+use crate::chunk::footprint;
+use crate::custody::catalog::Known;
+use crate::custody::neighbours::Neighbours;
+use crate::custody::room::{Load, Watermark};
+use crate::custody::shelf::Shelf;
+use crate::io::Context;
+use crate::network::{HOLDERS, RECEIPTS};
+use crate::radius::Coverage;
+use crate::{Address, Radius, Share, Time};
+
+/// Each growth costs a survey of all that the node could hold, and an entry.
+const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Debug, Default)]
+pub struct Resizer {
+    /// When the radius may next grow.
+    pub grow_at: Time,
+}
+
+impl Resizer {
+    /// Measures what the node's share takes, and sets the radius that it aims at.
+    pub fn update(&mut self, cx: &Context, shelf: &mut Shelf, neighbours: &mut Neighbours) {
+        let (section, params) = (cx.section, cx.network.params());
+        let (signed, planned) = (neighbours.radius(), section.planned_copies(params));
+        let (mut load, mut aim) = (Load::default(), neighbours.aim().max(signed));
+        let is_real = |(_, known): &(&Address, &Known)| is_real(known);
+        for (chunk, known) in shelf.catalog.under(neighbours.share().prefix(), None).filter(is_real)
+        {
+            let count = if signed.covers(&cx.address, chunk) { planned } else { HOLDERS };
+            let is_needed = neighbours.duty().rank(chunk).is_some_and(|rank| rank < count);
+            let is_wanted = known.held && (is_needed || neighbours.share().covers(chunk));
+            load.needed += u64::from(is_needed) * footprint(known.len);
+            load.wanted += u64::from(is_wanted) * footprint(known.len);
+        }
+        let is_pressed = load.needed > shelf.room().at(Watermark::ShrinkAbove);
+        let grows_below = || {
+            if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
+        };
+        if is_pressed || aim > signed {
+            let counts = [planned, HOLDERS].into_iter();
+            aim = counts.fold(aim, |aim, count| fit(cx, shelf, neighbours, aim, count));
+        } else if neighbours.is_adult()
+            && signed < Radius::UNLIMITED
+            && self.grow_at <= cx.now
+            && load.needed < shelf.room().at(grows_below())
+        {
+            (aim, self.grow_at) = (Radius::UNLIMITED, cx.now + GROW_EVERY);
+        }
+        let is_least = signed <= Radius::least(section.prefix());
+        load.cannot_shrink = is_pressed && aim >= signed && (is_least || section.is_tight(params));
+        shelf.load = load;
+        neighbours.set_aim(aim);
+    }
+}
+
+/// Whether a chunk's room is to be counted. Liars must not make a node shrink by inventing chunks.
+fn is_real(known: &Known) -> bool {
+    known.held || known.claims.count_ones() as usize >= RECEIPTS
+}
+
+/// The largest radius up to `radius` in which the chunks fit for which the node is among the first
+/// `count`, or the nearest to that which it may take.
+fn fit(
+    cx: &Context,
+    shelf: &Shelf,
+    neighbours: &Neighbours,
+    mut radius: Radius,
+    count: usize,
+) -> Radius {
+    let (own, prefix) = (cx.address, cx.section.prefix());
+    let share = Share::new((own, radius), prefix, cx.section.places(), count);
+    let mut chunks = Vec::from_iter(shelf.catalog.under(share.prefix(), None));
+    chunks.retain(|(a, known)| is_real(known) && radius.covers(&own, a) && share.covers(a));
+    let mut bytes: u64 = chunks.iter().map(|(_, known)| footprint(known.len)).sum();
+    if bytes <= shelf.room().at(Watermark::ShrinkAbove) {
+        return radius;
+    }
+    chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
+    let others = Coverage::new(cx.section.places().filter(|(adult, _)| *adult != own));
+    let mut next = radius;
+    while bytes > shelf.room().at(Watermark::ShrinkTo) && next > Radius::least(prefix) {
+        let from = next;
+        next = from.smaller();
+        let beyond = chunks.split_off(chunks.partition_point(|(a, _)| next.covers(&own, a)));
+        let may_give_up = || {
+            others.least_given_up(prefix, own, from, next).is_none_or(|left| left >= count)
+                && beyond.iter().all(|chunk| has_successors(cx, neighbours, *chunk))
+        };
+        // A newcomer, or an adult that is growing, gives up nothing that it has.
+        if neighbours.is_adult() && next < neighbours.radius() && !may_give_up() {
+            break;
+        } else if !beyond.is_empty() {
+            bytes -= beyond.iter().map(|(_, known)| footprint(known.len)).sum::<u64>();
+            radius = next;
+        }
+    }
+    radius
+}
+
+/// Whether four of the next holders say that they have the chunk, if this node is a holder with a copy.
+///
+/// Their word is enough, as the copy here stays until five have proved theirs. This only keeps one
+/// shrinking after another from making holders of nodes that have yet to fetch the chunk.
+fn has_successors(
+    cx: &Context,
+    neighbours: &Neighbours,
+    (chunk, known): (&Address, &Known),
+) -> bool {
+    let first = cx.section.closest(chunk, HOLDERS + 1);
+    let is_holder = known.held && first.iter().take(HOLDERS).any(|(a, _)| *a == cx.address);
+    let claimants = first.iter().filter(|(adult, _)| known.claims & neighbours.flag(adult) != 0);
+    !is_holder || claimants.count() >= RECEIPTS
+}

@@ -1,0 +1,124 @@
+//! Disks of unequal size, and the radius that each adult takes for its own.
+
+use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::{Address, Radius};
+use sectionstore_sim::{HostId, Setup, World, secs};
+
+use crate::words::*;
+
+const LEN: usize = 16;
+
+/// Gives each node room for so many chunks.
+fn set_disks(world: &mut World, chunks: impl Fn(usize) -> u64) -> Vec<(HostId, u64)> {
+    let nodes = world.nodes().into_iter().enumerate();
+    let disks = Vec::from_iter(nodes.map(|(at, node)| (node, chunks(at) * footprint(LEN as u32))));
+    disks.iter().for_each(|(node, bytes)| world.set_capacity(*node, *bytes));
+    disks
+}
+
+/// Writes until the first refusal, and demands that no disk passes its limit.
+fn fill_up(world: &mut World, disks: &[(HostId, u64)]) -> Vec<Address> {
+    let (client, mut saved) = (world.add_client(), Vec::new());
+    loop {
+        let chunk = world.new_chunk(LEN);
+        let address = chunk.0;
+        let result = world.write(client, chunk);
+        assert!(disks.iter().all(|(node, bytes)| world.disk(*node).used_bytes() <= *bytes));
+        match result {
+            Ok(_) => saved.push(address),
+            Err(WriteError::Full) => return saved,
+            Err(other) => panic!("after {} chunks: {other}", saved.len()),
+        }
+    }
+}
+
+fn radius(world: &World, node: HostId) -> Radius {
+    root(world).members[&world.address(node)].radius
+}
+
+#[test]
+fn s40_with_a_third_of_the_disks_at_a_tenth_writes_go_on_until_the_section_is_nearly_full() {
+    let mut world = one_section(40, 7, 30);
+    let disks = set_disks(&mut world, |at| if at % 3 == 0 { 50 } else { 500 });
+    let saved = fill_up(&mut world, &disks);
+    let bound = (10 * 50 + 20 * 500) / 7;
+    println!("{} chunks of at most {bound}", saved.len());
+    assert!(saved.len() * 100 >= bound * 80);
+    world.await_repair();
+    assert!(disks.iter().all(|(node, _)| world.is_adult(*node)));
+}
+
+#[test]
+fn s41_a_node_whose_capacity_is_halved_gets_below_it_and_no_chunk_is_short_meanwhile() {
+    let mut world = one_section(41, 7, 30);
+    let chunks = world.stock(1000, LEN);
+    let node = *adults(&world).iter().max_by_key(|node| world.disk(**node).used_bytes()).unwrap();
+    let limit = world.disk(node).used_bytes() / 2;
+    world.set_capacity(node, limit);
+    world.run_until("it is below its limit", secs(60), |w| {
+        assert_eq!(w.missing_copy(), None);
+        w.disk(node).used_bytes() <= limit
+    });
+    world.run_for(secs(60));
+    assert!(radius(&world, node) < Radius::UNLIMITED && world.disk(node).used_bytes() > limit / 2);
+    assert!(chunks.iter().all(|chunk| world.keepers(chunk).len() >= 7));
+
+    // With more room again, it fetches before it asks for more.
+    world.set_capacity(node, limit * 4);
+    world.step_until("it has grown", secs(60), |w| radius(w, node) == Radius::UNLIMITED);
+    assert_eq!(world.missing_copy(), None);
+}
+
+#[test]
+fn s41_a_section_that_fills_up_keeps_its_radii_and_has_room_to_repair() {
+    let mut world = one_section(41, 13, 30);
+    let disks = set_disks(&mut world, |_| 200);
+    let mut saved = fill_up(&mut world, &disks);
+    // Publishers go on wherever they are let.
+    let client = world.add_client();
+    for _ in 0..600 {
+        let chunk = world.new_chunk(LEN);
+        saved.extend(world.write(client, chunk.clone()).is_ok().then_some(chunk.0));
+    }
+    world.run_for(secs(60));
+    let full = root(&world);
+    world.run_for(secs(600));
+    assert_eq!(root(&world).members, full.members);
+    assert!(full.least_coverage(full.prefix()) >= 5);
+
+    let sleepers = Vec::from_iter(adults(&world).into_iter().step_by(3));
+    fail_in_turn(&mut world, &sleepers, 10);
+    world.await_repair();
+    assert!(saved.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+    assert!(disks.iter().all(|(node, bytes)| world.disk(*node).used_bytes() <= *bytes));
+}
+
+#[test]
+fn a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits() {
+    let mut world = one_section(42, 4, 20);
+    world.stock(2000, LEN);
+    let (newcomer, limit) = (world.add_node(), 50 * footprint(LEN as u32));
+    world.set_capacity(newcomer, limit);
+    world.step_until("it is promoted", secs(60), |w| w.is_adult(newcomer));
+    let promoted = radius(&world, newcomer);
+    assert_eq!(world.missing_copy(), None);
+    world.run_for(secs(120));
+    assert!(promoted < Radius::UNLIMITED && radius(&world, newcomer) == promoted);
+    assert!((limit / 2..=limit).contains(&world.disk(newcomer).used_bytes()));
+}
+
+#[test]
+fn a_section_does_not_split_while_one_half_needs_the_other_to_cover_its_addresses() {
+    let mut world = sides(Setup::new(43).sections(4, 8, 7), [9, 7]);
+    world.stock(1000, LEN);
+    let small = nodes_under(&world, prefix("1")).split_off(4);
+    small.iter().for_each(|node| world.set_capacity(*node, 30 * footprint(LEN as u32)));
+    world.run_for(secs(30));
+    world.add_node_under(prefix("1"));
+    world.run_for(secs(120));
+    assert_eq!(root(&world).adults().count(), 17);
+    (0..2).for_each(|_| _ = world.add_node_under(prefix("1")));
+    world.run_until("the split", secs(120), |w| w.sections().len() == 2);
+    world.await_repair();
+}
