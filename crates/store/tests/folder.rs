@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::consensus::Logged;
+use sectionstore_protocol::contact::Lead;
 use sectionstore_protocol::disk::{DiskError, Identity, Record};
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::{Address, Invite, Params, codec};
+use sectionstore_protocol::{Address, Contact, Invite, Params, codec};
 use sectionstore_store::{Store, StoreError};
 use tempfile::{TempDir, tempdir};
 
@@ -108,13 +109,44 @@ fn a_newer_format_is_refused() {
 }
 
 #[test]
+fn an_older_a_damaged_or_an_unreadable_format_is_refused() {
+    let (dir, store) = fresh();
+    let (format, network) = (dir.path().join("format"), format!("network {}", store.network.id()));
+    drop(store);
+    let version = fs::read_to_string(&format).unwrap().lines().next().unwrap().to_owned();
+    let open = |text: &str| {
+        fs::write(&format, text).unwrap();
+        Store::open(dir.path(), None).unwrap_err()
+    };
+    assert!(matches!(open(&format!("sectionstore 1\n{network}")), StoreError::OtherFormat(_)));
+    for damaged in ["", &version, &network] {
+        assert!(matches!(open(damaged), StoreError::Damaged(..)), "{damaged}");
+    }
+    fs::remove_file(&format).unwrap();
+    fs::create_dir(&format).unwrap();
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::Io(..))));
+}
+
+#[test]
+fn a_forged_invite_sets_up_no_folder() {
+    let (dir, invite) =
+        (tempdir().unwrap(), Invite { key: key("forger", 0), ..cast().invite(1, None) });
+    assert!(matches!(Store::open(dir.path(), Some(&invite)), Err(StoreError::ForgedInvite)));
+    let identity = Identity { key: key("node", 0), invite };
+    assert!(matches!(Store::create(dir.path(), &identity), Err(StoreError::ForgedInvite)));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+#[test]
 fn the_key_is_private_and_is_refused_if_it_is_not() {
     let (dir, store) = fresh();
     drop(store);
     let journal = dir.path().join("journal.redb");
     assert_eq!(fs::metadata(&journal).unwrap().permissions().mode() & 0o777, 0o600);
-    fs::set_permissions(&journal, fs::Permissions::from_mode(0o640)).unwrap();
-    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::Exposed(_))));
+    for mode in [0o640, 0o620, 0o604, 0o602] {
+        fs::set_permissions(&journal, fs::Permissions::from_mode(mode)).unwrap();
+        assert!(matches!(Store::open(dir.path(), None), Err(StoreError::Exposed(_))));
+    }
 }
 
 #[test]
@@ -129,6 +161,46 @@ fn a_damaged_journal_is_an_error() {
         let error = Store::open(dir.path(), None).unwrap_err();
         assert!(matches!(error, StoreError::Damaged(..)), "{} bytes: {error}", damaged.len());
     }
+}
+
+#[test]
+fn a_vote_with_a_flipped_bit_is_an_error_and_never_another_vote() {
+    let ((dir, mut store), network) = (fresh(), cast().network);
+    let slot = Section::genesis(&network).slot();
+    let vote = Vote { slot, round: 0, kind: VoteKind::Precommit, value: None };
+    let signed = SignedVote::new(&network, &key("node", 1), vote);
+    store.journal.append(&[Record::Vote(Logged::Cast(signed))]).unwrap();
+    drop(store);
+    let path = dir.path().join("journal.redb");
+    let mut file = fs::read(&path).unwrap();
+    let at = file.windows(32).position(|bytes| bytes == signed.signature.0).unwrap();
+    file[at] ^= 1;
+    fs::write(&path, file).unwrap();
+    let loaded = Store::open(dir.path(), None).and_then(|mut store| store.journal.load());
+    assert!(matches!(loaded, Err(StoreError::Damaged(..))), "{loaded:?}");
+}
+
+#[test]
+fn no_record_takes_the_place_of_one_of_another_append_or_another_kind() {
+    let ((dir, mut store), mut cast) = (fresh(), cast());
+    let (entries, head) = cast.grow(&Section::genesis(&cast.network), 1..4);
+    let steps = Vec::from_iter(entries.iter().map(|entry| entry.certified.clone()));
+    let contacts = vec![Contact::new(&cast.network, &key("node", 1), Default::default(), 1)];
+    let leads = vec![Lead { address: cast.address(1), peer: contacts[0].peer.clone() }];
+    let rest =
+        [Record::Head(head), Record::Contacts(contacts.clone()), Record::Leads(leads.clone())];
+    for round in 0..4 {
+        store.journal.append(&Vec::from_iter(steps.iter().cloned().map(Record::Step))).unwrap();
+        if round == 1 {
+            store.journal.append(&rest).unwrap();
+        } else if round == 2 {
+            drop(store);
+            store = Store::open(dir.path(), None).unwrap();
+        }
+    }
+    let journal = store.journal.load().unwrap();
+    assert_eq!(journal.steps, [&steps[..]; 4].concat());
+    assert_eq!((journal.contacts, journal.leads), (contacts, leads));
 }
 
 #[test]
@@ -206,6 +278,41 @@ fn a_torn_or_flipped_file_is_never_served_and_does_not_block_its_replacement() {
         }
     }
     chunks.put(address, &chunk).unwrap();
+    assert_eq!(chunks.get(address), Ok(chunk));
+}
+
+#[test]
+fn another_chunks_file_or_one_that_is_too_large_is_never_served() {
+    let ((dir, Store { chunks, .. }), (address, _)) = (fresh(), chunk(10));
+    let [(other, sound), (large, too_large)] = [11, (1 << 20) + 1].map(chunk);
+    chunks.put(other, &sound).unwrap();
+    fs::rename(file_of(dir.path(), other), file_of(dir.path(), address)).unwrap();
+    chunks.put(large, &too_large).unwrap();
+    for address in [address, large] {
+        assert_eq!(chunks.get(address), Err(DiskError::Corrupt));
+        assert_eq!(chunks.slice(address, &(0..5)), Err(DiskError::Corrupt));
+        assert_eq!(chunks.salvage(address), Err(DiskError::Corrupt));
+    }
+    assert_eq!([address, other, large].map(|at| chunks.length(at)), [Some(11), None, None]);
+}
+
+#[test]
+fn a_failure_of_the_disk_is_not_taken_for_a_missing_chunk_or_for_success() {
+    let ((dir, Store { chunks, .. }), (address, chunk)) = (fresh(), chunk(10));
+    let path = file_of(dir.path(), address);
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert_eq!(chunks.get(address), Err(DiskError::Failed));
+    fs::remove_file(&path).unwrap();
+    assert_eq!(chunks.set_aside(address), Ok(()));
+
+    fs::create_dir(&path).unwrap();
+    assert_eq!(chunks.put(address, &chunk), Err(DiskError::Failed));
+    assert_eq!(chunks.delete(address), Err(DiskError::Failed));
+    fs::remove_dir(&path).unwrap();
+
+    chunks.put(address, &chunk).unwrap();
+    fs::remove_dir(dir.path().join("damaged")).unwrap();
+    assert_eq!(chunks.set_aside(address), Err(DiskError::Failed));
     assert_eq!(chunks.get(address), Ok(chunk));
 }
 

@@ -7,7 +7,8 @@
 #![cfg(target_os = "linux")]
 #![allow(clippy::unwrap_used)]
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata};
 use std::io::Write;
@@ -17,11 +18,11 @@ use std::sync::Mutex;
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::consensus::Logged;
-use sectionstore_protocol::disk::Record;
+use sectionstore_protocol::disk::{DiskError, Record};
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params};
-use sectionstore_store::Store;
+use sectionstore_store::{Store, StoreError};
 use tempfile::{TempDir, tempdir};
 
 /// A device and an inode.
@@ -35,6 +36,19 @@ enum Content {
 /// Each file and folder as it was last synced. It stays open, so that no other gets its inode.
 static SYNCED: Mutex<BTreeMap<Id, (Content, File)>> = Mutex::new(BTreeMap::new());
 
+thread_local! {
+    /// Whether each of this thread's next syncs is to fail.
+    static FAILS: RefCell<VecDeque<bool>> = RefCell::default();
+}
+
+/// Does `work` on a disk that is full for `count` syncs after the first `sound` ones. Gives none if
+/// the work did not get as far as that.
+fn with_failing_syncs<T>(sound: usize, count: usize, work: impl FnOnce() -> T) -> Option<T> {
+    FAILS.set([vec![false; sound], vec![true; count]].concat().into());
+    let result = work();
+    (FAILS.take().len() < count).then_some(result)
+}
+
 fn id(metadata: &Metadata) -> Id {
     (metadata.dev(), metadata.ino())
 }
@@ -43,6 +57,11 @@ fn id(metadata: &Metadata) -> Id {
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
+    if FAILS.with_borrow_mut(VecDeque::pop_front) == Some(true) {
+        // This sets errno to ENOSPC.
+        File::create("/dev/full").unwrap().write_all(b"x").unwrap_err();
+        return -1;
+    }
     let path = format!("/proc/self/fd/{descriptor}");
     let metadata = fs::metadata(&path).unwrap();
     let content = if metadata.is_dir() {
@@ -107,6 +126,65 @@ fn a_chunk_survives_once_it_is_put_and_stays_away_once_it_is_deleted() {
         store.chunks.delete(address).unwrap();
         assert_eq!(cut_power(&disk).1.chunks.list().unwrap(), []);
     }
+}
+
+fn record(cast: &Cast) -> (Address, Chunk) {
+    let address = Address::of_chunk(b"record");
+    (address, Chunk { stamp: cast.grant().stamp(&cast.network, address), bytes: "record".into() })
+}
+
+#[test]
+fn a_put_whose_sync_fails_is_refused_and_harms_no_earlier_copy() {
+    let cast = Cast::new(Params::default());
+    let ((disk, store), (address, chunk)) = (fresh(&cast), record(&cast));
+    let put = |sound| with_failing_syncs(sound, 1, || store.chunks.put(address, &chunk));
+    assert_eq!(put(0), Some(Err(DiskError::Full)));
+    assert_eq!(store.chunks.list().unwrap(), [], "a file is named only once it is durable");
+    assert_eq!(put(1), Some(Err(DiskError::Full)));
+
+    store.chunks.put(address, &chunk).unwrap();
+    for result in (0..).map_while(put) {
+        assert_eq!(result, Err(DiskError::Full));
+        assert_eq!(store.chunks.get(address).as_ref(), Ok(&chunk));
+        assert_eq!(cut_power(&disk).1.chunks.get(address).as_ref(), Ok(&chunk));
+    }
+}
+
+#[test]
+fn a_copy_that_is_being_set_aside_or_replaced_is_never_in_neither_folder() {
+    let cast = Cast::new(Params::default());
+    let (address, chunk) = record(&cast);
+    for sound in 0..=2 {
+        let (disk, store) = fresh(&cast);
+        store.chunks.put(address, &chunk).unwrap();
+        let failed = with_failing_syncs(sound, 1, || store.chunks.set_aside(address));
+        let (_left, survivor) = cut_power(&disk);
+        assert_eq!(survivor.chunks.salvage(address).as_ref(), Ok(&chunk));
+        match failed {
+            Some(result) => assert_eq!(result, Err(DiskError::Full)),
+            None => assert_eq!(survivor.chunks.list().unwrap(), []),
+        }
+        if with_failing_syncs(sound, 1, || store.chunks.put(address, &chunk)).is_some() {
+            assert_eq!(store.chunks.list_set_aside().unwrap(), [(address, 6)]);
+        }
+    }
+}
+
+#[test]
+fn an_append_uses_the_reserve_once_and_is_then_refused_and_can_be_tried_again() {
+    let cast = Cast::new(Params::default());
+    let ((disk, mut store), slot) = (fresh(&cast), Section::genesis(&cast.network).slot());
+    let votes = [0, 1, 2].map(|round| {
+        let vote = Vote { slot, round, kind: VoteKind::Prevote, value: None };
+        Logged::Cast(SignedVote::new(&cast.network, &store.identity.key, vote))
+    });
+    let mut append = |number: usize| store.journal.append(&[Record::Vote(votes[number].clone())]);
+    assert!(matches!(with_failing_syncs(0, 1, || append(0)), Some(Ok(()))));
+    assert!(matches!(with_failing_syncs(0, 1000, || append(1)), Some(Err(StoreError::Full(_)))));
+    assert!(!disk.path().join("node/reserve").exists());
+    append(1).unwrap();
+    append(2).unwrap();
+    assert_eq!(cut_power(&disk).1.journal.load().unwrap().votes, votes);
 }
 
 #[test]
