@@ -10,6 +10,10 @@ The worst come first. [docs/promises.md](../docs/promises.md#where-they-end) say
 
 ### Wrong answers and missed alarms
 
+**A captured section whose prefix ends in 0 can take over its sibling** in the map of whoever asks it, as a proof has an absorb's header and not the seal.
+It can repeat that for each 0 at the end of its prefix. The real sibling's entries then pass for those before its seal, so no alarm need come. It takes a quorum of lying elders, so it is
+outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entries`, which has no seal.
+
 **Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
 
 **A gateway forgets what its deny list covered when it restarts.** Paths are refused at once, but a denied folder's files are served by their own
@@ -597,5 +601,12 @@ Strangers now share by source. Tests: `floods` in the transport's tests and in t
 `a_stranger_cannot_use_up_the_copies_that_a_node_promises_to_repair`, `a_stranger_cannot_keep_members_from_the_history`.
 
 **One address could hold all of a gateway's connections.** Test: `one_source_that_holds_every_connection_shuts_nobody_out`.
+
+**A captured section could stop any other section's writes, or freeze maps of it.** A header names new terms only by their ids. So it could
+split, give one half another section's term, and absorb that half: a map then took the other section's term for ended. Ended terms are now
+kept by prefix too. Test: `a_captured_section_cannot_end_another_sections_term`.
+
+**A captured section could hang its neighbours' nodes**, by a step that claimed to install the founder's term: their proofs then went round in a loop
+until memory ran out. Test: `a_captured_section_can_neither_spoil_anothers_proof_nor_make_it_endless`.
 
 **A captured section could abort nodes with the largest generation.** Test: `not_even_a_quorum_can_claim_the_last_generation`.

@@ -10,7 +10,7 @@ use sectionstore_protocol::client::Saved;
 use sectionstore_protocol::{Address, Network, codec};
 use tracing::warn;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Clone)]
 pub(crate) struct MapFile {

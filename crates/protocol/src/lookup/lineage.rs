@@ -24,10 +24,11 @@ impl Lineage {
         (0..=signers.depth()).any(|depth| Prefix::of(address, depth).first() == signers.first())
     }
 
-    /// Keeps a step that the map has accepted.
+    /// Keeps a step that the map has accepted. A captured section can claim to install a term of our
+    /// own past, so a term keeps the first step that named it.
     pub fn insert(&mut self, step: &Arc<Certified>) {
         for outcome in &step.header.outcomes {
-            self.0.insert(outcome.authority, step.clone());
+            self.0.entry(outcome.authority).or_insert_with(|| step.clone());
         }
     }
 
@@ -43,7 +44,11 @@ impl Lineage {
         since: Generation,
         contacts: impl FnOnce() -> Vec<Contact>,
     ) -> Correction {
-        let installer = |step: &&Arc<Certified>| self.0.get(&step.header.authority.id());
+        // No step installed the founder's term. A later one that claims to have would close a loop.
+        let installer = |step: &&Arc<Certified>| {
+            let installer = self.0.get(&step.header.authority.id());
+            installer.filter(|installer| installer.header.generation < step.header.generation)
+        };
         let mut steps: Vec<_> =
             std::iter::successors(self.0.get(&section.authority.id()), installer)
                 .take_while(|step| step.header.generation > since)

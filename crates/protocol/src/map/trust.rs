@@ -15,10 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use super::anchor::{Anchor, tiles};
 use super::rivals::Rivals;
-use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mandate, Mark, Section};
+use crate::history::{
+    BadCertificate, Certified, Generation, Header, JUMP, Mandate, Mark, Section, Term,
+};
 use crate::{Address, Contact, Hash, Network, Prefix};
 
-/// Ended terms serve only to recognise a rival past. This many take 2.5 MB, and are three days'
+/// Ended terms serve only to recognise a rival past. This many take 2.6 MB, and are three days'
 /// handovers in 400 sections. A rival from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
 
@@ -78,7 +80,9 @@ pub enum Rejected {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Map {
     pub(super) anchors: BTreeMap<Prefix, Anchor>,
-    ended: BTreeMap<Hash, End>,
+    /// By the anchor's prefix as well as the term's id. A header can give its outcomes any ids, so a
+    /// captured section could otherwise put another section's term on one of its own halves, and end it.
+    ended: BTreeMap<(Prefix, Hash), End>,
     /// The first for each prefix.
     rivals: BTreeMap<Prefix, Rivals>,
     #[serde(skip)]
@@ -196,7 +200,7 @@ impl Map {
     ) -> Result<(), Rejected> {
         let signers = &certified.header.authority;
         let sits = self.anchors.get(&signers.prefix).is_some_and(|a| a.authority == signers.id());
-        if certified.mandate.is_some() || !(sits || self.ended.contains_key(&signers.id())) {
+        if certified.mandate.is_some() || !(sits || self.end_of(signers).is_some()) {
             return Ok(());
         }
         let anchors = self.overlapping(certified.header.scope());
@@ -244,7 +248,7 @@ impl Map {
         let (signer, hash) = (header.authority.id(), header.hash());
         let prefix = header.authority.prefix;
         let contradicted = if let Some(mandate) = &certified.mandate {
-            if self.has_ended(signer, hash)
+            if self.has_ended(&header.authority, hash)
                 || self.is_installer(header, hash)
                 || self.was_absorbed_after(header)
             {
@@ -255,7 +259,7 @@ impl Map {
             verify()?;
             check_outcomes(header)?;
             self.outlived_by(header)
-        } else if let Some(end) = self.ended.get(&signer) {
+        } else if let Some(end) = self.end_of(&header.authority) {
             let earlier = header.generation < end.generation
                 && (end.cause != Cause::OwnStep || !header.is_step());
             if earlier || hash == end.entry {
@@ -287,14 +291,19 @@ impl Map {
         header.outcomes.iter().filter_map(|o| self.anchors.get(&o.prefix)).any(|a| a.head == hash)
     }
 
+    /// How `term` ended, if it was trusted and is remembered.
+    fn end_of(&self, term: &Term) -> Option<&End> {
+        self.ended.get(&(term.prefix, term.id()))
+    }
+
     /// Whether `term` was trusted, and has ended in `entry`.
-    fn has_ended(&self, term: Hash, entry: Hash) -> bool {
-        self.ended.get(&term).is_some_and(|end| end.entry == entry)
+    fn has_ended(&self, term: &Term, entry: Hash) -> bool {
+        self.end_of(term).is_some_and(|end| end.entry == entry)
     }
 
     /// Whether `header` may be among the last entries of an absorbed side, which a proof skips.
     fn was_absorbed_after(&self, header: &Header) -> bool {
-        let end = self.ended.get(&header.authority.id());
+        let end = self.end_of(&header.authority);
         end.is_some_and(|end| end.cause == Cause::Absorb && end.generation > header.generation)
     }
 
@@ -304,9 +313,9 @@ impl Map {
         let anchor = self.anchors.get(&header.authority.prefix).filter(|a| a.authority == term);
         let is_accepted = |installer: &Header| {
             anchor.is_some_and(|anchor| anchor.head == header.parent)
-                || self.has_ended(installer.authority.id(), header.parent)
+                || self.has_ended(&installer.authority, header.parent)
         };
-        (anchor.is_some() || self.ended.contains_key(&term))
+        (anchor.is_some() || self.end_of(&header.authority).is_some())
             && mandate.motion.installer().is_none_or(is_accepted)
     }
 
@@ -315,8 +324,7 @@ impl Map {
     /// its parent be later than the end of its term, or retired keys could reach any generation.
     fn outlived_by(&self, header: &Header) -> Option<Hash> {
         let (prefix, parent) = (header.authority.prefix, header.generation.saturating_sub(JUMP));
-        if let Some(end) = self.ended.get(&header.authority.id()).filter(|e| e.generation <= parent)
-        {
+        if let Some(end) = self.end_of(&header.authority).filter(|e| e.generation <= parent) {
             return Some(end.entry);
         }
         let limit = parent + MAX_ABANDONED;
@@ -365,9 +373,9 @@ impl Map {
             };
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
-                self.ended.insert(term, end(Cause::Absorb));
+                self.ended.insert((prefix, term), end(Cause::Absorb));
             }
-            self.ended.insert(signer, end(Cause::OwnStep));
+            self.ended.insert((header.authority.prefix, signer), end(Cause::OwnStep));
             self.fresh_steps.push(certified.clone());
             self.forget_oldest_terms();
         }

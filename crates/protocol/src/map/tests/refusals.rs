@@ -261,6 +261,47 @@ fn an_absorb_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
     past.assert_rival(&map, &past.lie("1", handover(last + 2)));
 }
 
+/// A header names the terms that it installs only by their ids, so it can name anyone's.
+#[test]
+fn a_captured_section_cannot_end_another_sections_term() {
+    for dated_ahead in [0, 100] {
+        let mut past = Past::halves();
+        (0..5).for_each(|_| past.idle(prefix("0")));
+        let (mut map, captured) = (past.map(), past.sections[&prefix("1")].clone());
+        let victim = past.sections[&prefix("0")].authority.id();
+        let own = Authority { prefix: prefix("10"), ..Authority::clone(&captured.authority) };
+        let split = past.lie("1", |header| {
+            header.generation += dated_ahead;
+            let outcome = |bits, authority| Outcome { authority, ..renewed(bits) };
+            header.outcomes = vec![outcome("10", own.id()), outcome("11", victim)];
+        });
+        let absorb = past.lie("1", |header| {
+            (header.authority, header.parent) = (own.into(), split.header.hash());
+            (header.generation, header.outcomes) =
+                (split.header.generation + 1, vec![renewed("1")]);
+        });
+        for step in [split, absorb] {
+            assert_eq!(past.offer(&mut map, &step), Ok(()));
+        }
+        past.idle(prefix("0"));
+        assert_eq!(map.correct(past.network(), &past.correction(&ROOT.first(), 0)), Ok(()));
+        assert_eq!(map.section(&ROOT.first()), Some(past.section(&ROOT.first())));
+    }
+}
+
+/// A node of section 1 keeps the steps of section 0, which may one day absorb it.
+#[test]
+fn a_captured_section_can_neither_spoil_anothers_proof_nor_make_it_endless() {
+    let mut past = Past::halves();
+    (0..2).for_each(|_| past.idle(prefix("1")));
+    let section = past.section(&ROOT.last());
+    for term in [section.authority.id(), Section::genesis(past.network()).authority.id()] {
+        let mut spoilt = past.clone();
+        spoilt.steps.push(past.lie("0", |header| header.outcomes[0].authority = term));
+        assert_eq!(spoilt.correction(&ROOT.last(), 0), past.correction(&ROOT.last(), 0));
+    }
+}
+
 #[test]
 fn a_re_founding_is_refused_unless_its_parent_is_in_the_maps_history() {
     let (mut past, mut other) = (Past::new(), Past::new());
