@@ -132,6 +132,19 @@ fn confirmations_of_two_generations_do_not_add_up_to_a_quorum() {
 }
 
 #[test]
+fn a_write_is_confirmed_although_the_section_moves_on_with_every_round_trip() {
+    let (mut world, mut last_entry) = (World::new(8), None);
+    let result = world.write(|world, node, request| {
+        if last_entry.replace(world.now) != Some(world.now) {
+            world.decide(Change::empty());
+        }
+        world.honest(node, request)
+    });
+    assert!(result.is_ok());
+    assert!(world.now.0.as_secs() < 1, "it takes round trips, and no deadline");
+}
+
+#[test]
 fn an_elder_that_has_lost_its_seat_confirms_nothing() {
     let mut world = World::new(10);
     let retired = world.section.authority.seats[0];

@@ -75,9 +75,9 @@ fn a_batch_is_refused_if_any_byte_of_any_of_its_evidence_is_altered() {
 fn a_batch_of_more_than_128_changes_is_refused() {
     let (cast, section) = grown(SMALL, 8);
     let leavers = [1, 2].map(|n| wish(&cast, &section, n, LEAVE));
-    let bans = [3, 4].map(|n| ban(&cast, &section, n));
+    let bans = [3, 4, 7].map(|n| ban(&cast, &section, n));
     let unfit = cast.find(&section, &[5, 6].map(|n| Finding::Unfit(cast.address(n))));
-    let joins = (100..222).map(|n| join(&cast, n, n, section.generation));
+    let joins = (100..221).map(|n| join(&cast, n, n, section.generation));
     let full = together(joins.chain(leavers).chain(bans).chain([unfit]));
     assert_eq!(judge(&cast, &section, full.clone()), Ok(()));
     let over = together([full, join(&cast, 99, 99, section.generation)]);
@@ -191,6 +191,7 @@ fn a_join_is_refused_if_too_old_from_the_future_or_from_before_a_departure() {
     for _ in 0..State::JOIN_WINDOW {
         section = next(&cast, &section, Change::empty());
     }
+    let section = next(&cast, &section, wish(&cast, &section, 2, LEAVE));
     let section = next(&cast, &section, wish(&cast, &section, 1, LEAVE));
     let (now, oldest) = (section.generation, section.generation - State::JOIN_WINDOW);
     let cases = [
@@ -290,13 +291,14 @@ fn a_split_leaves_each_child_only_its_own_and_a_merge_loses_none_of_it() {
 
     // This time the absorber is the one that has come further.
     let zero = (0..3).fold(pledge(&cast, &zero), |zero, _| next(&cast, &zero, Change::empty()));
+    let one = next(&cast, &one, Change::empty());
     let sealed = seal(&cast, &one);
     let merged = next(&cast, &zero, absorb(&cast, &zero, &sealed));
     let (generation, authority, ancestry) =
         (zero.generation + 1, merged.authority.clone(), merged.ancestry.clone());
     assert_eq!(*merged.state, State { generation, authority, ancestry, ..State::clone(&root) });
     assert_eq!((merged.authority.since, merged.authority.origin), (generation, zero.head()));
-    for side in [&zero, &sealed] {
+    for side in [&zero, &sealed, &one] {
         assert_eq!(merged.ancestry.rival_of(side.mark(), Hash([1; 32])), Some(side.head()));
     }
 }
@@ -353,9 +355,10 @@ fn a_seal_is_refused_unless_a_pledged_1_child_has_found_its_sibling_waiting() {
 
 #[test]
 fn an_absorb_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal() {
-    let (cast, root) = grown(SMALL, 60);
+    let (cast, root) = grown(SMALL, 100);
     let [zero, one] = split(&cast, &root);
     let ([a, b], [_, cousin]) = (split(&cast, &zero), split(&cast, &one));
+    let [_, nephew] = split(&cast, &b);
     let (pledged, sealed) = (pledge(&cast, &a), seal(&cast, &b));
     let mut shrunk = sealed.clone();
     Arc::make_mut(&mut shrunk.state).members.pop_first();
@@ -368,6 +371,7 @@ fn an_absorb_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal
         ("a forged certificate", unsigned, Err(Invalid::Uncertified)),
         ("only a pledge", pledge(&cast, &b), Err(Invalid::NotDue)),
         ("a cousin", seal(&cast, &cousin), Err(Invalid::Stale)),
+        ("a nephew", seal(&cast, &nephew), Err(Invalid::Stale)),
         ("an uncle", seal(&cast, &one), Err(Invalid::Stale)),
         (
             "the last generation",

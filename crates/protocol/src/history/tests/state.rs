@@ -100,3 +100,22 @@ fn a_mark_is_ahead_only_if_it_is_later_and_shares_addresses() {
         assert_eq!(mark(bits, generation).is_ahead_of(mark("0", 5)), ahead, "{bits} {generation}");
     }
 }
+
+#[test]
+fn only_an_adult_that_was_found_unfit_in_this_term_is_ranked_last_and_it_is_not_demoted() {
+    let (cast, section) = grown(SMALL, 8);
+    let slow = section.authority.seats[0].address;
+    let section = next(&cast, &section, cast.find(&section, &[Finding::Unfit(slow)]));
+    assert!(section.is_ranked_last(&slow) && section.demoted().next().is_none());
+    let section = next(&cast, &section, cast.succession(&section).unwrap());
+    assert!(!section.is_ranked_last(&slow));
+    assert!(section.authority.seats.is_sorted());
+}
+
+#[test]
+fn a_sealed_section_has_no_handover_due() {
+    let (cast, root) = grown(SMALL, 24);
+    let [_, one] = split(&cast, &root);
+    let one = next(&cast, &one, cast.find(&one, &[Finding::Unfit(one.authority.seats[0].address)]));
+    assert!(one.due_handover(&SMALL).is_some() && seal(&cast, &one).due_handover(&SMALL).is_none());
+}

@@ -255,6 +255,9 @@ fn an_absorb_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
     past.assert_rival(&map, &absorb(last));
     assert_eq!(past.offer(&mut map, &absorb(last + 2)), Ok(()));
     assert!(map.anchors().keys().eq([&ROOT]));
+    let mut informed = past.map();
+    assert_eq!(past.offer(&mut informed, &absorb(last + 2)), Ok(()));
+    assert_eq!(informed.anchor(&ROOT.last()).1.last_seen, None, "it was only a half");
 
     // A proof of the merged section skips the last steps of the absorbed side.
     past.assert_ignored(&map, &past.lie("1", handover(last + 1)));
@@ -318,10 +321,11 @@ fn a_re_founding_is_refused_unless_its_parent_is_in_the_maps_history() {
     Arc::make_mut(parent.certified.as_mut().unwrap()).header.change = Hash([1; 32]);
     let unsigned = invented.refound(ROOT, 99).certified;
     let genuine = past.clone().refound(ROOT, 99).certified;
+    let checkpointed = past.checkpointed();
     past.idle(ROOT);
     let moved_on = past.map();
     past.hand_over(ROOT);
-    for map in [map, moved_on, past.map()] {
+    for map in [map, checkpointed, moved_on, past.map()] {
         assert_eq!(past.offer(&mut map.clone(), &unsigned), Err(Rejected::Unconnected(ROOT)));
         assert_eq!(past.offer(&mut map.clone(), &genuine), Ok(()));
     }
@@ -344,6 +348,65 @@ fn a_re_founding_of_a_side_is_an_alarm_once_that_side_is_absorbed() {
     past.merge(ROOT);
     for step in steps {
         assert_eq!(past.offer(&mut past.map(), &step), Err(Rejected::Rival));
+    }
+}
+
+#[test]
+fn a_re_founding_is_an_alarm_in_the_generation_of_the_absorb_that_ended_its_side() {
+    let mut past = Past::halves();
+    past.idle(prefix("1"));
+    let (mut map, step) = (past.map(), past.clone().refound(prefix("1"), 99).certified);
+    let absorb = past.lie("0", |header| {
+        (header.generation, header.outcomes) = (step.header.generation, vec![renewed("")]);
+    });
+    assert_eq!(past.offer(&mut map, &absorb), Ok(()));
+    assert_eq!(past.offer(&mut map, &step), Err(Rejected::Rival));
+}
+
+#[test]
+fn a_re_founding_that_leaves_no_room_to_count_on_is_refused() {
+    let mut past = Past::new();
+    let (map, mut state) = (past.map(), past.sections[&ROOT].state.clone());
+    Arc::make_mut(&mut state).generation = Generation::MAX / 2;
+    let certified = Some(past.lie("", |header| {
+        (header.generation, header.outcomes) = (state.generation, vec![state.outcome()]);
+    }));
+    past.sections.insert(ROOT, Section { certified, state });
+    let step = past.refound(ROOT, 99).certified;
+    assert_eq!(past.offer(&mut map.clone(), &step), Err(Rejected::Malformed));
+}
+
+#[test]
+fn the_genesis_and_the_step_that_a_checkpoint_stands_at_are_not_refused() {
+    let (mut refounded, halves) = (Past::new(), Past::halves());
+    refounded.refound(ROOT, 99);
+    for past in [refounded, halves] {
+        let mut map = past.checkpointed();
+        let genesis = Section::genesis(past.network());
+        for section in past.sections.values().chain(past.sections.values()).chain([&genesis]) {
+            let correction = Correction { section: Some(section.clone()), ..nothing() };
+            assert_eq!(map.correct(past.network(), &correction), Ok(()));
+        }
+        assert_eq!(map.anchors(), past.map().anchors());
+    }
+}
+
+#[test]
+fn a_checkpoint_from_a_rival_past_leaves_no_overlap_and_no_section_that_is_too_narrow() {
+    let mut halves = Past::halves();
+    let mut whole = Past::new();
+    while whole.sections[&ROOT].generation <= halves.sections[&prefix("0")].generation {
+        whole.idle(ROOT);
+    }
+    let mut map = halves.map();
+    map.skip_to(&whole.checkpointed());
+    assert!(map.anchors().keys().eq([&ROOT]));
+    assert_eq!(map.anchor(&ROOT.last()).1.last_seen, None);
+
+    (0..5).for_each(|_| halves.idle(prefix("1")));
+    for (mut map, checkpoint) in [(halves.map(), &whole), (whole.map(), &halves)] {
+        map.skip_to(&checkpoint.checkpointed());
+        assert!(map.anchors().keys().eq(halves.sections.keys()));
     }
 }
 

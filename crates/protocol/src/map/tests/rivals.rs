@@ -104,3 +104,15 @@ fn a_captured_section_that_lies_about_the_roots_past_raises_the_alarm_only_for_i
     assert_eq!(map.correct(past.network(), &stale), Err(Rejected::Rival));
     assert!(map.is_forked(&ROOT.last()) && !map.is_forked(&ROOT.first()));
 }
+
+#[test]
+fn a_rival_from_one_side_of_a_merged_section_raises_the_alarm_only_for_that_side() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let mut rival = past.clone();
+    rival.idle(prefix("1"));
+    past.merge(ROOT);
+    let (result, map) = look_up(past.map(), &rival, ROOT.last());
+    assert_eq!(result, Err(LookupError::Fork));
+    assert!(map.is_forked(&ROOT.last()) && !map.is_forked(&ROOT.first()));
+}

@@ -427,6 +427,43 @@ fn a_late_vote_is_evidence_only_if_it_is_genuine_and_the_certificate_counts_as_v
 }
 
 #[test]
+fn a_certificate_is_evidence_against_an_earlier_precommit_only_in_its_own_slot() {
+    for skips in [false, true] {
+        let mut solo = Solo::new();
+        solo.hear_votes(0..OWN, 0, Precommit, None);
+        if skips {
+            solo.section = solo.cast.decide(&solo.section, Change::empty()).1.remove(0);
+        }
+        let draft = solo.draft(0);
+        solo.follow(draft);
+        assert_eq!(solo.accused().is_empty(), skips);
+    }
+}
+
+#[test]
+fn late_votes_of_a_far_round_take_no_memory() {
+    for (round, caught) in [(FAR - 1, 1), (FAR, 0)] {
+        let mut solo = Solo::new();
+        let draft = solo.draft(0);
+        let stories = [None, Some(&draft)].map(|value| solo.votes([1], round, Prevote, value));
+        solo.follow(draft);
+        solo.hear(1, Message::Votes(stories.concat()));
+        assert_eq!(solo.accused().len(), caught);
+    }
+}
+
+#[test]
+fn an_elder_that_has_only_caught_up_finds_nobody_silent() {
+    let mut solo = Solo::new();
+    for number in 0..4 {
+        let draft = solo.draft(number);
+        solo.follow(draft);
+        solo.wait(8000);
+    }
+    assert_eq!(solo.voter.as_ref().unwrap().silent(), []);
+}
+
+#[test]
 fn two_prevotes_still_meet_15_entries_later() {
     for (entries, caught) in [(16, 1), (17, 0)] {
         let mut solo = Solo::new();
