@@ -28,7 +28,9 @@ pub fn run_with_forgers_and(scheme: &'static dyn Scheme, seed: u32, detail: Deta
     let world = World::grown(setup, 2 * split_at - 2);
     world.tell(format_args!("{setup:?}"));
     let mix = vec![Fault::Crash, Fault::PowerCut, Fault::Pause, Fault::Partition, Fault::Move];
-    let mut chaos = Chaos::new(world, mix, 0.01);
+    // Nodes delete only to make room.
+    let mix = [mix, vec![Fault::LowerCapacity; 5]].concat();
+    let mut chaos = Chaos::new(world, mix, 0.02);
     chaos.churn_until(true, Prefix::ROOT, |world| world.history().sections().len() > 1);
     chaos.churn_for(100, Prefix::ROOT, true, 0.02);
     // Two sections that merge can bear only f liars together, so one side is rid of its own. That is

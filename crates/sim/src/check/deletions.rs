@@ -1,40 +1,63 @@
 //! A node deletes a sound copy only after five adults that are ahead of it in the chunk's order
-//! have each proved theirs to it, all in one generation that the node had not left behind.
+//! have each proved theirs to it, all in one generation that the node had not left behind
+//! when they came.
 //!
 //! No proof is believed. One counts only if the prover's disk really had a sound copy.
 //! [`Copies`](super::Copies) notices a careless deletion only if it takes the very last copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::history::Mark;
-use sectionstore_protocol::{Address, PublicKey};
+use sectionstore_protocol::history::{Generation, Mark};
+use sectionstore_protocol::io::CallId;
+use sectionstore_protocol::{Address, Prefix, PublicKey};
 
 use super::promised::{HOLDERS, order};
 use super::{History, Verdict, Violation, ensure};
+use crate::HostId;
 
-/// For each node and chunk, who has proved a copy to it since it last deleted it, and in which
-/// generation.
+/// A call: its caller, which of the caller's lives, and its id there.
+pub type Call = (HostId, u32, CallId);
+
+/// In which generation of which section a chunk was proved, and by whom.
+type Proof = (Prefix, Generation, PublicKey);
+
 #[derive(Default)]
-pub struct Deletions(BTreeMap<(Address, Address), Vec<(Mark, PublicKey)>>);
+pub struct Deletions {
+    /// True proofs that are on their way: of which chunk, in which generation, and by whom.
+    sent: BTreeMap<Call, (Address, Mark, PublicKey)>,
+    /// For each node and chunk, those that have reached it since it last deleted the chunk.
+    proofs: BTreeMap<(Address, Address), BTreeSet<Proof>>,
+}
 
 impl Deletions {
-    /// The `prover`, whose disk has `chunk`, has shown that to the node `to`.
-    pub fn proved(&mut self, prover: PublicKey, at: Mark, chunk: Address, to: Address) {
-        let proofs = self.0.entry((to, chunk)).or_default();
-        if !proofs.contains(&(at, prover)) {
-            proofs.push((at, prover));
+    /// The `prover`, whose disk has `chunk`, has answered `call` with a proof of that.
+    pub fn sent(&mut self, call: Call, chunk: Address, at: Mark, prover: PublicKey) {
+        self.sent.insert(call, (chunk, at, prover));
+    }
+
+    /// The answer to `call` has reached `node`, which is at `own`.
+    pub fn arrived(&mut self, call: Call, node: Address, own: Mark) {
+        if let Some((chunk, at, prover)) = self.sent.remove(&call)
+            && !(own.prefix.covers(&chunk) && own.is_ahead_of(at))
+        {
+            self.proofs.entry((node, chunk)).or_default().insert((
+                at.prefix,
+                at.generation,
+                prover,
+            ));
         }
     }
 
     pub fn deleted(&mut self, history: &History, node: Address, chunk: Address) -> Verdict {
-        let proofs = self.0.remove(&(node, chunk)).unwrap_or_default();
-        let count_at = |mark: Mark| {
-            let section = history.section_at(mark).filter(|_| mark.prefix.covers(&chunk))?;
+        let proofs = self.proofs.remove(&(node, chunk)).unwrap_or_default();
+        let count_beside = |&(prefix, generation, _): &Proof| {
+            let section = history.section_at(Mark { prefix, generation })?;
             // One that is no adult there is behind them all.
             let ahead = order(section, &chunk).into_iter().take_while(|(adult, _)| *adult != node);
-            Some(ahead.filter(|(_, key)| proofs.contains(&(mark, *key))).count())
+            let provers = ahead.filter(|(_, key)| proofs.contains(&(prefix, generation, *key)));
+            prefix.covers(&chunk).then(|| provers.count())
         };
-        let most = proofs.iter().filter_map(|(mark, _)| count_at(*mark)).max().unwrap_or(0);
+        let most = proofs.iter().filter_map(count_beside).max().unwrap_or(0);
         ensure(most >= HOLDERS, Violation::UnprovedDeletion(chunk, most))
     }
 }

@@ -6,8 +6,8 @@ use sectionstore_protocol::Address;
 use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::consensus::{self, Logged};
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::history::{Change, Draft, Entry, Section, SignedVote, Vote, VoteKind};
-use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
+use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::{Event, Standing};
 use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response, custody};
 
@@ -216,18 +216,22 @@ impl World {
                 Request::Custody(custody::Request::Prove { address, range }),
                 Response::Custody(custody::Response::Proof(slice)),
             ) => {
-                let asker = self.host(asked.by);
-                let is_outdated = |own: &Section| own.mark().is_ahead_of(reply.mark);
-                if let Some(node) = asker.node()
-                    && !node.section().is_some_and(|s| s.prefix().covers(address) && is_outdated(s))
+                if let Some((life, id)) = asked.call
                     && host.volunteer().disk.had_after(address, asked.at)
                     && (host.liar.is_none() || self.is_true_slice(address, range, slice))
                 {
-                    let asker = asker.volunteer().address;
-                    self.deletions.proved(host.key, reply.mark, *address, asker);
+                    self.deletions.sent((asked.by, life, id), *address, reply.mark, host.key);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// The answer to a call has reached the host that made it.
+    pub(super) fn watch_answer(&mut self, to: HostId, id: CallId) {
+        let host = &self.hosts[to.index()];
+        if let Some(own) = host.node().and_then(|node| node.section()) {
+            self.deletions.arrived((to, host.life, id), host.volunteer().address, own.mark());
         }
     }
 
