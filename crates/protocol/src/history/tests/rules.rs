@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::Radius;
 use crate::testing::assert_tamper_proof;
 
 /// A batch of all that is in these batches. Only one may have findings.
@@ -183,6 +184,23 @@ fn a_petition_is_refused_from_another_key_and_after_the_members_next_change() {
     let demoted = next(&cast, &promoted, refuses);
     assert!(demoted.demoted().eq([&cast.address(8)]));
     assert_eq!(judge(&cast, &demoted, sign(8, since)), Err(Invalid::Stale));
+}
+
+#[test]
+fn a_radius_is_refused_if_too_small_unchanged_altered_or_replayed() {
+    let (cast, root) = grown(SMALL, 24);
+    let [section, _] = split(&cast, &root);
+    let ([number], least) = (covered(&cast, &section, 0), Radius::least(section.prefix()));
+    let serve = |section: &Section, radius| wish(&cast, section, number, Wish::Serve(radius));
+    let shrink = serve(&section, least);
+    assert_tamper_proof(&shrink, |change| judge(&cast, &section, change.clone()).is_ok());
+    for radius in [least.smaller(), Radius::UNLIMITED] {
+        assert_eq!(judge(&cast, &section, serve(&section, radius)), Err(Invalid::BadRadius));
+    }
+    let shrunk = next(&cast, &section, shrink.clone());
+    assert_eq!(shrunk.members[&cast.address(number)].radius, least);
+    let regrown = next(&cast, &shrunk, serve(&shrunk, Radius::UNLIMITED));
+    assert_eq!(judge(&cast, &regrown, shrink), Err(Invalid::Stale));
 }
 
 #[test]

@@ -1,6 +1,14 @@
 //! What a state says of who holds, who sits, and what is due.
 
 use super::*;
+use crate::Radius;
+
+/// The section after these adults have shrunk as far as they may.
+fn shrunk(cast: &Cast, section: &Section, adults: impl Iterator<Item = Address>) -> Section {
+    let wish = Wish::Serve(Radius::least(section.prefix()));
+    let petitions = adults.map(|address| cast.petition(section, address, wish)).collect();
+    next(cast, section, Change::Batch(Batch { petitions, ..Batch::default() }))
+}
 
 #[test]
 fn the_holders_are_the_five_closest_adults_and_never_a_newcomer() {
@@ -13,6 +21,41 @@ fn the_holders_are_the_five_closest_adults_and_never_a_newcomer() {
         assert_eq!(section.holders(&chunk), adults[..5]);
         for count in [0, 8, 9, 10] {
             assert_eq!(section.closest(&chunk, count), adults[..count.min(9)]);
+        }
+    }
+}
+
+#[test]
+fn an_adult_whose_radius_does_not_cover_a_chunk_comes_after_all_whose_does() {
+    let (cast, section) = grown(SMALL, 9);
+    let chunk = cast.address(0);
+    let mut order = section.closest(&chunk, 9);
+    let section = shrunk(&cast, &section, order[..3].iter().map(|(address, _)| *address));
+    // The first is at the chunk's own address, and so still covers it.
+    order[1..].rotate_left(2);
+    assert_eq!(section.closest(&chunk, 9), order);
+    assert_eq!(section.holders(&chunk), order[..5]);
+}
+
+#[test]
+fn a_section_is_tight_unless_more_adults_cover_each_address_than_it_plans_copies() {
+    let params = Params { spares: 2, merge_at: 7, split_at: 99, ..SMALL };
+    for (adults, planned) in [(9, 5), (12, 6), (20, 7)] {
+        let (cast, section) = grown(params, adults);
+        for (unlimited, tight) in [(planned + 1, false), (planned, true)] {
+            let small = shrunk(&cast, &section, section.members.keys().copied().skip(unlimited));
+            assert_eq!(small.is_tight(&params), tight, "{unlimited} of {adults}");
+        }
+    }
+}
+
+#[test]
+fn no_split_is_due_while_either_half_needs_the_other_to_cover_its_addresses() {
+    let (cast, root) = grown(SMALL, 24);
+    for half in Prefix::ROOT.children().unwrap() {
+        for (unlimited, due) in [(5, true), (4, false)] {
+            let small = root.members.keys().copied().filter(|at| half.covers(at)).skip(unlimited);
+            assert_eq!(shrunk(&cast, &root, small).due_split(&SMALL).is_some(), due);
         }
     }
 }

@@ -144,6 +144,9 @@ fn a_draft_with_forged_evidence_gets_no_vote_even_if_valid_work_is_known() {
         assert_eq!([solo.voted(0, Prevote), solo.voted(0, Precommit)], [Some(None); 2]);
         solo.start(false);
         assert!(!has_abstained(&solo) && solo.confirms(), "the log has the verdict too");
+        solo.hear_votes(0..3, 1, Prevote, None);
+        solo.hear_proposal(1, None, &invalid);
+        assert_eq!(solo.voted(1, Prevote), Some(None));
     }
 }
 
@@ -259,6 +262,18 @@ fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
 }
 
 #[test]
+fn a_decision_that_is_in_the_log_is_not_lost_in_a_restart() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    solo.hear_proposal(0, None, &draft);
+    solo.hear_votes(0..4, 0, Precommit, Some(&draft));
+    solo.hear_votes(0..4, 0, Prevote, Some(&draft));
+    solo.events.clear();
+    solo.start(false);
+    assert!(solo.has_decided());
+}
+
+#[test]
 fn nothing_of_an_ended_slot_is_decided_or_logged_in_the_next() {
     let mut solo = Solo::new();
     let (draft, mark) = (solo.draft(0), solo.section.mark());
@@ -357,6 +372,22 @@ fn a_restarted_elder_signs_nothing_until_all_have_answered_or_a_quorum_and_time_
         solo.hear_proposal(0, None, &draft);
         let signed = (solo.confirms(), solo.voted(0, Prevote).is_some());
         assert_eq!(signed, (signs, signs), "{answers} answers after {millis} ms");
+    }
+}
+
+#[test]
+fn an_elder_that_restarts_in_its_turn_proposes_nothing_before_the_recall_is_answered() {
+    for answers in [0, 6] {
+        let mut solo = Solo::new();
+        let heard = solo.votes(0..3, OWN as u32, Prevote, None);
+        solo.log = heard.into_iter().map(|vote| Logged::Input(Input::Vote(vote))).collect();
+        solo.start(true);
+        (0..answers)
+            .for_each(|i| solo.answer(i, solo.section.mark(), Response::Recalled(Vec::new())));
+        solo.act(|voter, cx| voter.offer(cx, None));
+        solo.wait(0);
+        let proposed = solo.sent.iter().any(|message| matches!(message, Message::Proposal(_)));
+        assert_eq!(proposed, answers == 6);
     }
 }
 
