@@ -90,3 +90,12 @@ fn a_mandate_is_refused_with_another_order_another_motion_or_any_votes() {
     (borrowed.certificate, borrowed.mandate) = (Certificate::default(), Some(other.clone()));
     assert_eq!(borrowed.verify(&cast.network), Err(BadCertificate::NoMandate));
 }
+
+#[test]
+fn the_old_elders_may_have_gone_on_unless_more_than_f_of_them_consent() {
+    let (_, section) = grown(SMALL, 8);
+    for (consenting, may) in [(0, true), (1, true), (2, false)] {
+        let elders = section.authority.seats[..consenting].iter().map(|seat| seat.address);
+        assert_eq!(section.may_have_gone_on(&elders.collect()), may);
+    }
+}

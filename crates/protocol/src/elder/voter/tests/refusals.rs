@@ -3,6 +3,7 @@
 use super::solo::{OWN, STRANGER, Solo};
 use crate::Hash;
 use crate::consensus::{Input, Logged, Message, Proposal};
+use crate::disk::DiskError;
 use crate::elder::voter::inbox::Inbox;
 use crate::elder::voter::{EARLY_PER_ELDER, Voter};
 use crate::history::VoteKind::{Precommit, Prevote};
@@ -262,6 +263,16 @@ fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
 }
 
 #[test]
+#[should_panic = "an append never fails"]
+fn a_failed_append_is_not_taken_for_a_durable_one() {
+    let mut solo = Solo::new();
+    let (draft, mark) = (solo.draft(0), solo.section.mark());
+    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    let id = solo.appends[0].0;
+    solo.act(|voter, cx| voter.handle_disk(cx, id, Err(DiskError::Failed)));
+}
+
+#[test]
 fn a_decision_that_is_in_the_log_is_not_lost_in_a_restart() {
     let mut solo = Solo::new();
     let draft = solo.draft(0);
@@ -388,6 +399,18 @@ fn an_elder_that_restarts_in_its_turn_proposes_nothing_before_the_recall_is_answ
         solo.wait(0);
         let proposed = solo.sent.iter().any(|message| matches!(message, Message::Proposal(_)));
         assert_eq!(proposed, answers == 6);
+    }
+}
+
+#[test]
+fn a_recall_waits_for_each_elder_that_is_not_absent() {
+    for (absent, awaited) in [(4, 5), (5, 4)] {
+        let mut solo = recalled(4);
+        for (elders, signs) in [(vec![absent], false), (vec![absent, awaited], true)] {
+            let keys = elders.into_iter().map(|i| solo.key(i).public()).collect();
+            solo.act(|voter, _| voter.set_absent(keys));
+            assert_eq!(solo.confirms(), signs);
+        }
     }
 }
 
