@@ -236,11 +236,12 @@ mod tests {
     }
 
     #[test]
-    fn the_id_covers_the_whole_genesis_and_an_address_covers_the_id() {
+    fn the_id_covers_the_whole_genesis_and_an_address_the_id_and_the_invite() {
         let cast = Cast::new(Params::default());
         let genesis = Genesis { founder_zone: Zone::V4([8, 8]), ..cast.network.genesis().clone() };
         let id = |genesis: &Genesis| Network::new(genesis.clone()).map(|network| network.id());
         assert_tamper_proof(&genesis, |other| id(other) == id(&genesis));
+        assert_ne!(cast.network.founder(), cast.address(1));
         assert_ne!(cast.network.founder(), cast.other_network().founder());
     }
 

@@ -161,4 +161,8 @@ fn not_even_a_quorum_can_pass_a_change_that_is_not_due() {
         let entry = cast.certify(Draft { header, change });
         assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::NotDue), "{entry:?}");
     }
+    let change =
+        Arc::new(grant(Petition { since: 0, ..cast.petition(&section, cast.address(1), LEAVE) }));
+    let entry = cast.certify(Draft { header: Header { change: change.hash(), ..header }, change });
+    assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::Stale));
 }
