@@ -5,6 +5,7 @@
 
 pub mod confirmation;
 pub mod history;
+pub mod succession;
 
 #[cfg(test)]
 mod check {

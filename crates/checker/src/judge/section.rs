@@ -1,6 +1,6 @@
 //! The judge's own idea of a section, and of what an entry does to one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sectionstore_protocol::crypto::Statement;
 use sectionstore_protocol::history::{Batch, Change, Finding, Ready, Report, Slot, Wish};
@@ -24,8 +24,6 @@ pub struct Section {
     /// In the order of their addresses.
     pub seats: Vec<(Address, PublicKey)>,
     pub members: BTreeMap<Address, Member>,
-    /// Those who were ranked last in this term.
-    ranked_last: BTreeSet<Address>,
     pub is_sealed: bool,
     /// The entries that follow it. More than one is a fork.
     pub next: Vec<Hash>,
@@ -40,7 +38,6 @@ impl Section {
             slot: sectionstore_protocol::history::Section::genesis(network).slot(),
             seats: vec![(address, key)],
             members: BTreeMap::from([(address, Member { key, is_adult: true })]),
-            ranked_last: BTreeSet::new(),
             is_sealed: false,
             next: Vec::new(),
         }
@@ -99,7 +96,6 @@ impl Section {
                 next.prefix = parent;
                 next.generation = next.generation.max(sealed.generation + 1);
                 next.members.extend(&sealed.members);
-                next.ranked_last.clear();
             }
         }
         vec![next]
@@ -111,7 +107,6 @@ impl Section {
             .iter()
             .filter(|(address, member)| member.is_adult && ready.contains_key(address));
         self.seats = adults.map(|(address, member)| (*address, member.key)).collect();
-        self.ranked_last.clear();
     }
 
     fn apply(&mut self, network: &Network, batch: &Batch) {
@@ -137,9 +132,6 @@ impl Section {
                 Finding::Refuses(address) => self.set_adult(*address, false),
                 _ => {}
             }
-            if let Finding::Refuses(address) | Finding::Unfit(address) = finding {
-                self.ranked_last.insert(*address);
-            }
         }
     }
 
@@ -152,10 +144,11 @@ impl Section {
         let unreported = |reports, finding| self.unreported(network, reports, [&finding]);
         match change {
             Change::Batch(batch) => self.unproved_in(network, batch),
-            Change::Handover { ready } => {
-                self.unready(network, ready, ready.len().saturating_sub(1) / 3)
+            Change::Handover { ready } => self.unready(network, ready, &[self.prefix]),
+            Change::Split { ready } => {
+                let children = self.prefix.children().map_or(Vec::new(), Vec::from);
+                self.unready(network, ready, &children)
             }
-            Change::Split { ready } => self.unready(network, ready, 0),
             Change::Pledge { .. } => None,
             Change::Refound { .. } => Some("a re-founding, which no run orders".into()),
             Change::Seal { reports } => unreported(reports, Finding::SiblingWaits),
@@ -165,26 +158,26 @@ impl Section {
         }
     }
 
-    /// An elder-to-be who has not said "ready" for this slot. Up to `excused` need not, if they
-    /// sit already or were ranked last in this term.
+    /// An elder-to-be who is no adult or whose "ready" is forged, or one of the new `sections` in
+    /// which no more than two thirds have said it for this slot.
     fn unready(
         &self,
         network: &Network,
         ready: &BTreeMap<Address, Option<Signature>>,
-        excused: usize,
+        sections: &[Prefix],
     ) -> Option<String> {
-        let silent = ready.values().filter(|signature| signature.is_none()).count();
-        let (unready, _) = ready.iter().find(|(address, signature)| {
+        let unsound = ready.iter().find(|(address, signature)| {
             let adult = self.members.get(address).filter(|member| member.is_adult);
-            !adult.is_some_and(|adult| match signature {
-                Some(signature) => network.verify(&adult.key, &Ready(self.slot), signature),
-                None => {
-                    let sits = self.seats.contains(&(**address, adult.key));
-                    silent <= excused && (sits || self.ranked_last.contains(address))
-                }
+            !adult.is_some_and(|adult| {
+                signature.is_none_or(|said| network.verify(&adult.key, &Ready(self.slot), &said))
             })
-        })?;
-        Some(format!("the readiness of {unready}"))
+        });
+        let short = sections.iter().find(|prefix| {
+            let set = ready.iter().filter(|(address, _)| prefix.covers(address));
+            3 * set.clone().filter(|(_, said)| said.is_some()).count() <= 2 * set.count()
+        });
+        let unsound = unsound.map(|(address, _)| format!("the readiness of {address}"));
+        unsound.or(short.map(|prefix| format!("the readiness of the elders of {prefix:?}")))
     }
 
     /// One of `findings` that no quorum has reported for this slot.
@@ -233,7 +226,7 @@ mod tests {
 
     /// A run's record may have no handover that keeps an elder, so it cannot show this.
     #[test]
-    fn only_f_successors_may_be_silent_who_sit_or_rank_last_and_none_in_a_split() {
+    fn a_handover_or_split_needs_a_supermajority_of_each_new_set() {
         let mut cast = Cast::new(Params::default());
         let (entries, grown) = cast.grow(&history::Section::genesis(&cast.network), 1..4);
         let network = &cast.network;
@@ -252,17 +245,16 @@ mod tests {
         let allows = |section: &Section, silent: &[Seat]| {
             section.unproved(network, &Change::Handover { ready: without(silent) }).is_none()
         };
-        assert!(allows(&founded, &kept) && !allows(&founded, &new[..1]));
+        assert!(allows(&founded, &kept) && allows(&founded, &new[..1]));
+        assert!(!allows(&founded, &new[..2]) && !allows(&founded, &[new[0], kept[0]]));
 
-        let ranked = after(&founded, &cast.find(&grown, &[Finding::Unfit(new[0].address)]));
-        assert!(allows(&ranked, &new[..1]) && !allows(&ranked, &new[1..2]));
-        assert!(!allows(&ranked, &[new[0], kept[0]]));
-
-        let seated = after(&founded, &Change::Handover { ready: without(&[]) });
-        assert!(allows(&seated, &new[..1]) && !allows(&seated, &new[..2]));
-
+        // Three of four are a supermajority of the whole, but not of the half with the fourth.
         let split = |silent| Change::Split { ready: without(silent) };
+        let is_few = |seat: &&Seat| {
+            seats.iter().filter(|s| Prefix::of(&seat.address, 1).covers(&s.address)).count() < 4
+        };
         assert_eq!(founded.unproved(network, &split(&[])), None);
-        assert!(founded.unproved(network, &split(&kept)).is_some());
+        let silent = [*seats.iter().find(is_few).unwrap()];
+        assert!(founded.unproved(network, &split(&silent)).is_some());
     }
 }

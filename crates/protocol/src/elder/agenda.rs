@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::laggards::Laggards;
 use crate::history::{
     Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Seat, SeatIndex,
-    Section, Slot, Wish,
+    Section, Slot, Wish, are_quorum,
 };
-use crate::liveness::Liveness;
 use crate::wire::Refusal;
 use crate::{Address, Contact, Network, PublicKey, Signature};
 
@@ -29,7 +29,7 @@ struct Evidence {
     reports: BTreeMap<SeatIndex, Report>,
     ready: BTreeMap<Address, Signature>,
     /// The elders of both children, if a split is due.
-    split: Option<Vec<Seat>>,
+    split: Option<[Vec<Seat>; 2]>,
     /// The preferred elders, if a handover is due.
     handover: Option<Vec<Seat>>,
 }
@@ -40,20 +40,25 @@ impl Evidence {
             slot: section.slot(),
             reports: BTreeMap::new(),
             ready: BTreeMap::new(),
-            split: section.due_split(network.params()).map(|[zero, one]| [zero.1, one.1].concat()),
+            split: section.due_split(network.params()).map(|[zero, one]| [zero.1, one.1]),
             handover: section.due_handover(network.params()),
         }
     }
 
     fn candidates(&self) -> impl Iterator<Item = &Seat> {
-        self.split.iter().chain(&self.handover).flatten()
+        self.split.iter().flatten().chain(&self.handover).flatten()
     }
 
-    /// What each of `seats` has said, and those who have said nothing.
-    fn readiness(&self, seats: &[Seat]) -> (BTreeMap<Address, Option<Signature>>, Vec<Seat>) {
+    /// What each of `seats` has said, if a quorum of them is ready and no other is `awaited`.
+    fn readiness(
+        &self,
+        seats: &[Seat],
+        awaited: impl Fn(&Seat) -> bool,
+    ) -> Option<BTreeMap<Address, Option<Signature>>> {
         let said = |seat: &Seat| self.ready.get(&seat.address).copied();
-        let silent = seats.iter().filter(|seat| said(seat).is_none()).copied().collect();
-        (seats.iter().map(|seat| (seat.address, said(seat))).collect(), silent)
+        let is_ready = are_quorum(seats, |seat| said(seat).is_some())
+            && seats.iter().all(|seat| said(seat).is_some() || !awaited(seat));
+        is_ready.then(|| seats.iter().map(|seat| (seat.address, said(seat))).collect())
     }
 
     /// The findings that a quorum reports.
@@ -173,7 +178,7 @@ impl Agenda {
     ) -> Result<(), Invalid> {
         let seat = self.evidence.candidates().find(|seat| seat.address == address);
         let key = seat.ok_or(Invalid::NotDue)?.key;
-        let known = self.ready_of(&address) == Some(signature);
+        let known = self.evidence.ready.get(&address) == Some(&signature);
         if !known && !network.verify(&key, &Ready(self.slot()), &signature) {
             return Err(Invalid::Forged);
         }
@@ -181,20 +186,10 @@ impl Agenda {
         Ok(())
     }
 
-    /// The "ready" of the elder-to-be at `address`, if it has come.
-    pub fn ready_of(&self, address: &Address) -> Option<Signature> {
-        self.evidence.ready.get(address).copied()
-    }
-
-    /// The elders-to-be that have not said "ready".
-    pub fn unready(&self) -> impl Iterator<Item = Address> {
-        let addresses = self.evidence.candidates().map(|seat| seat.address);
-        addresses.filter(|address| !self.evidence.ready.contains_key(address))
-    }
-
-    /// Whether a split is due that would give `address` a seat.
-    pub fn split_awaits(&self, address: &Address) -> bool {
-        self.evidence.split.iter().flatten().any(|seat| seat.address == *address)
+    /// The successors that do not sit yet, and have not said "ready".
+    pub fn unready(&self, section: &Section) -> BTreeSet<Address> {
+        let new = self.evidence.candidates().filter(|seat| !section.authority.has(&seat.key));
+        new.map(|seat| seat.address).filter(|a| !self.evidence.ready.contains_key(a)).collect()
     }
 
     /// Whether a split or handover is due.
@@ -202,30 +197,27 @@ impl Agenda {
         self.evidence.candidates().next().is_some()
     }
 
-    /// The split or handover, if its evidence is in. A handover that frees the seat of an elder that
-    /// is gone does not wait for others who seem to have died since. One that answers probes is
-    /// waited for, and so found unfit if it never gets ready.
+    /// The split or handover, if its evidence is in. It waits for each successor that does not sit
+    /// yet, so that one who is dead or unwilling can be passed over. One who sits already is not
+    /// waited for: if it is dead, it is no worse in the new set than in the old.
     pub fn succession(
         &self,
         section: &Section,
-        liveness: &Liveness,
+        laggards: &Laggards,
         may_split: bool,
     ) -> Option<Change> {
         let evidence = &self.evidence;
-        let split = evidence.split.as_ref().filter(|_| may_split).and_then(|seats| {
-            let (ready, silent) = evidence.readiness(seats);
-            silent.is_empty().then_some(Change::Split { ready })
+        let awaited = |seat: &Seat| {
+            !section.authority.has(&seat.key) && !laggards.has_given_up_on(&seat.address)
+        };
+        let split = evidence.split.as_ref().filter(|_| may_split).and_then(|[zero, one]| {
+            let mut ready = evidence.readiness(zero, awaited)?;
+            ready.extend(evidence.readiness(one, awaited)?);
+            Some(Change::Split { ready })
         });
         split.or_else(|| {
-            let seats = evidence.handover.as_ref()?;
-            let (ready, silent) = evidence.readiness(seats);
-            let is_urgent = || !section.authority.seats.iter().all(|seat| section.is_present(seat));
-            let is_hopeless = |seat: &Seat| {
-                section.is_ranked_last(&seat.address)
-                    || liveness.has_missed(&seat.key) && is_urgent()
-            };
-            (section.excuses(seats, &silent) && silent.iter().all(is_hopeless))
-                .then_some(Change::Handover { ready })
+            let ready = evidence.readiness(evidence.handover.as_ref()?, awaited)?;
+            Some(Change::Handover { ready })
         })
     }
 

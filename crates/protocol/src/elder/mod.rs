@@ -249,15 +249,8 @@ impl Elder {
                 let findings = report.findings.clone();
                 self.agenda.add_report(network, section, &from, report)?;
                 for finding in findings {
-                    match finding {
-                        Finding::Unreachable(address) => liveness.check(cx, address),
-                        // Two that each say "ready" to other elders would hold a succession up for good.
-                        Finding::Unfit(address)
-                            if let Some(said) = self.agenda.ready_of(&address) =>
-                        {
-                            cx.notify(from, Notice::Ready((address, said)));
-                        }
-                        _ => {}
+                    if let Finding::Unreachable(address) = finding {
+                        liveness.check(cx, address);
                     }
                 }
                 Ok(())
@@ -323,7 +316,7 @@ impl Elder {
         }
         if self.next_tick <= cx.now {
             (self.fresh, self.next_tick, self.stirred) = (false, cx.now.next_round(TICK), true);
-            self.laggards.count(cx, &self.agenda, self.voter.silent(), liveness);
+            self.laggards.count(cx, self.agenda.unready(cx.section), self.voter.silent(), liveness);
             if !self.findings.is_empty() {
                 self.report(cx);
             }
@@ -374,7 +367,7 @@ impl Elder {
         (self.envoy.findings(section, senses.map))
             .chain(self.leavers.finding(cx))
             .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
-            .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
+            .chain(self.laggards.findings(section))
             .chain(senses.custody.refusers().map(Finding::Refuses))
             .take(Report::MAX_FINDINGS)
             .collect()
@@ -391,16 +384,14 @@ impl Elder {
     /// is good for one slot only, so steady churn could otherwise outrun it.
     fn next_change(&self, cx: &Context, senses: &Senses) -> Option<Change> {
         let (network, section, map) = (cx.network, cx.section, senses.map);
-        self.agenda.succession(section, senses.liveness, self.leavers.allow_split(cx)).or_else(
-            || {
-                if self.fresh && self.agenda.awaits_succession() {
-                    return None;
-                }
-                let sibling =
-                    section.prefix().sibling().and_then(|side| map.section(&side.first()));
-                let merge = self.agenda.merge(network, section, sibling);
-                merge.or_else(|| self.agenda.batch(network, section))
-            },
-        )
+        let may_split = self.leavers.allow_split(cx);
+        self.agenda.succession(section, &self.laggards, may_split).or_else(|| {
+            if self.fresh && self.agenda.awaits_succession() {
+                return None;
+            }
+            let sibling = section.prefix().sibling().and_then(|side| map.section(&side.first()));
+            let merge = self.agenda.merge(network, section, sibling);
+            merge.or_else(|| self.agenda.batch(network, section))
+        })
     }
 }

@@ -15,10 +15,9 @@ use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signat
 pub enum Change {
     /// Members come, go and change role.
     Batch(Batch),
-    /// Installs the preferred elders, each of whom is [`Ready`] or
-    /// [excused](super::State::excuses).
+    /// Installs the preferred elders, a quorum of whom are [`Ready`].
     Handover { ready: BTreeMap<Address, Option<Signature>> },
-    /// Creates both children, whose preferred elders are all [`Ready`].
+    /// Creates both children, each with a quorum of its preferred elders [`Ready`].
     Split { ready: BTreeMap<Address, Option<Signature>> },
     /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
     /// if the section is too small itself and `depth` is its parent's.
@@ -208,7 +207,7 @@ pub enum Finding {
     Unreachable(Address),
     /// The adult answers but will not store: make it a newcomer again, and rank it last.
     Refuses(Address),
-    /// The adult answers but does not vote, or holds a succession up: rank it last.
+    /// The elder answers but does not vote, or the successor does not get ready: rank it last.
     Unfit(Address),
     /// A section from the same split has pledged to merge up to this depth.
     MergeAsked(u8),

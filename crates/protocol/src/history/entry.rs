@@ -27,6 +27,11 @@ pub(super) fn tolerated(elders: usize) -> usize {
     elders.saturating_sub(1) / 3
 }
 
+/// Whether those of `seats` for whom `agrees` holds would be a quorum of them.
+pub(crate) fn are_quorum(seats: &[Seat], agrees: impl Fn(&Seat) -> bool) -> bool {
+    seats.iter().filter(|seat| agrees(seat)).count() > seats.len() * 2 / 3
+}
+
 /// One set of elders, for one term over one prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Authority {

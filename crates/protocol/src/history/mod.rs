@@ -22,6 +22,7 @@ mod tests;
 
 pub use ancestry::Ancestry;
 pub use change::{Batch, Change, Equivocation, Finding, Join, Petition, Ready, Report, Wish};
+pub(crate) use entry::are_quorum;
 pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
     SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,

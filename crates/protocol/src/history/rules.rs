@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::{
     Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
     Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
-    Section, State, Wish,
+    Section, State, Wish, are_quorum,
 };
 use crate::network::HOLDERS;
 use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature};
@@ -41,7 +41,7 @@ pub enum Invalid {
     BadRadius,
     #[error("a quorum has not reported this")]
     NoEvidence,
-    #[error("an elder-to-be has not said that it is ready")]
+    #[error("no quorum of the new elders has said that it is ready")]
     NotReady,
     #[error("this change is not due")]
     NotDue,
@@ -122,13 +122,11 @@ impl Section {
             }
             Change::Handover { ready } => {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
-                let silent = self.check_ready(network, ready, &seats)?;
-                ensure(self.excuses(&seats, &silent), Invalid::NotReady)
+                self.check_ready(network, ready, &[seats])
             }
             Change::Split { ready } => {
                 let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
-                let silent = self.check_ready(network, ready, &[zero, one].concat())?;
-                ensure(silent.is_empty(), Invalid::NotReady)
+                self.check_ready(network, ready, &[zero, one])
             }
             Change::Pledge { depth, reports } => {
                 let asked = self.due_pledge(params) != Some(*depth);
@@ -163,20 +161,23 @@ impl Section {
         ensure(genuine, Invalid::NoEvidence)
     }
 
-    /// Checks that `ready` names exactly `seats`, and gives those who have not signed.
+    /// Checks that `ready` names exactly the seats of the new `sets`, and a quorum of each has signed.
+    /// To demand more would give any one successor a veto. With fewer, a set could be seated that
+    /// can never decide anything, not even its own replacement.
     fn check_ready(
         &self,
         network: &Network,
         ready: &BTreeMap<Address, Option<Signature>>,
-        seats: &[Seat],
-    ) -> Result<Vec<Seat>, Invalid> {
-        let statement = Ready(self.slot());
+        sets: &[Vec<Seat>],
+    ) -> Result<(), Invalid> {
+        let (statement, seats) = (Ready(self.slot()), sets.concat());
         let sound = |seat: &Seat| {
             let said = ready.get(&seat.address);
             said.is_some_and(|said| said.is_none_or(|s| network.verify(&seat.key, &statement, &s)))
         };
         ensure(ready.len() == seats.len() && seats.iter().all(sound), Invalid::NotReady)?;
-        Ok(seats.iter().filter(|seat| ready[&seat.address].is_none()).copied().collect())
+        let has_signed = |seat: &Seat| ready[&seat.address].is_some();
+        ensure(sets.iter().all(|set| are_quorum(set, has_signed)), Invalid::NotReady)
     }
 
     /// Applies `change`, checking all but its signatures.

@@ -245,15 +245,6 @@ impl State {
         (!self.sealed && preferred != self.authority.seats).then_some(preferred)
     }
 
-    /// Whether a handover to `seats` may go without the "ready" of `silent`. They must be at most f,
-    /// so that a quorum is ready. Each must sit already, and so be no more of a burden than it was,
-    /// or be [`Self::is_ranked_last`]: that one is there only because nobody else is.
-    pub fn excuses(&self, seats: &[Seat], silent: &[Seat]) -> bool {
-        let has_excuse =
-            |s: &Seat| self.authority.seats.contains(s) || self.is_ranked_last(&s.address);
-        silent.len() <= tolerated(seats.len()) && silent.iter().all(has_excuse)
-    }
-
     /// Whether the adult at `address` has been found unfit in this very term.
     pub fn is_ranked_last(&self, address: &Address) -> bool {
         self.unfit.get(address).is_some_and(|at| *at > self.authority.since)

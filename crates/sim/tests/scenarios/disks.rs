@@ -27,7 +27,8 @@ fn s42_a_copy_on_a_bad_sector_is_mended_without_a_reader() {
 #[test]
 fn s42_a_new_write_mends_copies_that_all_lie_on_bad_sectors() {
     let mut world = one_section(42, 4, 10);
-    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+    let (client, chunk) = (world.add_client(), world.new_chunk(200_000));
+    // A chunk this large is offered before it is sent, so the holders have to read theirs.
     let address = chunk.0;
     world.write(client, chunk.clone()).unwrap();
     world.run_for(secs(5));

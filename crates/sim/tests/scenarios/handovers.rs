@@ -97,7 +97,12 @@ fn s05_an_elder_to_be_that_dies_before_ready_is_passed_over() {
 
     let joiner = world.add_node();
     world.run_until("the section carries on", secs(10), |w| w.is_member(joiner));
+    let start = world.now();
     see_off(&mut world, &[retiring]);
+    await_removal(&mut world, &[candidate]);
+    assert!(world.now() - start <= secs(60));
+    let key = world.key(candidate);
+    assert!(world.history().decisions().iter().all(|d| !d.after[0].authority.has(&key)));
     assert!(!world.is_member(candidate) && elders(&world).len() == 7);
     assert_works(&mut world);
 }
@@ -142,6 +147,42 @@ fn s05_two_elders_that_say_ready_to_different_halves_do_not_stop_handovers() {
     });
     world.kill(sitting[0]);
     await_removal(&mut world, &sitting[..1]);
+}
+
+/// The same with two who do not sit yet, and so are waited for.
+#[test]
+fn s05_two_successors_that_say_ready_to_different_halves_do_not_stop_handovers() {
+    let mut world = one_section(5, 13, 24);
+    let sitting = elders(&world);
+    let liars = [(); 2].map(|()| add_ranked(&mut world, Prefix::ROOT, true));
+    let half = sitting[..7].to_vec();
+    let held = world.drop_messages(|e| e.kind == Kind::Ready);
+    world.drop_messages(move |e| {
+        e.kind == Kind::Ready && e.from == liars[usize::from(half.contains(&e.to))]
+    });
+    world.run_until("both are promoted", secs(10), |w| liars.iter().all(|n| w.is_adult(*n)));
+    world.unfilter(held);
+    world.kill(sitting[0]);
+    assert!(await_removal(&mut world, &sitting[..1]) <= secs(15));
+    assert_works(&mut world);
+}
+
+#[test]
+fn s05_a_successor_that_has_just_died_is_passed_over_before_it_is_removed() {
+    let mut world = one_section(5, 13, 24);
+    let dead = elders(&world)[0];
+    world.kill(dead);
+    world.step_until("its removal", secs(15), |w| !w.is_member(dead));
+    let (section, start) = (root(&world), world.now());
+    let seats = section.due_handover(&world.setup.params).unwrap();
+    let new = seats.iter().find(|seat| !section.authority.has(&seat.key)).unwrap();
+    let successor = world.node_at(&new.address);
+    world.kill(successor);
+
+    world.step_until("the seat is filled", secs(15), |w| !w.is_elder(dead));
+    println!("the handover waited for {:?}", world.now() - start);
+    assert!(world.is_member(successor) && !world.is_elder(successor));
+    assert_works(&mut world);
 }
 
 #[test]
@@ -259,8 +300,13 @@ fn s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers() {
     world.corrupt(sitting[0], Busybody { accomplice, offered_after: 0 });
     world.run_until("it fills slot after slot", secs(60), |w| w.history().since(start).len() > 8);
 
+    // To pass this one over takes four ticks, and a quorum of reports in one slot.
+    let shirker = add_ranked(&mut world, Prefix::ROOT, true);
+    world.corrupt(shirker, NeverReady);
+    let address = world.address(shirker);
+    world.run_until("it is passed over", secs(60), |w| root(w).unfit.contains_key(&address));
     remove(&mut world, &[sitting[1]]);
-    assert!(!world.is_elder(sitting[0]));
+    assert!(!world.is_elder(shirker));
     assert_works(&mut world);
 }
 

@@ -68,6 +68,20 @@ fn s03_a_split_happens_amid_a_handover_and_removals() {
 }
 
 #[test]
+fn s03_a_split_does_not_wait_for_an_elder_that_keeps_its_seat_and_has_just_died() {
+    let mut world = shaped(3, &[("0", 11), ("1", 14)]);
+    let dead = elders(&world)[0];
+    add_ranked(&mut world, prefix("0"), false);
+    let params = world.setup.params;
+    world.step_until("a split is due", secs(10), |w| root(w).due_split(&params).is_some());
+    world.kill(dead);
+    world.step_until("it splits", secs(30), |w| prefixes(w).len() == 2);
+    assert!(world.is_member(dead) && world.is_elder(dead));
+    await_removal(&mut world, &[dead]);
+    assert_works(&mut world);
+}
+
+#[test]
 fn s04_a_child_with_none_of_the_old_elders_learns_its_authority() {
     let mut world = World::new(Setup::new(4).sections(7, 12, 9));
     let old_side = Prefix::of(&world.network().founder(), 1);

@@ -53,7 +53,7 @@ impl Attendance {
         let mut before = std::mem::take(&mut self.absences);
         for seat in &section.authority.seats {
             // Finding an elder unfit twice in a term changes nothing, and would never end.
-            let judged = section.unfit.get(&seat.address) > Some(&section.authority.since);
+            let judged = section.is_ranked_last(&seat.address);
             if missing.contains(&seat.key) && section.is_present(seat) && !judged {
                 let new = Absence { address: seat.address, heights: 0, first: now, last: now };
                 let run = before.remove(&seat.key).unwrap_or(new);

@@ -138,7 +138,7 @@ fn a_seat_outlasts_its_member_until_its_successors_are_ready() {
 }
 
 #[test]
-fn a_handover_goes_without_up_to_f_who_sit_already_or_are_unfit() {
+fn a_handover_needs_a_quorum_of_the_new_elders() {
     let (cast, section) = grown(SMALL, 5);
     let gone = Finding::Unreachable(section.authority.seats[0].address);
     let section = next(&cast, &section, cast.find(&section, &[gone]));
@@ -150,16 +150,27 @@ fn a_handover_goes_without_up_to_f_who_sit_already_or_are_unfit() {
         ready.extend(silent.iter().map(|seat| (seat.address, None)));
         judge(&cast, section, Change::Handover { ready })
     };
-    assert_eq!(without(&section, &new), Err(Invalid::NotReady));
+    assert_eq!(without(&section, &new), Ok(()));
     assert_eq!(without(&section, &kept[..1]), Ok(()));
     assert_eq!(without(&section, &kept[..2]), Err(Invalid::NotReady), "more than f");
 
-    let other_unfit =
-        next(&cast, &section, cast.find(&section, &[Finding::Unfit(kept[0].address)]));
-    assert_eq!(without(&other_unfit, &new), Err(Invalid::NotReady));
     let unfit = next(&cast, &section, cast.find(&section, &[Finding::Unfit(new[0].address)]));
-    assert_eq!(without(&unfit, &new), Ok(()));
     assert_eq!(without(&unfit, &[new[0], kept[0]]), Err(Invalid::NotReady), "more than f");
+}
+
+#[test]
+fn a_split_needs_a_quorum_of_each_childs_elders() {
+    let (cast, section) = grown(SMALL, 30);
+    let [(_, zero), (_, one)] = section.due_split(&SMALL).unwrap();
+    let without = |silent: &[Seat]| {
+        let mut split = cast.succession(&section).unwrap();
+        let Change::Split { ready, .. } = &mut split else { unreachable!() };
+        ready.extend(silent.iter().map(|seat| (seat.address, None)));
+        judge(&cast, &section, split)
+    };
+    assert_eq!(without(&[zero[0], one[0]]), Ok(()));
+    assert_eq!(without(&zero[..2]), Err(Invalid::NotReady));
+    assert_eq!(without(&one[..2]), Err(Invalid::NotReady));
 }
 
 #[test]

@@ -278,7 +278,8 @@ fn a_handover_or_split_is_refused_if_a_ready_is_altered_missing_or_one_too_many(
                 "missing" => ready.remove(&said[0].0),
                 "one too many" => ready.insert(cast.address(99), said[0].1),
                 "another's" => ready.insert(said[0].0, said[1].1),
-                _ => ready.insert(said[0].0, None),
+                // One more than f, and in a split both of one child.
+                _ => ready.insert(said[0].0, None).and(ready.insert(said[1].0, None)),
             };
             assert_eq!(judge(&cast, &section, change), Err(Invalid::NotReady), "{lie} of {adults}");
         }
