@@ -192,6 +192,11 @@ impl Agenda {
         new.map(|seat| seat.address).filter(|a| !self.evidence.ready.contains_key(a)).collect()
     }
 
+    /// Whether a split is due.
+    pub fn awaits_split(&self) -> bool {
+        self.evidence.split.is_some()
+    }
+
     /// Whether a split or handover is due.
     pub fn awaits_succession(&self) -> bool {
         self.evidence.candidates().next().is_some()

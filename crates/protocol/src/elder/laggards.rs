@@ -1,12 +1,12 @@
 //! The adults that hold the section up: successors that are not ready, and elders that do not vote.
 //!
-//! Both are reported unfit after a few ticks, and then rank last for a seat. An elder is charged only
-//! while it answers probes. One that is dead is removed instead, and keeps its rank: if every crash
-//! cost rank, seats would drift to whoever stays online, liars included. A successor is charged dead
-//! or alive, as it is seldom called in just the seconds between its crash and its removal.
+//! They rank last for a seat, for good. So only one that answers probes is charged, and one that is
+//! dead is removed instead. If a crash cost rank, seats would drift to whoever stays online, and
+//! whoever can flood a node for a few seconds could unseat the honest one by one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use super::agenda::Agenda;
 use crate::Address;
 use crate::history::{Finding, Section};
 use crate::io::Context;
@@ -16,7 +16,7 @@ use crate::liveness::Liveness;
 const UNFIT_AFTER: u32 = 4;
 /// Ticks after which a successor is no longer waited for. By then it has been passed over, unless
 /// there is nobody else, or it has said "ready" to just enough elders that no quorum reports it.
-const GIVE_UP_AFTER: u32 = 3 * UNFIT_AFTER;
+const GIVE_UP_AFTER: u32 = 2 * UNFIT_AFTER;
 
 /// The ticks that each has been charged in this term. One "ready" does not clear them, or two
 /// liars could take turns.
@@ -29,19 +29,23 @@ impl Laggards {
         self.0.retain(|address, _| same_term && section.is_adult(address));
     }
 
-    /// Charges a tick to the `unready` successors and the `silent` elders.
+    /// Charges a tick to the successors that the `agenda` waits for, and to the `silent` elders.
     pub fn count(
         &mut self,
         cx: &Context,
-        unready: BTreeSet<Address>,
-        mut silent: Vec<Address>,
+        agenda: &Agenda,
+        silent: Vec<Address>,
         liveness: &mut Liveness,
     ) {
-        unready.iter().chain(&silent).for_each(|address| liveness.check(cx, *address));
-        silent.retain(|a| cx.section.key_of(a).is_some_and(|key| liveness.answers(cx.now, &key)));
-        for address in unready.into_iter().chain(silent) {
-            let ticks = self.0.entry(address).or_default();
-            *ticks = ticks.saturating_add(1);
+        for address in agenda.unready(cx.section).into_iter().chain(silent) {
+            liveness.check(cx, address);
+            if agenda.awaits_split() {
+                liveness.hasten(cx, address);
+            }
+            if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
+                let ticks = self.0.entry(address).or_default();
+                *ticks = ticks.saturating_add(1);
+            }
         }
     }
 
@@ -50,8 +54,17 @@ impl Laggards {
         self.0.get(address).is_some_and(|ticks| *ticks >= GIVE_UP_AFTER)
     }
 
-    pub fn findings(&self, section: &Section) -> impl Iterator<Item = Finding> {
-        let slow = self.0.iter().filter(|(a, n)| **n >= UNFIT_AFTER && !section.is_ranked_last(a));
-        slow.map(|(address, _)| Finding::Unfit(*address))
+    /// A successor that cannot be reached is reported too, so that one who answers only half of the
+    /// elders is passed over. If it is dead, a quorum finds both, and its removal goes first.
+    pub fn findings(
+        &self,
+        section: &Section,
+        agenda: &Agenda,
+        liveness: &Liveness,
+    ) -> impl Iterator<Item = Finding> {
+        let slow = self.0.iter().filter(|(_, ticks)| **ticks >= UNFIT_AFTER).map(|(a, _)| *a);
+        let unready = agenda.unready(section);
+        let absent = liveness.unreachable().map(|(a, _)| a).filter(move |a| unready.contains(a));
+        slow.chain(absent).filter(|address| !section.is_ranked_last(address)).map(Finding::Unfit)
     }
 }

@@ -316,7 +316,7 @@ impl Elder {
         }
         if self.next_tick <= cx.now {
             (self.fresh, self.next_tick, self.stirred) = (false, cx.now.next_round(TICK), true);
-            self.laggards.count(cx, self.agenda.unready(cx.section), self.voter.silent(), liveness);
+            self.laggards.count(cx, &self.agenda, self.voter.silent(), liveness);
             if !self.findings.is_empty() {
                 self.report(cx);
             }
@@ -367,7 +367,7 @@ impl Elder {
         (self.envoy.findings(section, senses.map))
             .chain(self.leavers.finding(cx))
             .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
-            .chain(self.laggards.findings(section))
+            .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
             .chain(senses.custody.refusers().map(Finding::Refuses))
             .take(Report::MAX_FINDINGS)
             .collect()

@@ -207,7 +207,7 @@ pub enum Finding {
     Unreachable(Address),
     /// The adult answers but will not store: make it a newcomer again, and rank it last.
     Refuses(Address),
-    /// The elder answers but does not vote, or the successor does not get ready: rank it last.
+    /// The adult answers but does not vote, or holds a succession up: rank it last.
     Unfit(Address),
     /// A section from the same split has pledged to merge up to this depth.
     MergeAsked(u8),

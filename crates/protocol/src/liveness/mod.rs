@@ -65,6 +65,8 @@ struct Watch {
     missed: u32,
     /// Those of them that count towards a verdict.
     counted: u32,
+    /// Whether a split waits for it.
+    awaited: bool,
     /// Whether the other elders are to be told at its next miss.
     is_news: bool,
     unreachable: bool,
@@ -79,6 +81,7 @@ impl Watch {
             waiting: false,
             missed: 0,
             counted: 0,
+            awaited: false,
             is_news: false,
             unreachable: false,
         }
@@ -140,6 +143,15 @@ impl Liveness {
         let is_news = !self.watches.contains_key(&key);
         self.check(cx, address);
         self.watches.entry(key).and_modify(|watch| watch.is_news |= is_news);
+    }
+
+    /// Judges a member that is being checked as fast as an elder, because a split waits for it. A
+    /// split needs so many that under steady deaths the next would die before this one is removed.
+    pub fn hasten(&mut self, cx: &Context, address: Address) {
+        if let Some(watch) = cx.section.key_of(&address).and_then(|key| self.watches.get_mut(&key))
+        {
+            watch.awaited = true;
+        }
     }
 
     /// Whether `key` has answered a probe just now.
@@ -287,8 +299,11 @@ impl Liveness {
     fn judge(&mut self, cx: &Context) {
         let authority = &cx.section.authority;
         let cut_off = self.lacks_quorum(authority);
+        let awaited = self.watches.iter().filter(|(_, w)| w.awaited).map(|(key, _)| *key);
+        let awaited = BTreeSet::from_iter(awaited);
+        let pressing = |key: &PublicKey| authority.has(key) || awaited.contains(key);
         let patience = |key: &PublicKey| {
-            if authority.has(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER }
+            if pressing(key) { ELDER_VERDICT_AFTER } else { MEMBER_VERDICT_AFTER }
         };
         let undecided =
             self.watches.iter().filter(|(k, w)| w.is_suspect() && w.counted < patience(k));
@@ -299,12 +314,7 @@ impl Liveness {
             .any(|(key, watch)| !watch.unreachable && watch.counted >= patience(key) + GATHER_FOR);
         // An elder's verdict waits only for other elders that are all but due.
         let release = |key: &PublicKey| {
-            overdue
-                || if authority.has(key) {
-                    !undecided.contains(&true)
-                } else {
-                    undecided.is_empty()
-                }
+            overdue || if pressing(key) { !undecided.contains(&true) } else { undecided.is_empty() }
         };
         for (key, watch) in &mut self.watches {
             if cut_off {

@@ -1,7 +1,7 @@
 //! Disks that fail reads, and the room that chunks take on them.
 
-use sectionstore_protocol::Address;
-use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{HostId, Setup, World, secs};
 
 use crate::words::*;
@@ -27,13 +27,18 @@ fn s42_a_copy_on_a_bad_sector_is_mended_without_a_reader() {
 #[test]
 fn s42_a_new_write_mends_copies_that_all_lie_on_bad_sectors() {
     let mut world = one_section(42, 4, 10);
-    let (client, chunk) = (world.add_client(), world.new_chunk(200_000));
-    // A chunk this large is offered before it is sent, so the holders have to read theirs.
+    let (client, chunk) = (world.add_client(), world.new_chunk(1024));
     let address = chunk.0;
     world.write(client, chunk.clone()).unwrap();
     world.run_for(secs(5));
     let keepers = world.keepers(&address);
     keepers.iter().for_each(|node| world.fail_reads(*node, address, u32::MAX));
+    // As a publisher that asks before it sends would do.
+    for node in world.holders(&address) {
+        let offer = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
+        let response = world.ask(node, offer).unwrap().response;
+        assert!(matches!(response, Response::Lacks { .. }), "{response:?}");
+    }
     world.write(client, chunk).unwrap();
     world.await_repair();
     world.read(client, address).unwrap();

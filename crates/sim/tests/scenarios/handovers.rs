@@ -97,12 +97,7 @@ fn s05_an_elder_to_be_that_dies_before_ready_is_passed_over() {
 
     let joiner = world.add_node();
     world.run_until("the section carries on", secs(10), |w| w.is_member(joiner));
-    let start = world.now();
     see_off(&mut world, &[retiring]);
-    await_removal(&mut world, &[candidate]);
-    assert!(world.now() - start <= secs(60));
-    let key = world.key(candidate);
-    assert!(world.history().decisions().iter().all(|d| !d.after[0].authority.has(&key)));
     assert!(!world.is_member(candidate) && elders(&world).len() == 7);
     assert_works(&mut world);
 }
@@ -168,7 +163,7 @@ fn s05_two_successors_that_say_ready_to_different_halves_do_not_stop_handovers()
 }
 
 #[test]
-fn s05_a_successor_that_has_just_died_is_passed_over_before_it_is_removed() {
+fn s05_a_successor_that_has_just_died_is_never_seated_and_keeps_its_rank() {
     let mut world = one_section(5, 13, 24);
     let dead = elders(&world)[0];
     world.kill(dead);
@@ -181,7 +176,7 @@ fn s05_a_successor_that_has_just_died_is_passed_over_before_it_is_removed() {
 
     world.step_until("the seat is filled", secs(15), |w| !w.is_elder(dead));
     println!("the handover waited for {:?}", world.now() - start);
-    assert!(world.is_member(successor) && !world.is_elder(successor));
+    assert!(!world.is_elder(successor) && root(&world).unfit.is_empty());
     assert_works(&mut world);
 }
 

@@ -81,6 +81,35 @@ fn s03_a_split_does_not_wait_for_an_elder_that_keeps_its_seat_and_has_just_died(
     assert_works(&mut world);
 }
 
+/// A fifth of the members are dead at any time, so some successor nearly always is.
+#[test]
+fn s03_a_split_happens_although_an_adult_dies_every_second() {
+    let wait = |seed| {
+        let mut world = shaped(seed, &[("0", 11), ("1", 30)]);
+        let mut due = None;
+        for second in 0..300 {
+            let mut living = adults(&world);
+            living.retain(|node| world.node(*node).is_some());
+            let victim = world.dice.choice(living).unwrap();
+            world.kill(victim);
+            world.add_node_under(Prefix::of(&world.address(victim), 1));
+            if second == 15 {
+                (0..4).for_each(|_| _ = world.add_node_under(prefix("0")));
+            }
+            world.run_for(secs(1));
+            if prefixes(&world).len() > 1 {
+                return second - due.unwrap_or(second);
+            }
+            due = due.or(root(&world).due_split(&world.setup.params).map(|_| second));
+        }
+        300
+    };
+    let mut waits = Vec::from_iter((0..6).map(wait));
+    waits.sort_unstable();
+    println!("seconds until the split: {waits:?}");
+    assert!(waits.iter().all(|wait| *wait < 180));
+}
+
 #[test]
 fn s04_a_child_with_none_of_the_old_elders_learns_its_authority() {
     let mut world = World::new(Setup::new(4).sections(7, 12, 9));
