@@ -25,6 +25,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [history.md](history.md) | One log for each section, and what an entry holds. |
 | [agreement.md](agreement.md) | Deciding one entry with Malachite, and its traps. |
 | [elders.md](elders.md) | Why thirteen, who they are, and replacing the dead in time. |
+| [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
 | [merges.md](merges.md) | Merging without rollback. |
 | [missed-splits.md](missed-splits.md) | A child that never heard of its split. |

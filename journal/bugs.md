@@ -22,7 +22,8 @@ links until its manifests have been read again. See [takedowns.md](takedowns.md#
 ### A section stops, or does less than it should
 
 **A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
-does not sit yet, holds a handover up until it is removed itself. See [elders.md](elders.md#deaths-that-add-up).
+does not sit yet, holds a handover up until it is removed itself, for about 8 s. Two ways to shorten that cost more than they gave:
+see [ready.md](ready.md#a-successor-that-has-just-died) and [elders.md](elders.md#deaths-that-add-up).
 
 **Two holders that refuse publishers but give members receipts are never demoted**, and block the writes of the chunks that they share. In the
 simulator such a write failed for all of the ten minutes that we tried. By reading, one lying elder can also undo any demotion at once. Nor is one demoted that takes members' writes

@@ -220,3 +220,15 @@ Two tests of the gateway filled its buffers with one or two stalled readers, whi
 is, and demands that this be after 50 and before 145; its bound on the bytes fetched and all else are as before. `a_stalled_reader_is_cut_off_when_another_needs_its_room`
 has the least budget in place of 4 MiB, so that its one reader still fills it. The tests' `body` now drops each piece before it takes the next, as a socket does.
 **Not yet checked by someone else.**
+
+## A quorum's "ready" seats a new set
+
+The specification has changed ([ready.md](ready.md)), and these tested the old rule. **Not yet checked by someone else.**
+
+- `s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers` asserted that the liar, a sitting elder that is never ready, loses its seat. Its
+  "ready" is no longer waited for. What the test guards is that a verdict which takes four ticks is reached although the liar ends each slot early. So it now has
+  a successor that is never ready, who must be ranked last within 60 s and never seated, before the same removal as before. With `HEARSAY_WAITS` at zero it
+  fails, as the old test did. A first replacement did not, and was thrown away.
+- `a_handover_goes_without_up_to_f_who_sit_already_or_are_unfit` is now `a_handover_needs_a_quorum_of_the_new_elders`, beside
+  `a_split_needs_a_quorum_of_each_childs_elders`. In `a_handover_or_split_is_refused_if_a_ready_is_altered`, the unsigned case leaves out f + 1 signatures and not one.
+- The checker's judge demands more than two thirds of each new set, and its test says so.

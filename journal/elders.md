@@ -45,6 +45,8 @@ is not reset by one "ready", or two liars could take turns.
 
 ## Deaths that add up
 
+The rule for "ready" that this section arrived at has since become simpler: see [ready.md](ready.md).
+
 In one run of the churn test on real processes, a removed elder still sat 7 s later, when the fifth of 13 died. A handover needed
 "ready" from those who keep their seats too, so it waited for the next dead elder's removal, by when another had died. We took that for bad
 luck. The simulator showed that with a death every 6 s *no* elder was ever replaced.
