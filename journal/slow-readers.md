@@ -19,6 +19,9 @@ refused, every one with all 1,024 MiB reserved; in floods that stayed under that
 queued, in the tenth of a second before the queue counted as an overload. A cached read then had to wait for memory, and in an overload whatever
 would wait is refused.
 
+With that mended, one flood in two still failed 160 of 411 reads of favourites, with a cache of 48 MiB. Memory was not short, so they cannot have been in the cache: the flood
+turns it over many times a second, and a record that is shed like any miss does not get back in.
+
 ## What it does now
 
 - **Leases and loans.** All 8,192 connections together lease three quarters of the budget. Loans take at most half of what leases leave.
@@ -28,6 +31,35 @@ would wait is refused.
 - **Loans end** once their reader has kept us waiting for 2 s, if a quarter of the limit is lent. So fetching in vain is bounded by the loans for each 2 s.
 - **A piece is a copy**, and the next is made only when the server has dropped it. `TCP_NOTSENT_LOWAT` keeps the kernel from taking more than it can send.
 - **A listing** needs only the last name that it has sent, and borrows the memory for its decoded pages.
+- **Only first reads are shed.** A request that has been served, and comes eight times a second, may queue in an overload. A fetch that was shared counts as a second
+  read in the cache. And at most a quarter of a round of large fetches stands in the queue, so a block does not wait behind a flood of chunks.
+
+## Measurements
+
+All are single runs of release builds on loopback, on 32 cores that other work kept at a load of 130 to 250. So the times are only a guide.
+
+| `lab slow-readers`, 5,000 readers, no cache | slow readers failed | other reads failed | their median; p99, ms | fetched for each byte served | RSS, MiB | kernel, MiB |
+|---|---|---|---|---|---|---|
+| `--kbit-per-s 90 --records 4 --record-mib 32`, 7 nodes | 0 | 0 of 949 | 15; 69 | 1.17 | 971 | 220 |
+| the same with `MALLOC_ARENA_MAX=4` | 0 | 0 of 937 | 15; 90 | 1.16 | 763 | 217 |
+| at 0.9 Mbit/s, `--records 16`, 16 nodes | **1,967** | **737 of 766** | | 0.76, as readers shared fetches | 1,025 | 115 |
+
+In the last run the gateway got 1.7 cores, and carried 250 to 400 MB/s of the 562 that were asked for. So that speed has been shown only in simulated time
+(`five_thousand_slow_readers_keep_their_pace`, with a record for each reader). The buffers themselves took 540 to 660 MiB; most of the rest is what glibc keeps in 32 arenas.
+
+A flood of ten times the capacity (`CACHE_MIB=48 crates/lab/overload.sh`), with 411 reads of two favourites from the same address in each:
+
+| version | failed in each flood | their median, ms | their p99, ms |
+|---|---|---|---|
+| 0.2.0 without lanes | 14; 0 | | miss; 16 |
+| leases and loans | 0; 160 | | 92; miss |
+| and popular requests may queue | 0; 0; 0; 0 | | 122; 11,049; 16,946; 12,868 |
+| and blocks pass chunks | 0; 0; 0 | 16; 7,063; 7,690 | 82; 10,740; 12,260 |
+| **and shared fetches stay, and a flood that comes back is shed sooner** | 0; 0 | 16; 18 | 1,443; 4,997 |
+
+Pieces cost fast readers some processor: a cached read of 2 MiB took 1.4 ms for 0.7 with one reader, and 1.1 ms for 1.0 with eight.
+
+A made-up link of 4 MiB cost 264 to 311 calls each time. The first from a source still costs 286 on a gateway that stripes its reads, and the next ones 12 each.
 
 ## Options
 
@@ -49,5 +81,7 @@ borrowed, and fast readers were left with single blocks. Then a presumed window 
 
 - Blocks cost the nodes sixteen calls for each MiB. If the gateway or its network cannot carry all downloads, they slow down together, and new
   reads are refused unless they are cached.
+- For its first half second a flood looks like a crowd of slow readers, and is let in. At ten times the capacity those reads then take several
+  seconds, where fewer used to be let in and were served sooner.
 - A proxy's own socket buffers take megabytes at once, so behind one a slow reader looks fast until those are full.
 - Thousands of slow readers also fill the cache's memory of what it has evicted, so a record needs more reads to count as popular (by reading).

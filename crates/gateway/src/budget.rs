@@ -8,12 +8,12 @@
 //! without waiting or not at all. Loans take at most half of what leases leave, so however many
 //! requests wait for the network or for their readers, there is memory for one that the cache answers.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
 
@@ -25,6 +25,9 @@ const OVERLOAD: Duration = Duration::from_millis(500);
 /// block by block, which costs the network more just when it has the least to give. Likewise once three
 /// quarters of all memory are taken: the rest is left for what is in the cache.
 const CROWDED_OVERLOAD: Duration = Duration::from_millis(100);
+/// For this long after an overload, half of the loans count as that. At first a flood looks like a
+/// crowd of slow readers, who must be let in. But a flood that comes back should not get so far again.
+const FLOOD_LASTS: Duration = Duration::from_secs(2);
 /// The most stalled readers that one request ends. Usually the first makes room enough.
 const RECLAIMS: u32 = 20;
 /// What any request counts as: a download's block and piece, or a manifest and its decoding. With
@@ -37,6 +40,9 @@ pub(crate) const GRACE: Duration = Duration::from_secs(2);
 /// What is fetched at once, for each node of the network: 25 times what a home link has in flight.
 /// With much more, nodes refuse chunks that they have already read, and hedges feed on the delay.
 const BYTES_PER_NODE: usize = 4 << 20;
+/// So much of large fetches may stand in the queue for turns, and the rest wait before it. A reader
+/// who goes block by block queues many times, and must not find a flood of chunks ahead each time.
+const LARGE_QUEUED_BYTES: usize = BYTES_PER_NODE / 4;
 /// A smaller network, or one that is not known yet, counts as this many nodes.
 const LEAST_NODES: usize = 16;
 /// What any fetch counts as, since a small one still costs a call and a seek.
@@ -52,9 +58,13 @@ pub(crate) struct Budget {
     wanted: Semaphore,
     /// One node's bytes. A fetch takes that node's share of its own.
     turns: Arc<Semaphore>,
+    /// The places of large fetches in that queue, in the same unit.
+    large: Semaphore,
     nodes: AtomicUsize,
     /// Whoever has waited for too long holds a clone.
     overdue: Arc<()>,
+    /// When such a wait last ended.
+    last_overload: Mutex<Option<Instant>>,
 }
 
 /// A share of a [`Budget`]. It is given back when its last clone is dropped.
@@ -75,7 +85,18 @@ impl Budget {
         let free = Arc::new(Semaphore::new(total_kib as usize));
         let (turns, nodes) = (Arc::new(Semaphore::new(BYTES_PER_NODE)), LEAST_NODES.into());
         let (lent_kib, wanted, overdue) = (Arc::default(), Semaphore::new(0), Arc::default());
-        Self { total_kib, free, lent_kib, wanted, turns, nodes, overdue }
+        let large = Semaphore::new(LARGE_QUEUED_BYTES);
+        Self {
+            total_kib,
+            free,
+            lent_kib,
+            wanted,
+            turns,
+            large,
+            nodes,
+            overdue,
+            last_overload: Mutex::default(),
+        }
     }
 
     pub fn set_nodes(&self, nodes: usize) {
@@ -90,9 +111,10 @@ impl Budget {
     /// Reserves `bytes`, or the whole budget if that is less.
     pub async fn lease(&self, bytes: u64) -> Result<Lease, Problem> {
         let kib = bytes.div_ceil(1024).max(LEAST_KIB).min(self.total_kib.into()) as u32;
+        let granted = self.free.clone().acquire_many_owned(kib);
         tokio::select! {
             biased;
-            permit = self.queue(&self.free, kib, sleep(OVERLOAD)) => Ok(Lease { _permit: Arc::new(permit) }),
+            permit = self.queue(granted, sleep(OVERLOAD)) => Ok(Lease { _permit: Arc::new(permit) }),
             () = self.reclaim() => Err(Problem::Busy),
         }
     }
@@ -120,7 +142,14 @@ impl Budget {
     /// Whether a short queue for the network is already too long: see [`CROWDED_OVERLOAD`].
     fn is_crowded(&self) -> bool {
         let (lent, limit) = self.loans_kib();
-        lent >= limit / 16 * 15 || self.free.available_permits() < self.total_kib as usize / 4
+        let is_recent = self.last_overload().is_some_and(|then| then.elapsed() < FLOOD_LASTS);
+        (is_recent && lent >= limit / 2)
+            || lent >= limit / 16 * 15
+            || self.free.available_permits() < self.total_kib as usize / 4
+    }
+
+    fn last_overload(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_overload.lock().expect("nothing panics under this lock")
     }
 
     /// What is lent, and the most that may be.
@@ -138,7 +167,13 @@ impl Budget {
                 sleep(OVERLOAD - CROWDED_OVERLOAD).await;
             }
         };
-        let turn = self.queue(&self.turns, share.min(BYTES_PER_NODE) as u32, too_long).await;
+        let granted = async {
+            let is_large = len as usize > LEAST_FETCH_BYTES;
+            let place = if is_large { share.min(LARGE_QUEUED_BYTES) } else { 0 };
+            let _place = self.large.acquire_many(place as u32).await?;
+            self.turns.clone().acquire_many_owned(share.min(BYTES_PER_NODE) as u32).await
+        };
+        let turn = self.queue(granted, too_long).await;
         let mut fetch = std::pin::pin!(fetch);
         let early = timeout(LONGEST_TURN, &mut fetch).await;
         drop(turn);
@@ -148,19 +183,21 @@ impl Budget {
         }
     }
 
+    /// Waits for `granted`, and counts as overdue from when `too_long` ends.
     async fn queue(
         &self,
-        semaphore: &Arc<Semaphore>,
-        permits: u32,
+        granted: impl Future<Output = Result<OwnedSemaphorePermit, AcquireError>>,
         too_long: impl Future<Output = ()>,
     ) -> OwnedSemaphorePermit {
-        let mut granted = std::pin::pin!(semaphore.clone().acquire_many_owned(permits));
+        let mut granted = std::pin::pin!(granted);
         let granted = tokio::select! {
             biased;
             granted = &mut granted => granted,
             () = too_long => {
                 let _overdue = self.overdue.clone();
-                granted.await
+                let granted = granted.await;
+                *self.last_overload() = Some(Instant::now());
+                granted
             }
         };
         granted.expect("a budget is never closed")

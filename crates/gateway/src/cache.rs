@@ -171,6 +171,8 @@ impl Source for Cache {
                     let (fetch, _seat) = self.join(key, len);
                     fetch.await
                 }
+                // This was its second read, which lets it stay when its probation ends.
+                Ok(bytes) if seat.came_late => Ok(get(&self.kept, &key).unwrap_or(bytes)),
                 fetched => fetched,
             }
         })

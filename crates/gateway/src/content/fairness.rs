@@ -38,15 +38,17 @@ struct Sources {
 struct Counted<'a>(&'a Fairness, Source);
 
 impl Fairness {
-    /// Waits for `answer`, unless `source` is to go without.
+    /// Waits for `answer`, unless `source` is to go without. One that `is_popular` may wait even in an
+    /// overload.
     pub async fn wait<T>(
         &self,
         source: Source,
+        is_popular: bool,
         budget: &Budget,
         answer: impl Future<Output = T>,
     ) -> Option<T> {
         let has_room = || !budget.is_overloaded() || self.sources().end_the_greedy(source);
-        if !has_room() {
+        if !has_room() && !is_popular {
             // What is in the cache costs the network nothing, and is still served.
             // The runtime must not make it yield for having done much, as that would look like a wait.
             return tokio::task::unconstrained(answer).now_or_never();

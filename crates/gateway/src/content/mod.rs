@@ -9,6 +9,7 @@ mod fairness;
 mod listing;
 mod media;
 mod misses;
+mod popularity;
 mod range;
 
 use std::ops::Range;
@@ -34,6 +35,7 @@ use self::fairness::Fairness;
 use self::listing::{Format, Listing};
 use self::media::SNIFF_BYTES;
 use self::misses::Misses;
+use self::popularity::Popularity;
 use crate::deny::Admitted;
 use crate::html;
 use crate::place::Place;
@@ -51,6 +53,7 @@ struct Content {
     reader: Reader,
     fairness: Fairness,
     misses: Arc<Misses>,
+    popularity: Popularity,
 }
 
 pub(crate) fn route(shared: &Shared) -> MethodRouter {
@@ -60,6 +63,7 @@ pub(crate) fn route(shared: &Shared) -> MethodRouter {
         reader,
         fairness: Fairness::default(),
         misses: Arc::new(Misses::new()),
+        popularity: Popularity::new(),
     }))
 }
 
@@ -69,9 +73,20 @@ async fn respond(
     request: Parts,
 ) -> Result<Response, Problem> {
     let Shared { budget, metrics, .. } = &content.shared;
-    let answer = content.fairness.wait(source(&request), budget, content.answer(&path, &request));
+    let asked = (&path, request.headers.get(header::RANGE), &request.method);
+    let is_popular = content.popularity.note_asked(asked);
+    let answer = content.fairness.wait(
+        source(&request),
+        is_popular,
+        budget,
+        content.answer(&path, &request),
+    );
     let answer = timeout(HEADERS_WITHIN, answer).await.unwrap_or(Some(Err(Problem::Late)));
     let answer = answer.unwrap_or(Err(Problem::Busy));
+    // A 304 can be had for a link that is made up.
+    if answer.as_ref().is_ok_and(|response| response.status().is_success()) {
+        content.popularity.note_served(asked);
+    }
     answer.inspect_err(|problem| {
         if problem.status().is_server_error() {
             metrics.observe_read(None);

@@ -172,3 +172,46 @@ async fn a_link_with_a_wrong_length_does_not_get_a_whole_chunk_fetched_or_cached
     }
     assert!(body(site.get(&path, &[]).await).await == bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_sheds_first_reads_but_not_a_popular_record_that_the_cache_has_lost() {
+    // This cache loses everything. There are turns for 4,096 fetches a second, and 6,000 come.
+    let site = Arc::new(Site::new(0, 1024).await);
+    let popular = site.save(b"popular").await;
+    let mut paths = Vec::new();
+    for number in 0..125 * 240_u32 {
+        paths.push(site.save(&number.to_le_bytes()).await);
+    }
+    site.memory.state().delay = Duration::from_millis(250);
+    let ask = |path: String| {
+        let site = site.clone();
+        tokio::spawn(async move { site.get(&path, &[]).await.status() == 200 })
+    };
+    let (mut flood, mut reads) = (Vec::new(), Vec::new());
+    // The first second is calm.
+    for wave in std::iter::repeat_n(&[][..], 25).chain(paths.chunks(240)) {
+        flood.extend(wave.iter().cloned().map(ask));
+        reads.push(ask(popular.clone()));
+        tokio::time::sleep(Duration::from_millis(40)).await;
+    }
+    let refused = async |reads: Vec<tokio::task::JoinHandle<bool>>| {
+        join_all(reads).await.into_iter().filter(|read| !matches!(read, Ok(true))).count()
+    };
+    assert!(refused(flood).await > 3000, "that was no overload");
+    assert_eq!(refused(reads).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_does_not_wait_behind_a_flood_of_chunks() {
+    // 64 chunks are fetched at a time, so these take ten rounds.
+    let (budget, round) = (Arc::new(Budget::new(1024)), Duration::from_millis(100));
+    for budget in std::iter::repeat_n(budget.clone(), 640) {
+        tokio::spawn(async move {
+            budget.in_turn(MIB as u32, async { tokio::time::sleep(round).await }).await
+        });
+    }
+    tokio::time::sleep(round / 2).await;
+    let asked = tokio::time::Instant::now();
+    budget.in_turn(CHUNK as u32, async {}).await;
+    assert!(asked.elapsed() <= round, "{:?}", asked.elapsed());
+}
