@@ -34,6 +34,8 @@ pub struct Neighbour {
     pub silent_since: Option<Time>,
     /// Whether it has been caught with a claim that it could not prove, and has proved none since.
     pub failing: bool,
+    /// Until when it stays failing for having sent wrong bytes.
+    pub disgraced_until: Time,
     /// A claim that it has not proved when asked, while it keeps it up.
     pub unproved: Option<Address>,
     /// Its own word, as is `leaving`.
@@ -315,6 +317,7 @@ impl Neighbours {
                 heard: false,
                 silent_since: None,
                 failing: false,
+                disgraced_until: cx.now,
                 unproved: None,
                 full: false,
                 leaving: false,

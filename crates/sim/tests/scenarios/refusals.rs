@@ -88,6 +88,33 @@ fn s32_readers_get_right_bytes_and_five_true_copies_exist_beside_a_liar() {
     }
 }
 
+/// Sends wrong bytes every other time.
+#[derive(Debug, Default)]
+struct Fickle(bool);
+
+impl Liar for Fickle {
+    fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        self.0 ^= matches!(request, Request::Read { .. });
+        if self.0 { Corrupter.reply(cx, request, reply) } else { Some(reply) }
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn s32_a_holder_that_lies_only_now_and_then_is_stood_in_for() {
+    for seed in 0..8 {
+        let mut setup = Setup::new(seed).one_section(4);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 20);
+        let chunk = world.stock(1, 1024)[0];
+        world.corrupt(world.holders(&chunk)[0], Fickle::default());
+        world.await_repair();
+    }
+}
+
 /// With one chunk in the section, most neighbours have no claim that could be challenged. Finding
 /// the liar must not be left to luck, which only seldom takes longer than the promise allows.
 #[test]

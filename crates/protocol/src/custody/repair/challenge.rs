@@ -3,6 +3,7 @@
 //! A *challenge* reads a random range of a claimed chunk, as a reader would. An honest node may
 //! fail it: its copy has rotted, or has been deleted since. But then it stops claiming the chunk.
 //! So a neighbour is *failing* only if it goes on listing the chunk, and then fails again.
+//! But no honest node sends wrong bytes. One that does is failing at once, and for some minutes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,6 +24,9 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The last chance is longer by this many times what the list took, since a link or a machine
 /// that is merely overloaded is slow for both.
 const SLACK: u32 = 8;
+/// How long one that has sent wrong bytes stays failing, whatever it proves. Otherwise one that lies
+/// only now and then would be cleared by its next answer, before anyone has stood in for it.
+const DISGRACE: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug)]
 enum Stage {
@@ -54,7 +58,9 @@ impl Challenges {
         address: Address,
     ) {
         let Some(neighbour) = neighbours.get(&address) else { return };
-        if let Some(chunk) = neighbour.unproved {
+        if cx.now < neighbour.disgraced_until {
+            return;
+        } else if let Some(chunk) = neighbour.unproved {
             return self.doubt(cx, neighbours, address, chunk);
         }
         let known = catalog.under(neighbours.share().prefix(), None);
@@ -128,12 +134,15 @@ impl Challenges {
         let Some(Challenge { neighbour, chunk, stage }) = self.0.remove(&id) else { return };
         let Some(flag) = neighbours.get(&neighbour).map(|neighbour| neighbour.flag) else { return };
         let stage = match (stage, said(result)) {
-            (Stage::Read(range) | Stage::LastChance(range, _), Ok(Slice(slice)))
-                if slice.verify(chunk, &range).is_ok() =>
-            {
-                let passed = (false, None, cx.now);
-                return neighbours
-                    .note(&neighbour, |n| (n.failing, n.unproved, n.proved_at) = passed);
+            (Stage::Read(range) | Stage::LastChance(range, _), Ok(Slice(slice))) => {
+                return neighbours.note(&neighbour, |n| {
+                    if slice.verify(chunk, &range).is_err() {
+                        (n.failing, n.unproved) = (true, Some(chunk));
+                        n.disgraced_until = cx.now + DISGRACE;
+                    } else if n.disgraced_until <= cx.now {
+                        (n.failing, n.unproved, n.proved_at) = (false, None, cx.now);
+                    }
+                });
             }
             (Stage::Read(_), _) => Stage::List(cx.now),
             (Stage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
