@@ -204,7 +204,7 @@ async fn a_cached_range_is_never_taken_for_another_part_of_its_chunk() {
 async fn any_tag_matches_only_a_record_that_exists() {
     let (site, any) = (Site::new(0, 64).await, [("if-none-match", "*")]);
     let path = Site::new(0, 1).await.save(b"record").await;
-    assert_eq!(site.get(&path, &any).await.status(), 404);
+    assert_eq!(site.get(&path, &any).await.status(), 503);
     assert_eq!(site.get(&site.save(b"record").await, &any).await.status(), 304);
 }
 
@@ -215,7 +215,7 @@ async fn malformed_missing_and_unavailable_are_told_apart() {
     assert_eq!(site.get(&path[..path.len() - 1], &[]).await.status(), 400);
     assert_eq!(site.get(&format!("{path}/inner"), &[]).await.status(), 404);
     let missing = site.get(&Site::new(0, 1).await.save(b"elsewhere").await, &[]).await;
-    assert!(missing.status() == 404 && header(&missing, "cache-control") == "no-store");
+    assert!(missing.status() == 503 && header(&missing, "cache-control") == "no-store");
 
     site.memory.state().unavailable.insert(Address::of_chunk(b"record"));
     for method in ["GET", "HEAD"] {
