@@ -1,9 +1,10 @@
-//! Small models of the rules that keep history in one chain and acknowledgments fresh.
+//! Small models of the rules that keep history in one chain, acknowledgments fresh and copies alive.
 //!
 //! Each model can be given a flaw, and its tests check both that the sound rules hold in every
 //! reachable state and that each flaw is found. See `README.md` for what is left out.
 
 pub mod confirmation;
+pub mod deletion;
 pub mod history;
 pub mod succession;
 
