@@ -40,7 +40,9 @@ that is named with it, and not of today's code. Reasoning that was never measure
 |---|---|
 | [placement.md](placement.md) | Why two spares, and where the three minutes end. |
 | [repair.md](repair.md) | Finding what is missing, the order of repair, and holders that lie. |
-| [not-found.md](not-found.md) | When a node may deny a chunk. |
+| [radius.md](radius.md) | Unequal disks: the radius, and how a node divides its disk. |
+| [handoff.md](handoff.md) | Why nothing is "not found" any more, and how stray copies return to their holders. |
+| [not-found.md](not-found.md) | When a node could deny a chunk in 0.2.0. Overtaken. |
 | [leaving.md](leaving.md) | When a node may leave. |
 | [store.md](store.md) | One file for each chunk, the journal, and a full disk. |
 | [bad-copies.md](bad-copies.md) | A copy that fails a read is set aside and tried again; the capacity counts whole blocks. |

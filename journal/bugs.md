@@ -35,7 +35,8 @@ and refuses only strangers' ([repair.md](repair.md#not-tuned-and-not-solved)).
 side's merge before it hears of the re-founding. To see it, let the map in `a_re_founding_that_is_shown_after` follow such a handover first.
 
 **Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
-sweep gives that ticket only to a node that is alone, so a seed can fail for this.
+sweep gives that ticket only to a node that is alone, so a seed can fail for this. So do nodes that died together long ago and come back
+together, if all others that they knew have left: they confirm each other's old view (`sim exodus --seed 118` at `d8d2519`).
 
 **An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. For a step, that now
 takes those who voted on it too. No promise depends

@@ -232,3 +232,23 @@ The specification has changed ([ready.md](ready.md)), and these tested the old r
 - `a_handover_goes_without_up_to_f_who_sit_already_or_are_unfit` is now `a_handover_needs_a_quorum_of_the_new_elders`, beside
   `a_split_needs_a_quorum_of_each_childs_elders`. In `a_handover_or_split_is_refused_if_a_ready_is_altered`, the unsigned case leaves out f + 1 signatures and not one.
 - The checker's judge demands more than two thirds of each new set, and its test says so.
+
+## The second custody (`d8d2519`)
+
+The specification changed: nothing says "not found", a copy is deleted only to make room and on any five proofs from ahead, spares are
+refilled at once, and a split does not wait for chunks. These tests changed with it. `git show d8d2519 -- crates/sim` has each.
+
+| test | change |
+|---|---|
+| `denials.rs` (now `displaced.rs`), `bequests.rs` (now `successors.rs`), `strays.rs`, one in `leaving.rs`, `sim exodus` | "Is not denied" became "is read", where a running member has a copy, and "is on five holders within 180 s" once the faults stop. "Is not found" became "costs at most 20 calls". |
+| `a_request_to_leave_lapses…` | The replayed wish may be granted now. The node must not say that it has left, and the chunk must return. |
+| `a_split_that_waits_for_chunks…`, `an_adult_that_lies_about_strays…` | The split must now happen at once. |
+| `an_adult_that_lists_its_strays_to_only_half…`, `one_adult_that_keeps_vacancies_open…`, the unit tests of `losses.rs`, `a_quorum_of_stale_elders_gets_a_saved_chunk_denied` | Deleted with the messages and the check that they were about. |
+| `s27` (both) | A node must be short of room to delete. The second now mutes all but four provers, where it muted one holder. |
+| `s31` | Members' roles must not change. Their radii may. |
+| `s32_two_holders_that_will_not_store…` | A holder with no capacity may shrink instead of being demoted. |
+| `s37`, `a_split_moves_nothing`, `is_placed` | Extra copies may stay. Stand-ins fetch each missing spare once, and nothing at a second absence. |
+| `a_dead_neighbour_does_not_hold_a_newcomer_up` | The newcomer must have each chunk that it holds, and no longer its spares. |
+| `a_write_says_what_stops_it` | The two full holders now have no copy that they could delete. |
+| the sweep | A new fault, `LowerCapacity`, which gives every seed another run. |
+| the judge's check for a vacuous run | It demands reads that were "unavailable", where it demanded "not found". |

@@ -1,5 +1,7 @@
 # When a node may leave
 
+**Overtaken.** Heirs and vacancies were removed after 0.2.0. The rule as it is now is in [docs/custody.md](../docs/custody.md).
+
 **The problem.** A leaver waited until four neighbours that stay *claimed* each chunk in its share, or as many as there were,
 and for ten minutes at most. When a whole side left, there were none, so nobody waited. The same held for a leaver whose
 neighbours were silent, and one that was removed meanwhile simply stopped. Sweep seeds 1310232 and 1472609 ended with chunks

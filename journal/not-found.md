@@ -1,5 +1,7 @@
 # When a node may deny a chunk
 
+**Overtaken.** The proved "not found" was removed after 0.2.0: see [handoff.md](handoff.md).
+
 **The problem.** "Not found" becomes a 404, which readers and caches believe. A reader says it when every holder and spare of
 a confirmed generation denies the chunk. But a newcomer fetches its share *before* it is promoted, and a write can be
 saved on the old holders in between. If seven newcomers are promoted at once, all the keepers lack a saved chunk. So a
