@@ -52,3 +52,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: a answers over 1% of reads with 503.}
+
+  - name: a section that fills up is reported before it refuses publishers
+    interval: 1m
+    input_series:
+      - {series: sectionstore_tightest_section_percent, values: 79x19 85x40}
+    alert_rule_test:
+      - {eval_time: 40m, alertname: SectionstoreRoomLow}
+      - eval_time: 60m
+        alertname: SectionstoreRoomLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The tightest section is 85% full. At 100% it refuses publishers."}

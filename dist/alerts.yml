@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "Chunks have fewer than five copies. Copies missing: {{ $value }}."
 
+      - alert: SectionstoreRoomLow
+        expr: min(sectionstore_tightest_section_percent) >= 80
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The tightest section is {{ $value }}% full. At 100% it refuses publishers."
+
       - alert: SectionstoreSectionsUnreached
         expr: min(sectionstore_sections{condition="unknown"}) > 0
         for: 30m

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 /// What a node may use, in bytes and in bytes each second, and how long it waits for its elders.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
-#[command(next_help_heading = "Limits of a node (none by default)")]
+#[command(next_help_heading = "Limits of a node")]
 pub struct Limits {
-    /// The most disk for chunks, such as 500GB or 2TiB
+    /// The most disk for chunks, such as 500GB or 2TiB [default: the last one given, or else 100GB
+    /// or half of what is free]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub capacity: Option<u64>,
     /// The most to send each second, such as 2MB or 20Mbit
@@ -45,7 +46,7 @@ impl Limits {
     }
 }
 
-fn size(text: &str) -> Result<u64> {
+pub fn size(text: &str) -> Result<u64> {
     let size: ByteSize =
         text.parse().map_err(|_| anyhow!("give a number and a unit, as in 5MB"))?;
     Ok(size.as_u64())

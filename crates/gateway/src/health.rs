@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::{Anchor, Map};
 use sectionstore_protocol::wire::custody::Stats;
-use sectionstore_protocol::{Prefix, PublicKey};
+use sectionstore_protocol::{Params, Prefix, PublicKey};
+
+/// The part of its disks that a section's planned copies take when it begins to refuse publishers.
+const PLANNED_FILL: f64 = 0.8;
 
 /// The latest answer of each member that has been asked; None for silence.
 pub(crate) type Answers = HashMap<PublicKey, Option<Stats>>;
@@ -81,6 +84,46 @@ impl Tally {
 pub(crate) struct Verdict {
     pub condition: Condition,
     pub tally: Tally,
+    /// None until half of its adults have answered.
+    pub room: Option<Room>,
+}
+
+/// The bytes of chunks that a section has, before copies are made, and about how many it can take.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Room {
+    stored: f64,
+    most: f64,
+}
+
+impl Room {
+    /// From the capacity of each adult that has answered, and what its share takes.
+    fn estimate(section: &Section, params: &Params, answers: &Answers) -> Option<Self> {
+        let stats = section.adults().filter_map(|(_, adult)| *answers.get(&adult.key)?);
+        let disks = Vec::from_iter(stats.map(|stats| {
+            let capacity = stats.capacity.unwrap_or(u64::MAX) as f64;
+            (capacity * PLANNED_FILL, capacity.min(stats.needed as f64))
+        }));
+        let adults = section.adults().count();
+        // Those that have answered stand for all.
+        let copies =
+            (section.planned_copies(params).min(adults) * disks.len()) as f64 / adults as f64;
+        let stored = disks.iter().map(|(_, needed)| needed).sum::<f64>() / copies;
+        // A disk holds one copy of each chunk at most, so the largest count only up to the answer.
+        let mut sizes = Vec::from_iter(disks.iter().map(|(size, _)| *size));
+        sizes.sort_by(|a, b| b.total_cmp(a));
+        let without_largest =
+            |count: usize| sizes[count..].iter().sum::<f64>() / (copies - count as f64);
+        let most = (0..copies.ceil() as usize).map(without_largest).reduce(f64::min)?;
+        (2 * disks.len() >= adults).then_some(Self { stored, most })
+    }
+
+    pub fn percent_full(self) -> u64 {
+        (100.0 * self.stored / self.most.max(1.0)).min(100.0) as u64
+    }
+
+    pub fn free_bytes(self) -> u64 {
+        (self.most - self.stored) as u64
+    }
 }
 
 pub(crate) struct Health {
@@ -96,10 +139,12 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    pub fn new(map: Map, answers: Answers, wanted_before: u64) -> Self {
+    pub fn new(params: &Params, map: Map, answers: Answers, wanted_before: u64) -> Self {
         let judge = |(prefix, anchor): (&Prefix, &Anchor)| {
-            let unknown = Verdict { condition: Condition::Unknown, tally: Tally::default() };
-            let mut verdict = anchor.section().map_or(unknown, |section| judge(section, &answers));
+            let unknown =
+                Verdict { condition: Condition::Unknown, tally: Tally::default(), room: None };
+            let mut verdict =
+                anchor.section().map_or(unknown, |section| judge(section, params, &answers));
             if map.rivals().any(|rivals| rivals.prefix.overlaps(*prefix)) {
                 verdict.condition = Condition::Forked;
             }
@@ -117,13 +162,23 @@ impl Health {
         self.answers.get(member) == Some(&None)
     }
 
+    /// The section that will refuse publishers first, and its room. New chunks fall evenly on all
+    /// addresses, so with it comes how many bytes of them the whole network takes until then.
+    pub fn tightest(&self) -> Option<(Prefix, Room, u64)> {
+        let rooms = self.sections.iter().filter_map(|(prefix, verdict)| {
+            let sections = 2u64.saturating_pow(prefix.depth().into());
+            Some((*prefix, verdict.room?, verdict.room?.free_bytes().saturating_mul(sections)))
+        });
+        rooms.min_by_key(|(_, _, bytes)| *bytes)
+    }
+
     /// How many sections are in this condition.
     pub fn count(&self, condition: Condition) -> usize {
         self.sections.values().filter(|verdict| verdict.condition == condition).count()
     }
 }
 
-fn judge(section: &Section, answers: &Answers) -> Verdict {
+fn judge(section: &Section, params: &Params, answers: &Answers) -> Verdict {
     let heard = section.members.values().map(|member| answers.get(&member.key));
     let tally = heard.clone().map(Tally::of_member).fold(Tally::default(), Tally::plus);
     let seats = section.authority.seats.iter();
@@ -139,5 +194,39 @@ fn judge(section: &Section, answers: &Answers) -> Verdict {
     } else {
         Condition::Sound
     };
-    Verdict { condition, tally }
+    Verdict { condition, tally, room: Room::estimate(section, params, answers) }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::history::Member;
+    use sectionstore_protocol::testing::Cast;
+
+    use super::*;
+
+    #[test]
+    fn a_sections_room_is_bounded_by_its_small_disks_and_no_one_liar_moves_it_far() {
+        let params = Params { spares: 2, ..Params::default() };
+        let cast = Cast::new(params);
+        let mut state = (*Section::genesis(&cast.network).state).clone();
+        let member = *state.members.values().next().unwrap();
+        let member = |n| {
+            (sectionstore_protocol::Address([n; 32]), Member { key: PublicKey([n; 32]), ..member })
+        };
+        state.members = (0..20).map(member).collect();
+        let section = Section { certified: None, state: state.into() };
+        let room = |largest: u64| {
+            let stats = |n| Stats {
+                capacity: Some(if n == 0 { largest } else { 1000 }),
+                needed: 350,
+                ..Stats::default()
+            };
+            let answers = (0..20).map(|n| (PublicKey([n; 32]), Some(stats(n)))).collect();
+            let room = Room::estimate(&section, &params, &answers).unwrap();
+            (room.percent_full(), room.free_bytes())
+        };
+        assert_eq!(room(1000), (43, 1285));
+        assert_eq!(room(u64::MAX), (39, 1533));
+        assert_eq!(Room::estimate(&section, &params, &Answers::new()), None);
+    }
 }

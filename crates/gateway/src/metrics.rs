@@ -117,6 +117,14 @@ fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
     ] {
         registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
     }
+    if let Some((_, room, bytes)) = health.tightest() {
+        for (name, help, value) in [
+            ("room_bytes", "New records that fit before some section refuses them", bytes),
+            ("tightest_section_percent", "How full that section is", room.percent_full()),
+        ] {
+            registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
+        }
+    }
     for (name, help, value) in [
         ("messages", "Requests sent to nodes", traffic.messages),
         ("corrections", "Proofs received from nodes", traffic.corrections),

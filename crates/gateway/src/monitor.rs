@@ -79,7 +79,12 @@ struct Known {
 impl Monitor {
     pub fn new(client: Client) -> Self {
         let known = Known {
-            health: Arc::new(Health::new(Map::new(client.network()), HashMap::new(), 0)),
+            health: Arc::new(Health::new(
+                client.network().params(),
+                Map::new(client.network()),
+                HashMap::new(),
+                0,
+            )),
             traffic: Traffic::default(),
             answers: HashMap::new(),
             counted: BTreeMap::new(),
@@ -144,7 +149,8 @@ impl Monitor {
         for rivals in map.rivals().filter(|rivals| before.map.rivals().all(|old| old != *rivals)) {
             error!("section /{} has two certified histories: tell the steward", rivals.prefix);
         }
-        let health = Arc::new(Health::new(map, answers, before.most_wanted));
+        let health =
+            Arc::new(Health::new(self.client.network().params(), map, answers, before.most_wanted));
         let mut known = self.known();
         known.answers.retain(|key, _| health.members.contains(key));
         known.counted.retain(|prefix, _| health.sections.contains_key(prefix));

@@ -22,7 +22,7 @@ pub struct Config {
     pub advertise: Vec<SocketAddr>,
     /// Whether it asks the home's router to forward its port.
     pub map_port: bool,
-    /// What it may use.
+    /// What it may use. A capacity is remembered, and none means the last one, or else the default.
     pub limits: custody::Limits,
     /// For how long it must fail to reach a quorum before it consents to a re-founding, if not an hour.
     pub refound_after: Option<Duration>,

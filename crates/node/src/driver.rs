@@ -5,6 +5,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use sectionstore_net::{BindError, Incoming, Transport};
+use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::{Address, Time};
@@ -15,6 +17,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use tracing::{error, info, warn};
 
 use crate::Config;
+use crate::capacity::{self, Space};
 use crate::disk::Disk;
 use crate::memory;
 use crate::sockets::{bind, reach};
@@ -37,6 +40,8 @@ pub enum Error {
     Store(#[from] StoreError),
     #[error(transparent)]
     Bind(#[from] BindError),
+    #[error("cannot read or write the file `capacity` in the node's folder: {0}; give --capacity")]
+    Capacity(std::io::Error),
     #[error("this node's address is banned for voting both ways: ask the steward for a new invite")]
     Banned,
 }
@@ -81,6 +86,7 @@ struct Driver<T> {
     transport: Transport,
     disk: Disk,
     status: watch::Sender<Status>,
+    space: watch::Receiver<Space>,
     advertise: Vec<SocketAddr>,
     /// The zero of the machine's clock.
     epoch: Instant,
@@ -97,6 +103,9 @@ impl<T: Tap> Driver<T> {
             Ok((store, port, journal, chunks, set_aside))
         })
         .await?;
+        let space = find_space(config).await?;
+        let used = chunks.iter().chain(&set_aside).map(|(_, len)| footprint(*len)).sum();
+        let limits = Limits { capacity: Some(space.borrow().capacity(used)), ..config.limits };
         let transport = bind(config, &store, port).await?;
         let (mut store, port) = (store, transport.port());
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
@@ -112,22 +121,13 @@ impl<T: Tap> Driver<T> {
             sockets: reach.sockets.clone(),
             relay: reach.relay,
             relays: transport.relays(),
-            capacity: config.limits.capacity,
+            capacity: space.borrow().allowed(),
             net: transport.stats(),
             ..Status::default()
         };
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the system has entropy");
-        let boot = Boot {
-            network,
-            identity,
-            journal,
-            chunks,
-            set_aside,
-            limits: config.limits,
-            reach,
-            seed,
-        };
+        let boot = Boot { network, identity, journal, chunks, set_aside, limits, reach, seed };
         let mut driver = Self {
             tap: tap(&boot),
             node: Node::new(Time::default(), boot),
@@ -135,6 +135,7 @@ impl<T: Tap> Driver<T> {
             transport,
             disk: Disk::new(store.journal, store.chunks),
             status: watch::Sender::new(status),
+            space,
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
         };
@@ -273,6 +274,7 @@ impl<T: Tap> Driver<T> {
             self.report(|status| status.health = health);
         }
         self.follow_stall();
+        self.follow_space();
         if sweep {
             memory::give_back();
         }
@@ -296,6 +298,20 @@ impl<T: Tap> Driver<T> {
         }
     }
 
+    fn follow_space(&mut self) {
+        let (space, stats) = (*self.space.borrow(), self.node.custody());
+        let (capacity, before) = (space.capacity(stats.bytes), stats.capacity.unwrap_or(0));
+        let is_news = space.allowed() != self.status.borrow().capacity;
+        // The disk's free space changes all the time.
+        if is_news || capacity.abs_diff(before) > before / 100 {
+            self.node.set_capacity(self.now(), Some(capacity));
+        }
+        if is_news {
+            info!(capacity, "the node has another capacity");
+            self.report(|status| status.capacity = space.allowed());
+        }
+    }
+
     fn follow_reach(&mut self) {
         let reach = reach(&self.transport, &self.advertise);
         let differs = |s: &Status| s.sockets != reach.sockets || s.relay != reach.relay;
@@ -315,6 +331,21 @@ impl<T: Tap> Driver<T> {
             change(status);
         });
     }
+}
+
+/// Remembers the capacity that the node is started with, and follows it from then on.
+async fn find_space(config: &Config) -> Result<watch::Receiver<Space>, Error> {
+    let (dir, given) = (config.dir.clone(), config.limits.capacity);
+    let found = spawn_blocking(move || {
+        // A full disk must not keep a node from starting with the limit that it had.
+        let is_new = |bytes: &u64| !Space::read(&dir).is_ok_and(|space| space.is_set_to(*bytes));
+        given.filter(is_new).map_or(Ok(()), |bytes| capacity::set_capacity(&dir, bytes))?;
+        Space::read(&dir)
+    });
+    let space = found.await.expect("reading a file does not panic").map_err(Error::Capacity)?;
+    let (sender, receiver) = watch::channel(space);
+    tokio::spawn(capacity::follow(config.dir.clone(), sender));
+    Ok(receiver)
 }
 
 async fn blocking<T: Send + 'static>(

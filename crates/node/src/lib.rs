@@ -4,6 +4,7 @@
 //! of its own, and chunks borrow threads only while there is work. A runtime with a single
 //! thread is enough.
 
+mod capacity;
 mod config;
 mod disk;
 mod driver;
@@ -13,6 +14,7 @@ mod sockets;
 mod status;
 mod tap;
 
+pub use capacity::set_capacity;
 pub use config::Config;
 pub use driver::{Error, run, run_tapped};
 pub use memory::{give_back, keep_some_free};

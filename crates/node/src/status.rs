@@ -36,8 +36,8 @@ pub struct Status {
     pub relays: Option<Relays>,
     /// How long it has run, without the time that its machine has slept.
     pub seconds_up: u64,
-    /// The most bytes of chunks that it may store.
-    pub capacity: Option<u64>,
+    /// The most bytes of chunks that its owner allows. `custody` says if the disk has less.
+    pub capacity: u64,
     /// Whether it hears from those that it needs.
     pub health: Health,
     /// While it has a seat: why it does not vote, or why its votes decide nothing.

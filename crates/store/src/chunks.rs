@@ -22,6 +22,12 @@ const HEADROOM_BYTES: u64 = 64 << 20;
 /// Ends the name of a file that has been set aside.
 const BAD: &str = ".bad";
 
+/// The bytes of chunks that the disk of `dir` could still take.
+pub fn free_bytes(dir: &Path) -> io::Result<u64> {
+    let (free, total) = files::space(dir)?;
+    Ok(free.saturating_sub(HEADROOM_BYTES.min(total / 16)))
+}
+
 /// One file for each chunk, named with the 64 hex digits of its address. A file gets that name
 /// only once it is whole and durable, and every read is checked. Threads may share it.
 ///
@@ -80,8 +86,7 @@ impl Chunks {
 
     /// The bytes of chunks that the disk could still take.
     pub fn free(&self) -> Result<u64, DiskError> {
-        let (free, total) = files::space(&self.dir).map_err(fail(&self.dir))?;
-        Ok(free.saturating_sub(HEADROOM_BYTES.min(total / 16)))
+        free_bytes(&self.dir).map_err(fail(&self.dir))
     }
 
     /// The length of a chunk, as its file's size gives it. None if it has no file that can be seen.

@@ -19,7 +19,8 @@ mod files;
 mod folder;
 mod journal;
 
-pub use chunks::Chunks;
+pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;
+pub use files::replace;
 pub use folder::Store;
 pub use journal::JournalFile;

@@ -27,8 +27,8 @@ pub fn describe(status: &Status, page: &mut Page) {
     page.gauge("chunks", "Chunks on its disk", custody.chunks);
     page.gauge("stored_bytes", "The room that they take up", custody.bytes);
     page.gauge("chunks_set_aside", "Unreadable copies, not yet replaced", custody.set_aside);
-    let capacity = status.capacity.unwrap_or(0);
-    page.gauge("capacity_bytes", "The most that it may store; 0 for no limit", capacity);
+    page.gauge("capacity_bytes", "The most that it may store", custody.capacity.unwrap_or(0));
+    page.gauge("needed_bytes", "What its share takes; the rest are extra copies", custody.needed);
     page.gauge("chunks_wanted", "Chunks that it has yet to fetch", custody.wanted);
     page.gauge("chunks_short", "Those of them that are short of five copies", custody.short);
     page.gauge("connections", "Open connections", net.connections);

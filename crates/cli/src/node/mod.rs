@@ -11,12 +11,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use sectionstore_node::{Config, Status};
 use sectionstore_protocol::custody;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::console::{Console, program, quoted};
+use crate::console::{Console, note, program, quoted};
 use crate::limits::Limits;
 use crate::signals::Interrupts;
 use crate::words;
@@ -53,6 +54,14 @@ enum Command {
     Status(Folder),
     /// Have a running node hand its chunks over, give up its place, and stop
     Leave(Folder),
+    /// Change how much disk a node may use. One that runs makes room at once, and loses no chunk by it
+    Capacity {
+        /// Such as 500GB or 2TiB
+        #[arg(value_parser = crate::limits::size)]
+        size: u64,
+        #[command(flatten)]
+        folder: Folder,
+    },
 }
 
 #[derive(clap::Args)]
@@ -67,6 +76,7 @@ impl Args {
         match &self.command {
             Some(Command::Status(Folder { dir })) => return status::show(dir, console),
             Some(Command::Leave(Folder { dir })) => return leave::leave(dir).await,
+            Some(Command::Capacity { size, folder }) => return set_capacity(&folder.dir, *size),
             None => {}
         }
         let Limits { capacity, upload_limit: upload, download_limit: download, .. } = self.limits;
@@ -85,6 +95,15 @@ impl Args {
         let leave = async { leaves.recv().await.unwrap_or_default() };
         Ok(sectionstore_node::run(config, leave, stops.next()).await?)
     }
+}
+
+fn set_capacity(dir: &Path, bytes: u64) -> Result<()> {
+    sectionstore_node::set_capacity(dir, bytes).with_context(|| {
+        format!("cannot set the capacity in {}: check that --dir is a node's folder", dir.display())
+    })?;
+    let size = ByteSize(bytes).display().si();
+    note(format_args!("The node may use {size}, until it is started with another --capacity."));
+    Ok(())
 }
 
 fn start_command(dir: &Path) -> String {

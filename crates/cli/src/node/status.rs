@@ -146,14 +146,14 @@ fn of_reach(status: &Status) -> Option<Problem> {
 }
 
 fn of_disk(status: &Status, free: u64) -> Option<Problem> {
-    let left = status.capacity.map(|most| most.saturating_sub(status.custody.bytes));
+    let left = status.custody.capacity.map(|most| most.saturating_sub(status.custody.bytes));
     if free < FULL_BYTES {
-        Some(problem("The disk is full.", "Free some space, or set a lower --capacity."))
+        Some(problem("The disk is full.", "Free some space. The node is making room too."))
     } else if status.standing == Standing::Newcomer
         && status.custody.wanted > 0
         && left.is_some_and(|left| left < FULL_BYTES)
     {
-        Some(problem("The node's share does not fit.", "Start it with a higher --capacity."))
+        Some(problem("The node's share does not fit.", "Allow it more, with `node capacity`."))
     } else if status.custody.damaged > 0 {
         let what = format!("{} went bad on disk.", count(status.custody.damaged, "chunk"));
         Some(problem(what, "They are fetched again. If the number grows, replace the disk."))
@@ -176,8 +176,8 @@ impl Report {
             writeln!(text, "Reachable:  {}", self.reach())?;
         }
         let (chunks, stored) = (count(custody.chunks, "chunk"), size(custody.bytes));
-        let most = self.status.capacity.map(|most| format!(" of the {} allowed", size(most)));
-        writeln!(text, "Stores:     {chunks}, {stored}{}", most.unwrap_or_default())?;
+        let most = size(custody.capacity.unwrap_or(self.status.capacity));
+        writeln!(text, "Stores:     {chunks}, {stored} of the {most} allowed")?;
         let (served, up) = (size(net.messages_sent.reader), self.status.seconds_up);
         let up = HumanDuration(Duration::from_secs(up));
         writeln!(text, "Served:     {served} to readers, in the {up} since it started")?;

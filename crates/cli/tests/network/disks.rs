@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use sectionstore_lab::map::HOLDERS;
 use sectionstore_lab::{Address, Content, Node, wait_until};
 
@@ -81,4 +81,34 @@ fn tiny_chunks_take_no_more_of_a_disk_than_the_capacity() -> Result<()> {
         assert!(used <= 200_000, "{used} bytes");
     }
     Ok(())
+}
+
+#[test]
+fn s41_a_running_node_gets_below_a_halved_capacity_and_every_chunk_keeps_five_copies() -> Result<()>
+{
+    let network = start("--nodes 16 --elders 4 --chunk-kib 16");
+    let gateway = network.gateway()?;
+    let saved = gateway.save(Content { seed: 41, len: 8 << 20 })?;
+    let chunks = network.census()?.chunks();
+    network.follow_copies(&chunks, HOLDERS + 2)?;
+    let (census, nodes) = (network.census()?, network.nodes()?);
+    let node = nodes.iter().max_by_key(|node| census.held_by(&node.address)).context("no node")?;
+    let used = || {
+        let files = fs::read_dir(node.dir.join("chunks"))?.flatten();
+        anyhow::Ok(files.filter_map(|file| Some(file.metadata().ok()?.blocks() * 512)).sum::<u64>())
+    };
+    let limit = used()? / 2;
+    let dir = node.dir.to_str().context("not UTF-8")?;
+    let set =
+        network.command().args(["node", "capacity", &limit.to_string(), "--dir", dir]).status()?;
+    assert!(set.success());
+    network.await_repair("the node to get below its limit", || {
+        let census = network.census()?;
+        assert!(chunks.iter().all(|chunk| census.copies(chunk).len() >= HOLDERS));
+        anyhow::ensure!(used()? <= limit);
+        Ok(())
+    })?;
+    assert!(used()? > limit / 2 && node.status()?["capacity"] == limit);
+    assert_eq!(gateway.check(&[saved]), []);
+    network.audit(&[]).map(drop)
 }

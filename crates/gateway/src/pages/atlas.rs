@@ -63,7 +63,7 @@ pub(super) fn draw(health: &Health) -> Markup {
     }
 }
 
-fn tile(health: &Health, prefix: Prefix, Verdict { condition, tally }: &Verdict) -> Markup {
+fn tile(health: &Health, prefix: Prefix, Verdict { condition, tally, .. }: &Verdict) -> Markup {
     let area = Area::ALL.narrow(&prefix.first(), 0..prefix.depth());
     let ([x, y, width, height], [middle_x, middle_y]) = (area.0.map(percent), area.middle());
     let section = health.map.anchors()[&prefix].section().filter(|_| shows_members(health));

@@ -27,7 +27,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
             "Every byte that this gateway sends is verified against its link."
         }
         div #alarms data-live { (alarms(&health)) }
-        dl #figures data-live { (figures(&health)) (reads(&site.shared.metrics.recent_reads)) }
+        dl #figures data-live { (figures(&health)) (room(&health)) (reads(&site.shared.metrics.recent_reads)) }
         div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
         h2 { label for="link" { "Find a record" } }
         form action="/copies" {
@@ -38,8 +38,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
         div #sections data-live { (table(&health)) }
         p { small {
             "Sections and members are verified. The rest is each member's own word, up to some \
-             minutes old in a large network. When a holder goes, a spare has its chunks already. \
-             Spares are made up after two minutes, as many nodes come back. " a href="/metrics" { "Metrics" }
+             minutes old in a large network. When a holder goes, a spare has its chunks already. " a href="/metrics" { "Metrics" }
         } }
     };
     page("Sectionstore", body)
@@ -80,6 +79,16 @@ fn figures(Health { sections, total, most_wanted, .. }: &Health) -> Markup {
         (figure("Short of five", number(total.short), "copies urgently missing"))
         (figure("Repair", number(total.wanted), repair))
     }
+}
+
+fn room(health: &Health) -> Markup {
+    let Some((prefix, room, bytes)) = health.tightest() else {
+        return figure("Room", "–", "the members are being asked");
+    };
+    let tightest = html! {
+        "for new records; the tightest section, " (section_link(prefix)) ", is " (room.percent_full()) "% full"
+    };
+    figure("Room", size(bytes), tightest)
 }
 
 fn reads(waits: &Waits) -> Markup {
@@ -125,7 +134,7 @@ fn table(health: &Health) -> Markup {
         table {
             tr {
                 th { "Section" } th { "Condition" } th .n { "Members" } th .n.wide { "Elders" }
-                th .n.wide { "Generation" } th .n.wide { "To fetch" }
+                th .n.wide { "Generation" } th .n.wide { "To fetch" } th .n { "Full" }
             }
             @for (prefix, verdict) in worst.iter().take(ROWS) { (row(health, **prefix, verdict)) }
         }
@@ -135,13 +144,14 @@ fn table(health: &Health) -> Markup {
     }
 }
 
-fn row(health: &Health, prefix: Prefix, Verdict { condition, tally }: &Verdict) -> Markup {
+fn row(health: &Health, prefix: Prefix, Verdict { condition, tally, room }: &Verdict) -> Markup {
     let anchor = &health.map.anchors()[&prefix];
     html! {
         tr {
             td { (section_link(prefix)) } td { (badge(*condition)) } td .n { (tally.members) }
             td .n.wide { (anchor.section().map_or(0, |section| section.authority.seats.len())) }
             td .n.wide { (number(anchor.generation)) } td .n.wide { (number(tally.wanted)) }
+            td .n { @if let Some(room) = room { (room.percent_full()) "%" } }
         }
     }
 }

@@ -36,7 +36,9 @@ fn a_section_is_as_well_as_its_members_say() {
     let section = cast.decide(&grown, cast.succession(&grown).unwrap()).1.remove(0);
     let map = map_of([section.clone()]);
     let judge = |answers: &Answers| {
-        Health::new(map.clone(), answers.clone(), 0).sections[&section.prefix()].condition
+        Health::new(&Default::default(), map.clone(), answers.clone(), 0).sections
+            [&section.prefix()]
+            .condition
     };
     assert_eq!(judge(&Answers::new()), Condition::Unknown);
 

@@ -41,7 +41,7 @@ impl Evictor {
         (self.fruitless, self.rests_until) = (0, Time::default());
     }
 
-    /// Another section has been looked up.
+    /// Ends the rest, as a pass may get further now.
     pub fn resume(&mut self) {
         self.rests_until = Time::default();
     }

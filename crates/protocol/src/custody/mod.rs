@@ -334,8 +334,12 @@ impl Custody {
 
     /// The node has another limit on its disk.
     pub fn set_capacity(&mut self, cx: &mut Context, capacity: Option<u64>) {
+        let [before, after] = [self.shelf.room().capacity, capacity].map(|c| c.unwrap_or(u64::MAX));
         self.shelf.set_capacity(capacity);
-        self.repair.iter_mut().for_each(|repair| repair.handle_capacity(cx.now));
+        // A fifth more is a reason to grow at once. Free space that comes and goes is none.
+        let may_grow = after > before.saturating_add(before / 5);
+        self.repair.iter_mut().for_each(|repair| repair.handle_capacity(cx.now, may_grow));
+        self.evictor.resume();
         self.drive(cx);
     }
 

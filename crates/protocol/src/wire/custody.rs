@@ -157,7 +157,7 @@ pub struct Stats {
     pub chunks: u64,
     /// The bytes that they take up there, with those of the copies that are set aside.
     pub bytes: u64,
-    /// The bytes that its owner allows it.
+    /// The bytes that it may use: what its owner allows, as far as its disk has them.
     pub capacity: Option<u64>,
     /// The bytes of the copies that the section plans for it to have, whether it has them yet or not.
     pub needed: u64,

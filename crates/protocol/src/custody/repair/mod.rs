@@ -141,9 +141,11 @@ impl Repair {
             && close.clone().all(|(address, neighbour)| neighbour.heard || !awaited(address))
     }
 
-    /// The node has another capacity, which is a reason to grow at once.
-    pub fn handle_capacity(&mut self, now: Time) {
-        self.resizer.grow_at = now;
+    /// The node has another capacity. If it `may_grow`, it need not wait out the day.
+    pub fn handle_capacity(&mut self, now: Time, may_grow: bool) {
+        if may_grow {
+            self.resizer.grow_at = now;
+        }
         self.stir(now);
     }
 
