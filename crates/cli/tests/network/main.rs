@@ -15,6 +15,7 @@ mod disks;
 mod flood;
 mod gateway;
 mod history;
+mod keeping;
 mod refound;
 mod repair;
 mod repetitive;
