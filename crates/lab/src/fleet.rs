@@ -35,8 +35,8 @@ pub struct Site {
     pub own_disks: bool,
     /// libfaketime, for the nodes whose clocks can jump.
     pub faketime: Option<PathBuf>,
-    /// Further options of `sectionstore node`.
-    pub flags: String,
+    /// Further options of `sectionstore node`, which are dealt to the nodes in turn.
+    pub flags: Vec<String>,
 }
 
 pub struct Node {
@@ -125,7 +125,8 @@ impl Fleet {
         let socket = SocketAddr::new(self.site.ip, node.port).to_string();
         command.args(node.liar.iter().map(|(_, kind)| kind)).arg("node");
         command.args(["--listen", &socket, "--advertise", &socket, "--dir"]).arg(node.dir());
-        command.args(self.site.flags.split_whitespace());
+        let flags = self.site.flags.iter().cycle().nth(index);
+        command.args(flags.into_iter().flat_map(|flags| flags.split_whitespace()));
         if index != 0 && Status::read(&node.dir()).is_none() {
             let invite = Invite { ticket: self.ticket.clone(), ..self.kit.invites[index].clone() };
             command.arg("--invite").arg(invite.to_string());

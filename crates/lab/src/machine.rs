@@ -52,9 +52,9 @@ pub(crate) struct Place {
     /// The first node's port
     #[arg(long, default_value_t = 10_000)]
     pub port: u16,
-    /// Further options of `sectionstore node`, such as '--capacity 10GB'
-    #[arg(long, default_value = "", allow_hyphen_values = true)]
-    node_flags: String,
+    /// Further options of `sectionstore node`, such as '--capacity 10GB'. Several are dealt in turn
+    #[arg(long, allow_hyphen_values = true)]
+    node_flags: Vec<String>,
 }
 
 impl Place {

@@ -66,6 +66,9 @@ pub struct Options {
     /// Flags for `steward init`
     #[arg(long, default_value = kit::PARAMETERS, allow_hyphen_values = true)]
     pub parameters: String,
+    /// Further options of `sectionstore node`, such as '--capacity 10GB'. Several are dealt in turn
+    #[arg(long, allow_hyphen_values = true)]
+    pub node_flags: Vec<String>,
     /// Storms, each followed by a calm and a census
     #[arg(long, default_value_t = 4)]
     pub rounds: u32,
@@ -171,7 +174,7 @@ impl<'a> Run<'a> {
         let script = data.join("rules");
         let (binary, out, own_disks) =
             (options.binary.clone(), options.out.clone(), options.isolate);
-        let (ip, flags) = (LOOPBACK, String::new());
+        let (ip, flags) = (LOOPBACK, options.node_flags.clone());
         let site = Site { binary, data, out, ip, first_port, own_disks, faketime, flags };
         let mut fleet = Fleet::new(site, kit.clone(), recorder.clone())?;
         let (client, spared) = connect(options, &kit.ticket)?;
