@@ -270,6 +270,8 @@ pub struct Census {
 #[allow(missing_docs)]
 pub struct Disk {
     pub key: PublicKey,
+    /// The most that the node says it may store.
+    pub capacity: Option<u64>,
     /// Those whose bytes hash to their names.
     pub sound: BTreeSet<Address>,
     pub damaged: BTreeSet<Address>,

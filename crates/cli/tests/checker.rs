@@ -1,4 +1,4 @@
-//! One short run of the checker on real processes. Its record is then doctored in one way for each
+//! Short runs of the checker on real processes. The first one's record is doctored in one way for each
 //! check, to show that each can fail. And three short plans for a fleet.
 
 #![allow(clippy::unwrap_used)]
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use clap::Parser;
 use sectionstore_checker::judge::{Check, REPAIR_MS, judge, measure};
 use sectionstore_checker::record::{
-    self, Acknowledgment, Answer, Census, Event, Fault, Kind, Proof, Read, Span, Written,
+    self, Acknowledgment, Answer, Census, Disk, Event, Fault, Kind, Proof, Read, Span, Written,
 };
 use sectionstore_lab::kit::Kit;
 use sectionstore_lab::plan::Plan;
@@ -113,6 +113,20 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         let nodes: Vec<_> = disks.keys().copied().collect();
         events.extend(nodes.into_iter().map(Event::Withholds));
     }),
+    (Check::Deletion, "had room for it", |events| {
+        // A node that is no adult has five ahead of it, and one beside the chunk is in its section.
+        let write = last_write(events).clone();
+        let mut stranger = proof(events).receipt.address;
+        stranger.0[31] ^= 1;
+        let mut later = census(events).clone();
+        let disk = later.disks.values().next().unwrap().clone();
+        let has =
+            |sound| BTreeMap::from([(stranger, Disk { sound, capacity: None, ..disk.clone() })]);
+        later.span = Span { start: write.span.end + 1, end: write.span.end + 1 };
+        let sound = [proof(events).receipt.address].into();
+        events.push(Event::Census(Census { round: 98, disks: has(sound), ..later }));
+        events.push(Event::Census(Census { round: 99, disks: has(BTreeSet::new()), ..later }));
+    }),
     (Check::Recovery, "is no member", |events| {
         census(events).disks.values_mut().next().unwrap().key.0 = [0; 32];
     }),
@@ -153,6 +167,31 @@ fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
         let mut said = verdict.violations.get(check).into_iter().flatten();
         assert!(said.any(|what| what.contains(words)), "{check:?} misses {words:?}:\n{verdict}");
     }
+    out.disable_cleanup(false);
+}
+
+/// Only here do nodes shrink their radii and delete copies, so that the judge's order is not XOR's.
+#[test]
+fn a_run_on_unequal_disks_keeps_the_promises() {
+    let mut out = tempfile::tempdir().unwrap();
+    out.disable_cleanup(true);
+    let mut words = vec!["run", "--binary", env!("CARGO_BIN_EXE_sectionstore")];
+    words.extend(["--out", out.path().to_str().unwrap()]);
+    words.extend(["--parameters", "--elders 4 --chunk-kib 16"]);
+    words.extend("--nodes 18 --rounds 2 --storm 20 --rate 60 --faults kill,pause".split(' '));
+    words.extend(
+        ["--capacity=1GB", "--capacity=1GB", "--capacity=600kB"]
+            .map(|flag| ["--node-flags", flag])
+            .concat(),
+    );
+    eprintln!("if this fails, the record and the logs are in {:?}", out.path());
+    run(&Options::parse_from(words)).unwrap();
+    let verdict = judge(&record::read(&out.path().join("record")).unwrap(), 0).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}");
+    for figure in ["members: changed their radius", "copies: deletions checked"] {
+        assert!(verdict.figures.get(figure) > Some(&0), "no {figure}:\n{verdict}");
+    }
+    println!("{verdict}");
     out.disable_cleanup(false);
 }
 

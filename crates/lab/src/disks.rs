@@ -19,6 +19,7 @@ pub struct Status {
     pid: i32,
     address: String,
     key: String,
+    capacity: Option<u64>,
     pub standing: serde_json::Value,
     pub net: serde_json::Value,
 }
@@ -70,7 +71,10 @@ pub fn census(round: u32, dirs: impl IntoIterator<Item = PathBuf>) -> Result<Cen
             };
         }
         let address = status.address.parse().ok().context("a status has a malformed address")?;
-        disks.insert(address, Disk { key: status.key()?, sound, damaged });
+        disks.insert(
+            address,
+            Disk { key: status.key()?, capacity: status.capacity, sound, damaged },
+        );
     }
     Ok(Census { round, span: Span::since(start), disks })
 }

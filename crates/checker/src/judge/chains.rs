@@ -282,6 +282,11 @@ fn count(facts: &Facts, entry: &Entry, parent: &Section, verdict: &mut Verdict) 
     if let Change::Batch(batch) = &*entry.change {
         let found = |is: fn(&Finding) -> bool| batch.findings.iter().filter(|f| is(f)).count();
         verdict.count("members: admitted", batch.joins.len());
+        let resizes = batch.petitions.iter().filter(|petition| {
+            let is_adult = parent.members.get(&petition.address).is_some_and(|m| m.is_adult);
+            is_adult && matches!(petition.wish, Wish::Serve(_))
+        });
+        verdict.count("members: changed their radius", resizes.count());
         verdict.count("members: banned", batch.bans.len());
         verdict.count("members: removed", found(|f| matches!(f, Finding::Unreachable(_))));
         verdict.count("members: demoted", found(|f| matches!(f, Finding::Refuses(_))));

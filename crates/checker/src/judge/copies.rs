@@ -1,6 +1,6 @@
 //! Promises 1 and 5 for the disks: what a census must show.
 //!
-//! A chunk must be on its five closest *usable* adults. An adult is not usable if it withholds its
+//! A chunk must be on the first five *usable* adults in its order. An adult is not usable if it withholds its
 //! chunks, if it lacks this one and is a liar or its disk stays full, or if it is gone and its section
 //! has no quorum to remove it. A file that the checker damaged behind a node's back may stay
 //! damaged: nothing promises when that is noticed. What a holder on a lost host has is not known,
@@ -102,7 +102,7 @@ impl Scene<'_> {
         });
         let is_stuck = able.count() < section.quorum() || section.is_sealed;
         let is_excused = !self.lasting.is_empty() && is_stuck;
-        let usable = section.closest(chunk).into_iter().filter(move |node| {
+        let usable = section.order(chunk).into_iter().filter(move |node| {
             let key = section.members[node].key;
             let is_gone = self.census.disks.get(node).is_none_or(|disk| disk.key != key);
             let may_lack = self.facts.liars.contains(node) || self.is_full(node);
@@ -115,7 +115,7 @@ impl Scene<'_> {
     }
 
     fn unseen_holders(&self, section: &Section, chunk: &Address) -> usize {
-        let holders = section.closest(chunk).into_iter().take(HOLDERS);
+        let holders = section.order(chunk).into_iter().take(HOLDERS);
         holders.filter(|holder| self.unseen.contains(holder)).count()
     }
 
@@ -148,7 +148,7 @@ pub fn is_excused(facts: &Facts, chains: &Chains, write: &Written) -> bool {
     let chunk = content::address(write.seed);
     let holders_at = |time: Millis| {
         let sections = chains.at(time).into_iter().filter(|section| section.prefix.covers(&chunk));
-        sections.flat_map(|section| section.closest(&chunk).into_iter().take(HOLDERS))
+        sections.flat_map(|section| section.order(&chunk).into_iter().take(HOLDERS))
     };
     let mut failures = Vec::new();
     for (fault, undone) in &facts.faults {

@@ -39,7 +39,7 @@ pub enum Check {
     Durability,
     /// Promise 1: a saved chunk is on a disk and can be read, after the faults.
     Survival,
-    /// Promise 1: no copy is deleted without proofs from the five holders.
+    /// Promise 1: no copy is deleted without need, or without proofs from five adults ahead.
     Deletion,
     /// Promise 2: no wrong byte.
     Bytes,

@@ -76,7 +76,7 @@ fn check_receipts(
     violate: &mut impl FnMut(Check, String),
 ) {
     let chunk = content::address(write.seed);
-    let holders = section.closest(&chunk);
+    let holders = section.order(&chunk);
     let signed = holders.iter().take(HOLDERS).filter(|holder| {
         let (key, signature) = (section.members[holder].key, proof.holders.get(holder));
         signature.is_some_and(|signature| facts.network.verify(&key, &proof.receipt, signature))

@@ -101,7 +101,7 @@ impl Repair<'_> {
                 let chunks = self.holders.entry(head).or_insert_with(|| {
                     let chunks = self.chunks.keys().filter(|chunk| section.prefix.covers(chunk));
                     let first = |order: Vec<Address>| order.iter().take(HOLDERS).copied().collect();
-                    chunks.map(|chunk| (*chunk, first(section.closest(chunk)))).collect()
+                    chunks.map(|chunk| (*chunk, first(section.order(chunk)))).collect()
                 });
                 for (chunk, holders) in chunks {
                     let Some(nodes) = copies.get(chunk) else { continue };
@@ -139,7 +139,7 @@ impl Repair<'_> {
             let mut sources = copies.remove(chunk).unwrap_or_default();
             sources.retain(|node| !self.outages.is_out(node, until));
             let section = sections.iter().find(|section| section.prefix.covers(chunk));
-            let order = section.map(|section| section.closest(chunk)).unwrap_or_default();
+            let order = section.map(|section| section.order(chunk)).unwrap_or_default();
             for holder in order.into_iter().take(HOLDERS) {
                 if !sources.is_empty() && !sources.contains(&holder) {
                     transfers.push((sources.clone(), holder, *length as f64));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sectionstore_protocol::crypto::Statement;
 use sectionstore_protocol::history::{Batch, Change, Finding, Ready, Report, Slot, Wish};
-use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Signature};
+use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Radius, Signature, codec};
 
 /// A section at one generation: the entry that made it, and its prefix.
 pub type Head = (Hash, Prefix);
@@ -13,6 +13,27 @@ pub type Head = (Hash, Prefix);
 pub struct Member {
     pub key: PublicKey,
     pub is_adult: bool,
+    /// The greatest distance that it covers, in the leading 64 bits.
+    pub radius: u64,
+    /// The generation that last changed its role or its radius.
+    since: u64,
+}
+
+/// A radius is signed as a number of steps, of which 16 equal ones halve it.
+const STEPS_TO_HALF: u32 = 16;
+/// The least radius is that of a section, halved so many times.
+const LEAST_HALVINGS: u32 = 10;
+
+/// It is read from the signed bytes, as the protocol's own arithmetic could be wrong.
+fn steps(radius: Radius) -> u32 {
+    let steps = postcard::from_bytes::<u16>(&codec::encode(&radius));
+    steps.expect("a radius is encoded as its steps").into()
+}
+
+fn greatest_distance(steps: u32) -> u64 {
+    let thirty_seconds = u128::from(2 * STEPS_TO_HALF - steps % STEPS_TO_HALF);
+    let whole = (1 << u64::BITS) * thirty_seconds / u128::from(2 * STEPS_TO_HALF) - 1;
+    whole.checked_shr(steps / STEPS_TO_HALF).unwrap_or(0) as u64
 }
 
 #[derive(Clone)]
@@ -37,7 +58,10 @@ impl Section {
             generation: 0,
             slot: sectionstore_protocol::history::Section::genesis(network).slot(),
             seats: vec![(address, key)],
-            members: BTreeMap::from([(address, Member { key, is_adult: true })]),
+            members: BTreeMap::from([(
+                address,
+                Member { key, is_adult: true, radius: u64::MAX, since: 0 },
+            )]),
             is_sealed: false,
             next: Vec::new(),
         }
@@ -61,14 +85,15 @@ impl Section {
         signatures.iter().filter_map(signer).collect()
     }
 
-    /// The adults, closest to `chunk` first.
-    pub fn closest(&self, chunk: &Address) -> Vec<Address> {
-        let adults = self.members.iter().filter(|(_, member)| member.is_adult);
-        let mut adults: Vec<_> = adults.map(|(address, _)| *address).collect();
-        adults.sort_by_cached_key(|adult| {
-            std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i])
+    /// The adults in the order of `chunk`: those whose radius covers it, closest first, and then the
+    /// rest. The first five are its holders.
+    pub fn order(&self, chunk: &Address) -> Vec<Address> {
+        let mut adults = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_adult));
+        adults.sort_by_cached_key(|(adult, member)| {
+            let distance = std::array::from_fn::<_, 32, _>(|i| adult.0[i] ^ chunk.0[i]);
+            (distance[..8] > member.radius.to_be_bytes()[..], distance)
         });
-        adults
+        adults.into_iter().map(|(address, _)| *address).collect()
     }
 
     /// The section or the two that `change` makes, still with this one's slot. An absorb needs the
@@ -117,26 +142,31 @@ impl Section {
             });
         }
         for join in &batch.joins {
-            let member = Member { key: join.key, is_adult: false };
+            let member =
+                Member { key: join.key, is_adult: false, radius: u64::MAX, since: self.generation };
             self.members.insert(join.invitation.address(network), member);
         }
         for petition in &batch.petitions {
             match petition.wish {
-                Wish::Serve(_) => self.set_adult(petition.address, true),
+                Wish::Serve(radius) => {
+                    self.change(petition.address, true, greatest_distance(steps(radius)))
+                }
                 Wish::Leave => drop(self.members.remove(&petition.address)),
             }
         }
         for finding in &batch.findings {
             match finding {
                 Finding::Unreachable(address) => drop(self.members.remove(address)),
-                Finding::Refuses(address) => self.set_adult(*address, false),
+                Finding::Refuses(address) => self.change(*address, false, u64::MAX),
                 _ => {}
             }
         }
     }
 
-    fn set_adult(&mut self, address: Address, is_adult: bool) {
-        self.members.entry(address).and_modify(|member| member.is_adult = is_adult);
+    fn change(&mut self, address: Address, is_adult: bool, radius: u64) {
+        if let Some(member) = self.members.get_mut(&address) {
+            *member = Member { is_adult, radius, since: self.generation, ..*member };
+        }
     }
 
     /// What in `change` lacks its evidence, if anything does.
@@ -206,9 +236,14 @@ impl Section {
             }
         }
         for petition in &batch.petitions {
-            let member = self.members.get(&petition.address);
+            // One that names an earlier change of the member is a replay.
+            let member = self.members.get(&petition.address).filter(|m| m.since == petition.since);
             if !member.is_some_and(|member| petition.verify(network, &member.key)) {
                 return Some(format!("the petition of {}", petition.address));
+            }
+            let most = (u32::from(self.prefix.depth()) + LEAST_HALVINGS) * STEPS_TO_HALF;
+            if matches!(petition.wish, Wish::Serve(radius) if steps(radius) > most) {
+                return Some(format!("so small a radius for {}", petition.address));
             }
         }
         let ban = batch.bans.iter().find(|ban| !ban.verify(network));
@@ -256,5 +291,36 @@ mod tests {
         assert_eq!(founded.unproved(network, &split(&[])), None);
         let silent = [*seats.iter().find(is_few).unwrap()];
         assert!(founded.unproved(network, &split(&silent)).is_some());
+    }
+
+    #[test]
+    fn an_adult_comes_last_beyond_its_radius_which_only_a_fresh_petition_above_the_floor_changes() {
+        let mut cast = Cast::new(Params::default());
+        let (entries, grown) = cast.grow(&history::Section::genesis(&cast.network), 1..8);
+        let network = &cast.network;
+        let after =
+            |section: &Section, change: &Change| section.after(network, change, None).remove(0);
+        let before = entries.iter().fold(Section::genesis(network), |s, e| after(&s, &e.change));
+        let node = cast.address(1);
+        let shrink = |steps: u16| {
+            let radius = postcard::from_bytes(&codec::encode(&steps)).unwrap();
+            let petitions = vec![cast.petition(&grown, node, Wish::Serve(radius))];
+            Change::Batch(Batch { petitions, ..Batch::default() })
+        };
+        let at = |distance: u64| {
+            let mut chunk = node;
+            chunk.0.iter_mut().zip(distance.to_be_bytes()).for_each(|(byte, by)| *byte ^= by);
+            chunk
+        };
+
+        // Nine halvings, and half of the way to the tenth.
+        let (shrunk, edge) = (after(&before, &shrink(152)), (3 << 53) - 1);
+        assert_eq!(before.order(&at(edge + 1)).first(), Some(&node));
+        assert_eq!(shrunk.order(&at(edge)).first(), Some(&node));
+        assert_eq!(shrunk.order(&at(edge + 1)).last(), Some(&node));
+
+        assert_eq!(before.unproved(network, &shrink(160)), None);
+        assert!(before.unproved(network, &shrink(161)).is_some());
+        assert!(shrunk.unproved(network, &shrink(16)).is_some());
     }
 }
