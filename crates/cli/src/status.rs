@@ -1,6 +1,6 @@
 //! The verified map, and tickets made from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use sectionstore_client::{Client, Survey, Ticket};
@@ -32,6 +32,8 @@ struct Shown {
     elders: BTreeSet<String>,
     adults: BTreeSet<String>,
     newcomers: BTreeSet<String>,
+    /// Of the adults whose radius is limited: the greatest distance, as its leading 16 hex digits.
+    radii: BTreeMap<String, String>,
     #[serde(skip)]
     remark: &'static str,
 }
@@ -80,7 +82,7 @@ impl Status {
             count(sections.len(), "section"),
             "section"
         );
-        for Shown { prefix, generation, hash, elders, adults, newcomers, remark } in sections {
+        for Shown { prefix, generation, hash, elders, adults, newcomers, remark, .. } in sections {
             let sizes = format!("{:>6}  {:>6}  {:>9}", elders.len(), adults.len(), newcomers.len());
             text += &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{remark}\n");
             let roles = [("elder", elders), ("adult", &(adults - elders)), ("newcomer", newcomers)];
@@ -98,6 +100,7 @@ impl From<&Section> for Shown {
             let members = section.members.iter().filter(|(_, member)| member.role == role);
             members.map(|(address, _)| address.to_string()).collect()
         };
+        let limited = section.places().filter(|(_, radius)| !radius.spans(section.prefix()));
         Self {
             prefix: section.prefix().to_string(),
             generation: section.generation,
@@ -105,6 +108,7 @@ impl From<&Section> for Shown {
             elders: section.authority.seats.iter().map(|seat| seat.address.to_string()).collect(),
             adults: with_role(Role::Adult),
             newcomers: with_role(Role::Newcomer),
+            radii: limited.map(|(a, r)| (a.to_string(), format!("{:016x}", r.reach()))).collect(),
             remark: if section.sealed {
                 "  sealed for a merge: takes no writes"
             } else if !section.takes_writes() {

@@ -1,6 +1,6 @@
 //! The map as `status --json` prints it, and who should hold what according to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -85,6 +85,9 @@ pub struct Section {
     pub adults: BTreeSet<Address>,
     /// Who is still fetching its share.
     pub newcomers: BTreeSet<Address>,
+    /// The leading hex digits of the greatest distance that an adult covers, if it has a limit.
+    #[serde(default)]
+    pub radii: BTreeMap<Address, String>,
 }
 
 impl Section {
@@ -93,10 +96,14 @@ impl Section {
         self.elders.len().saturating_sub(1) / 3
     }
 
-    /// The adults in XOR order from `chunk`.
+    /// The adults whose radius covers `chunk` in XOR order from it, and then the rest.
     pub fn closest(&self, chunk: &Address) -> Vec<Address> {
         let mut adults = Vec::from_iter(self.adults.iter().copied());
-        adults.sort_by_cached_key(|adult| adult.distance(chunk));
+        adults.sort_by_cached_key(|adult| {
+            let distance = adult.distance(chunk);
+            let is_beyond = |radius: &String| HEXLOWER.encode(&distance[..8]) > *radius;
+            (self.radii.get(adult).is_some_and(is_beyond), distance)
+        });
         adults
     }
 }
@@ -114,7 +121,7 @@ impl Map {
         self.sections.iter().find(|section| address.starts_with(&section.prefix))
     }
 
-    /// The `count` adults of its section that are closest to `chunk`, closest first.
+    /// The first `count` adults of its section in the order of `chunk`.
     pub fn closest(&self, chunk: &Address, count: usize) -> Vec<Address> {
         let adults = self.section(chunk).map(|section| section.closest(chunk));
         adults.into_iter().flatten().take(count).collect()
@@ -171,6 +178,7 @@ mod tests {
             elders: BTreeSet::new(),
             adults: (0..16).map(|i| address(i << 4)).filter(|a| a.starts_with(prefix)).collect(),
             newcomers: BTreeSet::new(),
+            radii: BTreeMap::new(),
         };
         Map { sections: prefixes.iter().map(section).collect() }
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use sectionstore_lab::map::HOLDERS;
 use sectionstore_lab::{Address, Content, Gateway, Network, Node, Record};
 
@@ -98,7 +98,7 @@ fn s40_writes_go_on_past_the_small_disks_and_no_disk_passes_its_limit() -> Resul
     const BATCH: usize = 16;
     let network = start(&format!("--nodes 10 --elders 4 --spares 2 --capacity {LARGE}"));
     network.add_with(5, &format!("--capacity {SMALL}"))?;
-    network.settle()?;
+    network.await_repair("the small nodes to be adults", || network.settle())?;
     let (gateway, nodes) = (network.gateway()?, network.nodes()?);
     let limit = |node: &Node| if node.index < 10 { LARGE } else { SMALL };
     // The chunks that would fill every disk, with none kept for repair and nothing else on them.
@@ -128,13 +128,9 @@ fn s40_writes_go_on_past_the_small_disks_and_no_disk_passes_its_limit() -> Resul
     // Four fifths, less the third that is kept for a night's repair.
     assert!(saved.len() * 2 >= most, "writes stopped early");
     assert!(saved.len() < contents.len(), "no write was ever refused");
-    network.await_repair("five copies of every chunk", || {
-        let census = network.census()?;
-        let short = saved.iter().filter(|r| census.copies(&r.content.address()).len() < HOLDERS);
-        let short = short.count();
-        ensure!(short == 0, "{short} have fewer");
-        Ok(())
-    })?;
+    network
+        .await_copies(&saved.iter().map(|record| record.content.address()).collect(), HOLDERS)?;
+    assert!(!network.map()?.sections[0].radii.is_empty(), "no radius has shrunk");
     assert_eq!(gateway.check(&saved), []);
     network.audit(&["--histories-only"]).map(drop)
 }
