@@ -252,3 +252,12 @@ refilled at once, and a split does not wait for chunks. These tests changed with
 | `a_write_says_what_stops_it` | The two full holders now have no copy that they could delete. |
 | the sweep | A new fault, `LowerCapacity`, which gives every seed another run. |
 | the judge's check for a vacuous run | It demands reads that were "unavailable", where it demanded "not found". |
+## The judge and the radius
+
+Not yet checked by a reviewer. This follows the change of the specification in [custody.md](../docs/custody.md). No run's limits, times, workload or seed changed.
+
+| check | before | now |
+|---|---|---|
+| Receipts, Placement | The five closest adults. | The first five in the order that the signed radii give. |
+| Deletion | All five holders must have been able to prove the chunk. | Any five adults ahead of the node, which is looser, as the rule now is. But a node with room may no longer delete a chunk of its own section at all. |
+| Authority | Any petition that its member had signed. | It must name the member's last change, and no radius below the floor. |
