@@ -202,6 +202,7 @@ impl Custody {
     ) -> Result<Response, Refusal> {
         let wire::Request::Custody(request) = request else { return Err(Refusal::Nonsense) };
         let (catalog, full) = (&self.shelf.catalog, self.shelf.is_full());
+        self.repair.iter_mut().for_each(|repair| repair.heard_from(&from));
         match request {
             Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
             // A share takes a pass over the catalog. One who has only just been admitted asks again.
@@ -323,21 +324,10 @@ impl Custody {
         self.wake
     }
 
-    /// The members that the failure detector should probe. Answer with [`Self::set_unreachable`].
-    pub fn take_probes(&mut self) -> BTreeSet<Address> {
-        self.repair.as_mut().map(|repair| std::mem::take(&mut repair.to_probe)).unwrap_or_default()
-    }
-
-    /// The members that the failure detector has given up on, and how long its probes take.
-    pub fn set_unreachable(
-        &mut self,
-        cx: &mut Context,
-        members: &BTreeSet<Address>,
-        lag: Duration,
-    ) {
+    /// The failure detector's view of the few members that this node watches. It is a hint.
+    pub fn set_unreachable(&mut self, cx: &mut Context, members: BTreeSet<Address>) {
         if let Some(repair) = &mut self.repair {
-            repair.set_unreachable(members);
-            repair.lag_secs = lag.as_secs() as u32;
+            members.into_iter().for_each(|member| repair.suspect(cx.now, member));
         }
         self.drive(cx);
     }

@@ -30,8 +30,8 @@ pub struct Neighbour {
     pub close: bool,
     /// Whether it has told all that it has in the share, since that last grew.
     pub heard: bool,
-    /// Whether the failure detector has given up on it.
-    pub unreachable: bool,
+    /// When it stopped answering.
+    pub silent_since: Option<Time>,
     /// Whether it has been caught with a claim that it could not prove, and has proved none since.
     pub failing: bool,
     /// Until when it stays failing for having sent wrong bytes.
@@ -54,7 +54,7 @@ impl Neighbour {
     }
 
     pub fn answers(&self) -> bool {
-        !self.unreachable
+        self.silent_since.is_none()
     }
 
     /// Whether its copies count.
@@ -315,7 +315,7 @@ impl Neighbours {
                 radius: adult.radius,
                 close: false,
                 heard: false,
-                unreachable: false,
+                silent_since: None,
                 failing: false,
                 disgraced_until: cx.now,
                 unproved: None,

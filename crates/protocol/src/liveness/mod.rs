@@ -3,8 +3,7 @@
 //! Each member probes the next two on the ring of addresses, and each elder the next two elders,
 //! more often. A watcher that gets no answer tells two elders. They probe for themselves, and then
 //! tell the others, who do the same. So an idle node's cost does not depend on the size of its
-//! section, a false alarm costs few handshakes, and nobody is removed on hearsay. Custody has a
-//! neighbour probed whenever a call to it fails, and stands in for one that stays silent.
+//! section, a false alarm costs few handshakes, and nobody is removed on hearsay.
 //!
 //! Silence is counted in probes sent, not in seconds, and any answer however late clears it. An
 //! observer that is paused or starved therefore accuses nobody for it. It spaces its probes out
@@ -64,8 +63,6 @@ struct Watch {
     waiting: bool,
     /// Probes in a row that stayed unanswered until the next was due.
     missed: u32,
-    /// Those of them that it missed while others were answering in time.
-    missed_alone: u32,
     /// Those of them that count towards a verdict.
     counted: u32,
     /// Whether a split waits for it.
@@ -83,7 +80,6 @@ impl Watch {
             next_probe: now,
             waiting: false,
             missed: 0,
-            missed_alone: 0,
             counted: 0,
             awaited: false,
             is_news: false,
@@ -172,7 +168,7 @@ impl Liveness {
     /// it should have been removed. Those that answer may be as far behind as this node, however
     /// many they are, if they were away together while the section moved on.
     pub fn is_stranded(&self) -> bool {
-        self.is_overdue() || self.half_have_missed(SUSPECT_AFTER)
+        self.is_overdue() || 2 * self.suspects().count() >= self.watches.len().max(1)
     }
 
     /// How long probes have lately taken. That tells slow from dead, as silence cannot.
@@ -187,21 +183,13 @@ impl Liveness {
 
     /// Whether a member has been silent for so long that it should have been removed.
     pub fn is_overdue(&self) -> bool {
-        self.ring().any(|watch| watch.missed >= GIVE_UP_HURRY_AFTER)
+        self.watches.values().any(|watch| watch.missed >= GIVE_UP_HURRY_AFTER)
     }
 
     /// Whether it has been stranded for so long that its section has probably moved on without it.
     pub fn is_forsaken(&self) -> bool {
-        self.half_have_missed(GIVE_UP_HURRY_AFTER)
-    }
-
-    /// The regular watches. The others are on members that have failed already, so they are no sample.
-    fn ring(&self) -> impl Iterator<Item = &Watch> {
-        self.watches.values().filter(|watch| watch.period.is_some())
-    }
-
-    fn half_have_missed(&self, probes: u32) -> bool {
-        2 * self.ring().filter(|watch| watch.missed >= probes).count() >= self.ring().count().max(1)
+        let gone = self.watches.values().filter(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
+        2 * gone.count() >= self.watches.len().max(1)
     }
 
     /// Whether so many elders are suspected that the rest are no quorum.
@@ -212,13 +200,6 @@ impl Liveness {
     /// The members that have missed a few probes.
     pub fn suspects(&self) -> impl Iterator<Item = (Address, PublicKey)> {
         self.watches.iter().filter(|(_, w)| w.is_suspect()).map(|(key, w)| (w.address, *key))
-    }
-
-    /// The members that have missed enough probes to be removed, whether or not that can be done.
-    pub fn silent(&self) -> BTreeSet<Address> {
-        let silent =
-            self.watches.values().filter(|watch| watch.missed_alone >= MEMBER_VERDICT_AFTER);
-        silent.map(|watch| watch.address).collect()
     }
 
     /// The members that this node would testify against.
@@ -274,8 +255,6 @@ impl Liveness {
         let (now, is_deaf) = (cx.now, self.strain.is_deaf(cx.now));
         self.strain.feel(now, self.due, is_deaf && self.suspects().count() > WATCHED);
         let retry = self.strain.retry(now);
-        let is_prompt =
-            !is_deaf && self.strain.has_heard() && self.lag(now) < Duration::from_secs(2);
         let is_elder = cx.section.authority.has(&cx.key.public());
         let (mut missed_any, mut to_report) = (false, Vec::new());
         for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
@@ -283,13 +262,9 @@ impl Liveness {
                 missed_any = true;
                 watch.missed = watch.missed.saturating_add(1);
                 watch.counted = watch.counted.saturating_add(1);
-                watch.missed_alone = watch.missed_alone.saturating_add(is_prompt.into());
-                self.changed |=
-                    watch.missed == SUSPECT_AFTER || watch.missed_alone == MEMBER_VERDICT_AFTER;
+                self.changed |= watch.missed == SUSPECT_AFTER;
                 // Again and again, as notices get lost and elders change.
-                // One that should have been removed by now may have watchers that keep quiet.
-                let is_ours = watch.period.is_some() || watch.missed_alone >= GIVE_UP_HURRY_AFTER;
-                let repeats = is_ours && watch.missed % 3 == SUSPECT_AFTER;
+                let repeats = watch.period.is_some() && watch.missed % 3 == SUSPECT_AFTER;
                 let is_news = !is_deaf && std::mem::take(&mut watch.is_news);
                 if is_news || repeats && (is_elder || !is_deaf) {
                     to_report.push(watch.address);

@@ -25,15 +25,10 @@ impl Node {
                 continue;
             }
             self.finish_starting(now);
-            let (probes, changed) = (self.custody.take_probes(), self.liveness.take_changed());
-            if changed {
+            if self.liveness.take_changed() {
+                let suspects = self.liveness.suspects().map(|(address, _)| address).collect();
+                self.custody.set_unreachable(&mut self.chain.cx(now), suspects);
                 self.elder.iter_mut().for_each(|elder| elder.handle_suspects(&self.liveness));
-            }
-            if changed || !probes.is_empty() {
-                let cx = &mut self.chain.cx(now);
-                probes.into_iter().for_each(|address| self.liveness.check(cx, address));
-                self.custody.set_unreachable(cx, &self.liveness.silent(), self.liveness.lag(now));
-                continue;
             }
             let Some(elder) = &mut self.elder else { break };
             let (mut cx, map) = self.chain.cx_and_map(now);

@@ -251,8 +251,10 @@ impl Bench {
         self.issued += 1;
         let (id, from) = (RequestId(self.issued), self.nodes[call.0].disk.identity.key.public());
         self.asked.insert(id, (call, request.priority()));
-        let from = Origin { key: from, ip: None };
-        self.act(to, |custody, cx| custody.handle_request(cx, id, from, request));
+        self.act(to, |custody, cx| match request {
+            Request::Ping => cx.out.reply(id, Response::Pong { contacts: 0, filling: false }),
+            request => custody.handle_request(cx, id, Origin { key: from, ip: None }, request),
+        });
     }
 
     /// Lets a living node handle something, and carries out what it wants done.

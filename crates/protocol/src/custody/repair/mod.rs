@@ -7,28 +7,29 @@
 //! | to find out | | to act | |
 //! |---|---|---|---|
 //! | `survey` | what a neighbour claims | `fetch` | pulls what is wanted |
-//! | `challenge` | whether its claims are true | `offer` | tells others what has come |
-//! | `scrub` | whether the node's own copies are sound | `resize` | the rule for the radius |
+//! | `probe` | whether it answers | `offer` | tells others what has come |
+//! | `challenge` | whether its claims are true | `resize` | the rule for the radius |
+//! | `scrub` | whether the node's own copies are sound | | |
 //!
 //! `visit` picks whom to look at as a routine, and `doubts` whom to look at on others' word.
-//! Whether a neighbour answers is for the failure detector to say, which is asked after any failed call.
 
 mod challenge;
 mod doubts;
 mod fetch;
 mod offer;
+mod probe;
 mod resize;
 mod scrub;
 mod survey;
 mod visit;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use challenge::Challenges;
 use doubts::Doubts;
 use fetch::{Fetcher, Shortfall};
 use offer::{Checked, Offers};
+use probe::Probes;
 use resize::Resizer;
 use scrub::Scrubber;
 use survey::{Progress, Surveys};
@@ -46,8 +47,8 @@ use crate::{Address, Prefix, PublicKey, Radius, Time};
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
 /// time while surveys are running, so that copies are counted before the fewest are chosen.
 const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
-/// A review may survey every neighbour. So on a slow network two are this many round trips apart.
-const REVIEW_REST: u32 = 4;
+/// A review may survey every neighbour. Each degree of strain puts this much time between two.
+const REVIEW_REST: Duration = Duration::from_secs(4);
 /// How long a newcomer waits for a neighbour that has not begun to answer.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 /// Nodes that return together are promoted one by one, and each that is leaves less for the others to
@@ -66,10 +67,7 @@ pub enum Report {
 pub struct Repair {
     pub neighbours: Neighbours,
     surveys: Surveys,
-    /// The neighbours that the failure detector should probe.
-    pub to_probe: BTreeSet<Address>,
-    /// The whole seconds that its probes have lately taken: none, unless machines are overloaded.
-    pub lag_secs: u32,
+    probes: Probes,
     challenges: Challenges,
     fetcher: Fetcher,
     offers: Offers,
@@ -101,8 +99,7 @@ impl Repair {
             scrubber: Scrubber::new(Address(nonces.draw().0)),
             resizer: Resizer::default(),
             surveys: Surveys::default(),
-            to_probe: BTreeSet::new(),
-            lag_secs: 0,
+            probes: Probes::default(),
             challenges: Challenges::default(),
             fetcher: Fetcher::new(cx.network.params(), rate),
             offers: Offers::default(),
@@ -162,7 +159,7 @@ impl Repair {
 
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         let ask_all = self.neighbours.review(cx, &mut shelf.catalog, self.reunion.is_some());
-        self.unhurried_until = cx.now + Duration::from_secs((REVIEW_REST * self.lag_secs).into());
+        self.unhurried_until = cx.now + REVIEW_REST * self.probes.strain;
         self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
@@ -204,10 +201,17 @@ impl Repair {
         self.stale_since.map(|since| since + wait)
     }
 
-    /// The failure detector has given up on just these members.
-    pub fn set_unreachable(&mut self, members: &BTreeSet<Address>) {
-        for address in Vec::from_iter(self.neighbours.iter().map(|(address, _)| *address)) {
-            self.neighbours.note(&address, |n| n.unreachable = members.contains(&address));
+    /// A request has come from `key`.
+    pub fn heard_from(&mut self, key: &PublicKey) {
+        if let Some((&address, _)) = self.neighbours.with_key(key) {
+            self.probes.answered(&mut self.neighbours, address);
+        }
+    }
+
+    /// The failure detector cannot reach this member.
+    pub fn suspect(&mut self, now: Time, member: Address) {
+        if self.neighbours.get(&member).is_some_and(|neighbour| neighbour.close) {
+            self.probes.request(now, member);
         }
     }
 
@@ -217,9 +221,9 @@ impl Repair {
     }
 
     fn look_into_doubts(&mut self, cx: &mut Context) {
-        let doubts = self.doubts.take_due(cx, &mut self.neighbours, self.lag_secs);
+        let doubts = self.doubts.take_due(cx, &mut self.neighbours, self.probes.strain);
         for Doubt { member, chunk } in doubts {
-            self.to_probe.insert(member);
+            self.probes.request(cx.now, member);
             self.surveys.request(cx.now, member);
             chunk.inspect(|chunk| self.challenges.doubt(cx, &self.neighbours, member, *chunk));
         }
@@ -278,6 +282,7 @@ impl Repair {
         (self.fetcher.callee(id))
             .or_else(|| self.offers.callee(id))
             .or_else(|| self.surveys.callee(id))
+            .or_else(|| self.probes.callee(id))
             .or_else(|| self.challenges.callee(id))
     }
 
@@ -293,7 +298,13 @@ impl Repair {
         result: CallResult,
     ) -> Option<Report> {
         let callee = self.callee(id)?;
-        self.to_probe.extend(result.is_err().then_some(callee));
+        match result {
+            Ok(_) => self.probes.answered(&mut self.neighbours, callee),
+            Err(_) if self.probes.callee(id).is_some() => {
+                self.probes.missed(cx.now, &mut self.neighbours, callee);
+            }
+            Err(_) => self.probes.request(cx.now, callee),
+        }
         let Self { neighbours, nonces, .. } = self;
         if self.fetcher.callee(id).is_some() {
             if let Err(chunk) = self.fetcher.handle_reply(cx, shelf, neighbours, (id, result)) {
@@ -347,6 +358,7 @@ impl Repair {
         }
         self.look_into_doubts(cx);
         self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
+        self.probes.send_due(cx, &self.neighbours);
         self.offers.send_due(cx, &shelf.catalog, &self.neighbours);
         // Those that have returned with it may be admitted a moment later.
         let waits = self.reunion.and(self.patience).is_some() && !self.neighbours.is_adult();
@@ -363,6 +375,7 @@ impl Repair {
             self.review_at(),
             self.doubts.poll_timeout(),
             self.surveys.poll_timeout(),
+            self.probes.poll_timeout(),
             self.offers.poll_timeout(),
             self.fetcher.poll_timeout().filter(|_| fetches),
         ])
@@ -372,6 +385,7 @@ impl Repair {
     fn visit(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.review(cx, shelf);
         let visited = self.visits.advance(cx, &self.neighbours);
+        self.probes.strain = self.probes.strain.saturating_sub(1);
         if let Some(address) = visited.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }
@@ -383,6 +397,7 @@ impl Repair {
         for address in visits.whom_to_challenge(cx, &shelf.catalog, neighbours, nonces) {
             challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
         }
+        visit::report_overdue(cx, neighbours, nonces);
         self.scrubber.allow(shelf, false);
     }
 }

@@ -11,6 +11,7 @@ use crate::custody::catalog::{Catalog, Flags};
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::io::Context;
 use crate::network::RECEIPTS;
+use crate::wire::Notice;
 use crate::{Address, Hash, Time};
 
 /// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
@@ -19,6 +20,9 @@ const VISIT_EVERY: Duration = Duration::from_secs(20);
 /// A ward's proof stands for this long, so it is challenged at every third visit. With half a minute
 /// for the verdict, that leaves half of the promised three minutes for those who stand in.
 const PROOF_LASTS: Duration = Duration::from_secs(50);
+/// A neighbour that has been silent for this long should have been removed, so those who watch it
+/// on the ring may be keeping quiet. Each visit then tells an elder, who passes it on.
+const OVERDUE: Duration = Duration::from_secs(60);
 
 pub struct Visits {
     pub next_at: Time,
@@ -82,4 +86,18 @@ fn wards(cx: &Context, neighbours: &Neighbours, claims: &BTreeSet<Flags>) -> Vec
     let due =
         neighbours.iter().filter(|(_, n)| n.is_sound() && cx.now - n.proved_at >= PROOF_LASTS);
     due.filter(is_warden).map(|(address, _)| *address).collect()
+}
+
+/// Tells an elder of the neighbours that are [`OVERDUE`]. Not if several are: then the quorum is
+/// lost or this node is starved, and dialling the elders would only add to that.
+pub fn report_overdue(cx: &mut Context, neighbours: &Neighbours, nonces: &mut Nonces) {
+    let silent = neighbours.iter().filter_map(|(a, n)| Some((*a, n.silent_since?)));
+    let overdue = silent.filter(|(_, since)| cx.now - *since >= OVERDUE).map(|(a, _)| a);
+    let overdue = Vec::from_iter(overdue);
+    if (1..RECEIPTS).contains(&overdue.len())
+        && let Some(seat) = nonces.rng().choice(&cx.section.authority.seats)
+        && seat.address != cx.address
+    {
+        cx.notify(seat.key, Notice::Suspect(overdue));
+    }
 }
