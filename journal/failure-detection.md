@@ -47,3 +47,24 @@ It costs so little because two watch each member, and nearly all of the wait is 
 are still a second apart. On paper a death is noticed a third of a second later on average, and one second at worst.
 
 [starved.md](starved.md) has the later changes: an adult tells only two elders, and late answers slow the probes down.
+
+## Why custody has probes of its own
+
+Custody stands in for a neighbour that does not answer, and finds that out with `custody/repair/probe.rs`. We tried to leave it to this
+detector: custody asked it to probe after any failed call, and took seven missed probes for an answer. That is the commit
+"custody: leave it to the one failure detector to find silent neighbours". It saved 58 lines of code, and lost on these scenarios of the simulator, each at its one seed:
+
+| | two detectors | one | one that counts misses only while others answer promptly (the commit) |
+|---|---|---|---|
+| `doubts_do_not_spread`: time to calm; peers asked about chunks | 84 s; 18 | **never; 89** | 84 s; 10 |
+| `crowded_machines_calm_down`: the wait a minute after the cut, which must be under 1 s | 0.66 s | **1.04 s** | **1.0003 s** |
+| `s39`: chunks fetched in the second night, which must be under about 430 | 372 | **489** | **466** |
+| `s33`: repair without a quorum | passes | passes | **fails** |
+
+The two differ in what a mistake costs. A verdict here is checked by a quorum, so it can be quick, and probes go out every second.
+Custody acts alone, and each false alarm makes it dial and fetch more, so it waits longer the more it misses, and takes any message for a sign of life. We did not
+trace the failures. For `s33` we suppose that a node whose whole ring is dead hears nobody, and so counts nothing.
+
+A fold that works would probably need the detector to hear of every answered call, and to back off for members that are not on its rings. That moves most of
+`probe.rs` rather than removing it. The detector has taken SWIM's and Lifeguard's words instead: *strain* is local health, and *deaf*, *stranded*
+and *forsaken* are gone.

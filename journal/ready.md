@@ -38,7 +38,7 @@ We rejected, by reasoning, seating whoever is ready (the proposer could leave ou
 | what happens to it | the handover waits | ranked last in 400 seeds | |
 |---|---|---|---|
 | 0.2.0: it is removed | 8.5 s | 14 | |
-| it is ranked last after 4 s, dead or alive | 4.7 s | 136 | The mark is for good. Whoever can flood a node for a few seconds could unseat the honest one by one. |
+| it is ranked last after 4 s, dead or alive (b9591be) | 4.7 s | 136 | The mark is for good. Whoever can flood a node for a few seconds could unseat the honest one by one. |
 | it is judged as fast as an elder, and ranked last after 10 s (not kept) | 6.5 s | 44 | Scenario 36 takes more than four entries, in 10 seeds of 12. |
 | **it is removed** | 8.5 s |  | |
 

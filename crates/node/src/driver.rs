@@ -269,8 +269,8 @@ impl<T: Tap> Driver<T> {
         self.follow_reach();
         let health = self.node.health();
         if health != self.status.borrow().health {
-            let Health { is_stranded, lacks_quorum } = health;
-            warn!(is_stranded, lacks_quorum, "the node's health has changed");
+            let Health { is_cut_off, lacks_quorum } = health;
+            warn!(is_cut_off, lacks_quorum, "the node's health has changed");
             self.report(|status| status.health = health);
         }
         self.follow_stall();

@@ -22,7 +22,7 @@ pub fn describe(status: &Status, page: &mut Page) {
         page.gauge(name, help, status.stall == Some(stall));
     }
     page.counter("voting_errors", "Errors that kept it from voting", status.voting_errors);
-    page.gauge("cut_off", "Whether half of its neighbours are silent", health.is_stranded);
+    page.gauge("cut_off", "Whether half of its neighbours are silent", health.is_cut_off);
     page.gauge("forks_seen", "Whether it has seen rival histories", status.rivals.is_some());
     page.gauge("chunks", "Chunks on its disk", custody.chunks);
     page.gauge("stored_bytes", "The room that they take up", custody.bytes);

@@ -62,7 +62,7 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
             .flatten()
             .collect()
     };
-    let reachable = running && is_reachable(&status) && !status.health.is_stranded;
+    let reachable = running && is_reachable(&status) && !status.health.is_cut_off;
     let report = Report { healthy: problems.is_empty(), running, reachable, problems, status };
     console.report(&report, report.text()?)?;
     ensure!(report.healthy, "the node needs attention");
@@ -90,13 +90,13 @@ fn of_place(status: &Status) -> Option<Problem> {
     if let Some(refusal) = &status.refusal {
         let advice = "It keeps trying. If this lasts, show this to the steward.";
         Some(problem(format!("The node is not admitted: {refusal}."), advice))
-    } else if status.health.is_stranded && status.net.connections == 0 {
+    } else if status.health.is_cut_off && status.net.connections == 0 {
         let advice = "Check this machine's internet connection. The node rejoins by itself.";
         Some(problem("Nobody answers the node.", advice))
     } else if status.health.lacks_quorum {
         let what = "Too many of the section's elders are silent, so it takes no writes.";
         Some(problem(what, "Keep the node running. If this lasts an hour, tell the steward."))
-    } else if status.health.is_stranded {
+    } else if status.health.is_cut_off {
         let advice = "Keep the node running. If this lasts, check the internet connection.";
         Some(problem("Many of the node's neighbours do not answer.", advice))
     } else {

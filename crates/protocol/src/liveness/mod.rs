@@ -7,16 +7,19 @@
 //!
 //! Silence is counted in probes sent, not in seconds, and any answer however late clears it. An
 //! observer that is paused or starved therefore accuses nobody for it. It spaces its probes out
-//! further if its timers run late, if answers come late, or if it is *deaf*: it hears nobody in
-//! time. A deaf adult tells no elder. Nor does an elder count while it cannot reach a quorum:
+//! further while its *local health* is poor: its timers run late, answers come late, or none come.
+//! An adult that hears nobody tells no elder. Nor does an elder count while it cannot reach a quorum:
 //! then the fault is as likely its own, and when a partition heals its verdicts would be wrong.
+//!
+//! Probes, suspicion and a second opinion are as in SWIM, and local health as in Lifeguard. But the
+//! targets are fixed, as a new one costs a handshake, and only an entry in the history removes a member.
 
-mod strain;
+mod local_health;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use strain::Strain;
+use local_health::LocalHealth;
 
 use crate::history::Authority;
 use crate::io::{CallId, Context};
@@ -100,7 +103,7 @@ pub struct Liveness {
     /// Those that answered within [`Self::RECENT`], and perhaps some earlier ones.
     answered: BTreeMap<PublicKey, Time>,
     elders_told: usize,
-    strain: Strain,
+    health: LocalHealth,
     due: Option<Time>,
     changed: bool,
 }
@@ -110,9 +113,9 @@ impl Liveness {
     const RECENT: Duration = Duration::from_secs(2);
 
     /// The node has started as a member, and perhaps its whole section has. Then the first answers
-    /// wait for many handshakes, and suspecting anyone would add more. So it begins as if strained.
+    /// wait for many handshakes, and suspecting anyone would add more. So it begins in poor health.
     pub fn handle_restart(&mut self, now: Time) {
-        self.strain.raise_fully(now);
+        self.health.assume_poor(now);
     }
 
     /// Chooses whom to watch in the new section.
@@ -167,18 +170,18 @@ impl Liveness {
     /// Whether half of the watched members are suspected, or one has been silent for so long that
     /// it should have been removed. Those that answer may be as far behind as this node, however
     /// many they are, if they were away together while the section moved on.
-    pub fn is_stranded(&self) -> bool {
+    pub fn is_cut_off(&self) -> bool {
         self.is_overdue() || 2 * self.suspects().count() >= self.watches.len().max(1)
     }
 
     /// How long probes have lately taken. That tells slow from dead, as silence cannot.
     pub fn lag(&self, now: Time) -> Duration {
-        self.strain.lag(now)
+        self.health.lag(now)
     }
 
-    /// Whether it is stranded, and nobody has answered since it started.
-    pub fn has_woken_alone(&self) -> bool {
-        !self.strain.has_heard() && self.is_stranded()
+    /// Whether it is cut off, and nobody has answered since it started.
+    pub fn is_cut_off_since_start(&self) -> bool {
+        !self.health.has_heard() && self.is_cut_off()
     }
 
     /// Whether a member has been silent for so long that it should have been removed.
@@ -186,8 +189,8 @@ impl Liveness {
         self.watches.values().any(|watch| watch.missed >= GIVE_UP_HURRY_AFTER)
     }
 
-    /// Whether it has been stranded for so long that its section has probably moved on without it.
-    pub fn is_forsaken(&self) -> bool {
+    /// Whether it has been cut off for so long that its section has probably moved on without it.
+    pub fn has_long_been_cut_off(&self) -> bool {
         let gone = self.watches.values().filter(|watch| watch.missed >= GIVE_UP_HURRY_AFTER);
         2 * gone.count() >= self.watches.len().max(1)
     }
@@ -225,13 +228,13 @@ impl Liveness {
         replied: bool,
     ) -> Option<PublicKey> {
         let (key, sent) = self.probes.remove(&id).filter(|_| replied)?;
-        self.strain.hear(sent);
+        self.health.handle_answer(sent);
         let watch = self.watches.get_mut(&key)?;
         self.answered.insert(key, cx.now);
         let was_suspect = watch.is_suspect();
         match watch.period {
             Some(period) => {
-                self.strain.time(key, (cx.now - sent).min(PROBE_TIMEOUT));
+                self.health.record_round_trip(key, (cx.now - sent).min(PROBE_TIMEOUT));
                 let fresh = Watch::new(watch.address, cx.now.next_round(period));
                 *watch = Watch { period: Some(period), ..fresh };
             }
@@ -252,9 +255,9 @@ impl Liveness {
 
     /// Counts silence and sends the probes that are due.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
-        let (now, is_deaf) = (cx.now, self.strain.is_deaf(cx.now));
-        self.strain.feel(now, self.due, is_deaf && self.suspects().count() > WATCHED);
-        let retry = self.strain.retry(now);
+        let (now, hears_nobody) = (cx.now, self.health.hears_nobody(cx.now));
+        self.health.handle_wake(now, self.due, hears_nobody && self.suspects().count() > WATCHED);
+        let retry = self.health.retry(now);
         let is_elder = cx.section.authority.has(&cx.key.public());
         let (mut missed_any, mut to_report) = (false, Vec::new());
         for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
@@ -265,8 +268,8 @@ impl Liveness {
                 self.changed |= watch.missed == SUSPECT_AFTER;
                 // Again and again, as notices get lost and elders change.
                 let repeats = watch.period.is_some() && watch.missed % 3 == SUSPECT_AFTER;
-                let is_news = !is_deaf && std::mem::take(&mut watch.is_news);
-                if is_news || repeats && (is_elder || !is_deaf) {
+                let is_news = !hears_nobody && std::mem::take(&mut watch.is_news);
+                if is_news || repeats && (is_elder || !hears_nobody) {
                     to_report.push(watch.address);
                 }
             }
@@ -298,7 +301,7 @@ impl Liveness {
 
     fn judge(&mut self, cx: &Context) {
         let authority = &cx.section.authority;
-        let cut_off = self.lacks_quorum(authority);
+        let lacks_quorum = self.lacks_quorum(authority);
         let awaited = self.watches.iter().filter(|(_, w)| w.awaited).map(|(key, _)| *key);
         let awaited = BTreeSet::from_iter(awaited);
         let pressing = |key: &PublicKey| authority.has(key) || awaited.contains(key);
@@ -317,7 +320,7 @@ impl Liveness {
             overdue || if pressing(key) { !undecided.contains(&true) } else { undecided.is_empty() }
         };
         for (key, watch) in &mut self.watches {
-            if cut_off {
+            if lacks_quorum {
                 watch.counted = 0;
             }
             let unreachable = watch.counted >= patience(key) && (watch.unreachable || release(key));

@@ -206,7 +206,7 @@ impl Node {
         if now.reached(self.follower.poll_timeout()) {
             let target = chain.successor();
             let claimant = self.follower.start(now, target);
-            let expects_news = claimant.is_some() || self.liveness.is_stranded();
+            let expects_news = claimant.is_some() || self.liveness.is_cut_off();
             let at_least = if expects_news { chain.section.generation + 1 } else { 0 };
             chain.locate(now, &self.routes, target, at_least, claimant);
         }
@@ -314,7 +314,7 @@ impl Node {
     /// Whether it hears from those that it needs.
     pub fn health(&self) -> Health {
         let lacks_quorum = self.liveness.lacks_quorum(&self.chain.section.authority);
-        Health { is_stranded: self.liveness.is_stranded(), lacks_quorum }
+        Health { is_cut_off: self.liveness.is_cut_off(), lacks_quorum }
     }
 
     /// While it has a seat: why it does not vote, or why its votes decide nothing.

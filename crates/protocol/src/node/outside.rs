@@ -53,7 +53,7 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// Half of the members that it watches do not answer.
-    pub is_stranded: bool,
+    pub is_cut_off: bool,
     /// So many elders do not answer that the rest are no quorum. Only elders watch enough to tell.
     pub lacks_quorum: bool,
 }

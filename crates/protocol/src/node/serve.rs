@@ -41,9 +41,9 @@ impl Node {
             Request::Map { ref address, .. } => leads(address),
             Request::Leads(ref address) => {
                 // Routes that took it for a live lead would never look for the real members.
-                let forsaken = self.liveness.is_forsaken();
+                let is_stale = self.liveness.has_long_been_cut_off();
                 let response =
-                    if forsaken { Response::Refused(Refusal::Starting) } else { leads(address) };
+                    if is_stale { Response::Refused(Refusal::Starting) } else { leads(address) };
                 chain.appeal(now, routes, from.key);
                 response
             }

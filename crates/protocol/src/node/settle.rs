@@ -51,11 +51,11 @@ impl Node {
         if let Phase::Member(member) = &mut self.phase {
             member.set_wish(now, self.leaving, &self.custody);
         }
-        let deaf = self.chain.section.sealed
+        let gets_no_news = self.chain.section.sealed
             || self.chain.is_superseded()
-            || self.liveness.has_woken_alone()
+            || self.liveness.is_cut_off_since_start()
             || matches!(self.phase, Phase::Parting(_));
-        if deaf && !self.phase.is_starting() {
+        if gets_no_news && !self.phase.is_starting() {
             self.follower.poll(now);
         } else if self.liveness.is_overdue() {
             self.follower.poll_sparingly(now);

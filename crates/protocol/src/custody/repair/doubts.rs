@@ -59,7 +59,12 @@ impl Doubts {
     }
 
     /// The doubts to look into now. Their members are taken into view.
-    pub fn take_due(&mut self, cx: &Context, all: &mut Neighbours, strain: u32) -> Vec<Doubt> {
+    pub fn take_due(
+        &mut self,
+        cx: &Context,
+        all: &mut Neighbours,
+        false_alarms: u32,
+    ) -> Vec<Doubt> {
         if !std::mem::take(&mut self.stirred) && !cx.now.reached(self.poll_timeout()) {
             return Vec::new();
         }
@@ -71,7 +76,7 @@ impl Doubts {
         self.rumours.retain(|(member, _), r| cx.now - r.last < DOUBT_LASTS && is_news(member, r));
         let tellers: BTreeSet<_> = self.rumours.keys().map(|(_, teller)| teller).collect();
         self.spent.retain(|teller, _| tellers.contains(teller));
-        let turns = LOOKS.0.div_ceil(1 + strain as usize).saturating_sub(self.looks.len());
+        let turns = LOOKS.0.div_ceil(1 + false_alarms as usize).saturating_sub(self.looks.len());
         if self.rumours.is_empty() || turns == 0 {
             return Vec::new();
         }

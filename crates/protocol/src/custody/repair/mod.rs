@@ -47,7 +47,7 @@ use crate::{Address, Prefix, PublicKey, Radius, Time};
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
 /// time while surveys are running, so that copies are counted before the fewest are chosen.
 const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
-/// A review may survey every neighbour. Each degree of strain puts this much time between two.
+/// A review may survey every neighbour. Each recent false alarm puts this much time between two.
 const REVIEW_REST: Duration = Duration::from_secs(4);
 /// How long a newcomer waits for a neighbour that has not begun to answer.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
@@ -159,7 +159,7 @@ impl Repair {
 
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         let ask_all = self.neighbours.review(cx, &mut shelf.catalog, self.reunion.is_some());
-        self.unhurried_until = cx.now + REVIEW_REST * self.probes.strain;
+        self.unhurried_until = cx.now + REVIEW_REST * self.probes.false_alarms;
         self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
@@ -221,7 +221,7 @@ impl Repair {
     }
 
     fn look_into_doubts(&mut self, cx: &mut Context) {
-        let doubts = self.doubts.take_due(cx, &mut self.neighbours, self.probes.strain);
+        let doubts = self.doubts.take_due(cx, &mut self.neighbours, self.probes.false_alarms);
         for Doubt { member, chunk } in doubts {
             self.probes.request(cx.now, member);
             self.surveys.request(cx.now, member);
@@ -385,7 +385,7 @@ impl Repair {
     fn visit(&mut self, cx: &mut Context, shelf: &mut Shelf) {
         self.review(cx, shelf);
         let visited = self.visits.advance(cx, &self.neighbours);
-        self.probes.strain = self.probes.strain.saturating_sub(1);
+        self.probes.false_alarms = self.probes.false_alarms.saturating_sub(1);
         if let Some(address) = visited.filter(|address| !self.surveys.is_pending(address)) {
             self.surveys.request(cx.now, address);
         }

@@ -33,7 +33,7 @@ pub struct Probes {
     open: BTreeMap<Address, (Probe, u32)>,
     /// How often of late one that was given up on has answered. That shows this node, or the whole
     /// network, to be slow, where a timer or a count of misses cannot tell slow from dead.
-    pub strain: u32,
+    pub false_alarms: u32,
 }
 
 impl Probes {
@@ -44,7 +44,7 @@ impl Probes {
     /// The neighbour has been heard from.
     pub fn answered(&mut self, neighbours: &mut Neighbours, neighbour: Address) {
         if let Some((_, misses)) = self.open.remove(&neighbour) {
-            self.strain = MOST_PATIENCE.min(self.strain + u32::from(misses >= MISSES));
+            self.false_alarms = MOST_PATIENCE.min(self.false_alarms + u32::from(misses >= MISSES));
             neighbours.note(&neighbour, |neighbour| neighbour.silent_since = None);
         }
     }
@@ -72,7 +72,7 @@ impl Probes {
 
     pub fn send_due(&mut self, cx: &mut Context, neighbours: &Neighbours) {
         let timeout =
-            PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.strain + self.open.len() as u32 / 3);
+            PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.false_alarms + self.open.len() as u32 / 3);
         self.open.retain(|address, (probe, _)| {
             let Some(neighbour) = neighbours.get(address) else { return false };
             if matches!(*probe, Probe::Due(at) if at <= cx.now) {

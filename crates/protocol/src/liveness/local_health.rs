@@ -1,4 +1,5 @@
 //! How slow the node and its network are just now, and so how far apart it probes the silent.
+//! This is Lifeguard's local health multiplier, which here also takes late answers into account.
 
 use std::time::Duration;
 
@@ -6,51 +7,51 @@ use crate::{PublicKey, Time};
 
 /// Between probes of a member that is silent.
 const RETRY: Duration = Duration::from_secs(1);
-/// A node is deaf if no probe that it has sent in this time has been answered.
-const DEAF_AFTER: Duration = Duration::from_millis(5500);
+/// A node hears nobody if no probe that it has sent in this time has been answered.
+const HEARS_NOBODY_AFTER: Duration = Duration::from_millis(5500);
 /// After so long without any answer, the others are more likely gone than slow.
 const LAG_LASTS: Duration = Duration::from_secs(120);
 /// A timer that is this late shows that the node itself is short of time.
 const LATE: Duration = Duration::from_millis(400);
-/// Retries are at most this many times further apart.
-const MAX_STRAIN: u32 = 4;
-/// Strain eases by one for each such stretch without a late timer.
-const STRAIN_EASES: Duration = Duration::from_secs(5);
+/// Retries are at most this many `RETRY`s further apart.
+const MAX_MULTIPLIER: u32 = 4;
+/// The multiplier falls by one for each such stretch without a late timer.
+const RECOVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub struct Strain {
+pub struct LocalHealth {
     /// When the latest probe that has been answered was sent.
     heard: Option<Time>,
     /// Who answered last, and how long that took.
     last: Option<(PublicKey, Duration)>,
     /// The quicker of the last two members' answers, so that no one member can raise it.
     lag: Duration,
-    level: u32,
+    multiplier: u32,
     changed_at: Time,
 }
 
-impl Strain {
-    pub fn raise_fully(&mut self, now: Time) {
-        (self.level, self.changed_at) = (MAX_STRAIN, now);
+impl LocalHealth {
+    pub fn assume_poor(&mut self, now: Time) {
+        (self.multiplier, self.changed_at) = (MAX_MULTIPLIER, now);
     }
 
     /// Takes the wake-up that was `due`.
-    pub fn feel(&mut self, now: Time, due: Option<Time>, hears_nobody: bool) {
+    pub fn handle_wake(&mut self, now: Time, due: Option<Time>, hears_nobody: bool) {
         if hears_nobody || due.is_some_and(|due| now - due > LATE) {
-            (self.level, self.changed_at) = ((self.level + 1).min(MAX_STRAIN), now);
-        } else if now - self.changed_at > STRAIN_EASES {
-            (self.level, self.changed_at) = (self.level.saturating_sub(1), now);
+            (self.multiplier, self.changed_at) = ((self.multiplier + 1).min(MAX_MULTIPLIER), now);
+        } else if now - self.changed_at > RECOVERY {
+            (self.multiplier, self.changed_at) = (self.multiplier.saturating_sub(1), now);
         }
     }
 
     /// The probe that was `sent` has been answered.
-    pub fn hear(&mut self, sent: Time) {
+    pub fn handle_answer(&mut self, sent: Time) {
         self.heard = self.heard.max(Some(sent));
     }
 
     /// How long an answer `took`, from a `member` that this node chose to watch. Anyone can have
     /// an elder probe it, and a few that then answered late would slow every verdict down.
-    pub fn time(&mut self, member: PublicKey, took: Duration) {
+    pub fn record_round_trip(&mut self, member: PublicKey, took: Duration) {
         let other = self.last.replace((member, took)).filter(|(other, _)| *other != member);
         self.lag = took.min(other.map_or(self.lag, |(_, took)| took));
     }
@@ -59,8 +60,8 @@ impl Strain {
         self.heard.is_some()
     }
 
-    pub fn is_deaf(&self, now: Time) -> bool {
-        self.heard.is_some_and(|sent| now - sent > DEAF_AFTER)
+    pub fn hears_nobody(&self, now: Time) -> bool {
+        self.heard.is_some_and(|sent| now - sent > HEARS_NOBODY_AFTER)
     }
 
     /// How long probes have lately taken.
@@ -71,6 +72,6 @@ impl Strain {
 
     /// The pause before a silent member is probed again.
     pub fn retry(&self, now: Time) -> Duration {
-        (2 * self.lag(now)).clamp(RETRY * (1 + self.level), RETRY * (1 + MAX_STRAIN))
+        (2 * self.lag(now)).clamp(RETRY * (1 + self.multiplier), RETRY * (1 + MAX_MULTIPLIER))
     }
 }
