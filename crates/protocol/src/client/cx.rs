@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use super::confirm::Rounds;
 use super::outcome::{OpId, Stats};
-use super::paces::{Load, Paces};
 use super::proof::Confirmed;
 use super::round::Line;
-use super::speeds::Speeds;
+use super::speeds::{Load, Speeds};
 use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
 use crate::history::{Mark, Section};
@@ -48,7 +47,6 @@ pub(super) struct Shared {
     pub navigator: Navigator,
     pub rounds: Rounds,
     pub speeds: Speeds,
-    pub paces: Paces,
     pub stragglers: Stragglers,
     pub nonces: Nonces,
     pub rng: fastrand::Rng,
@@ -70,7 +68,6 @@ impl Shared {
             navigator,
             rounds: Rounds::default(),
             speeds: Speeds::default(),
-            paces: Paces::default(),
             stragglers: Stragglers::default(),
             rng: nonces.rng(),
             nonces,
@@ -123,8 +120,7 @@ impl Shared {
     /// An operation no longer waits for this call.
     fn end_call(&mut self, id: CallId, sent: Sent) {
         self.callers.remove(&id);
-        self.speeds.end(self.now, sent.to);
-        self.paces.end(&sent.to, sent.load);
+        self.speeds.end(sent.to, sent.load);
     }
 
     fn rounds(&mut self) -> (&mut Rounds, Line<'_>) {
@@ -195,17 +191,17 @@ impl Cx<'_> {
 
     /// Asks one for the operation's chunk or a range of it, of about `len` bytes.
     pub fn read(&mut self, from: PublicKey, range: Option<Range<u32>>, len: u32) -> CallId {
-        self.send(from, Request::Read { address: self.op.address, range }, len, READ_TIMEOUT)
+        // Even if its length is not known, the node then owes us something.
+        self.send(from, Request::Read { address: self.op.address, range }, len.max(1), READ_TIMEOUT)
     }
 
     fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
         let known = self.map().mark(&self.op.address);
         let peer = self.shared.navigator.book().peer(to);
         let id = self.shared.out.call(peer, known, request, timeout);
-        let load = self.shared.paces.begin(self.shared.now, to, len);
+        let load = self.shared.speeds.begin(self.shared.now, to, len);
         self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
         self.shared.callers.insert(id, self.id);
-        self.shared.speeds.begin(self.shared.now, to);
         id
     }
 
@@ -224,6 +220,9 @@ impl Cx<'_> {
     /// Ends a call. If the reply shows that the map is behind, the map is refreshed in the background.
     pub fn receive(&mut self, id: CallId, result: &CallResult) -> Sent {
         let sent = self.end_call(id);
+        if result.is_ok() {
+            self.shared.speeds.answered(self.shared.now, sent.to);
+        }
         let known = self.map().mark(&self.op.address);
         if let Some(reply) = result.as_ref().ok().filter(|reply| reply.mark.is_ahead_of(known)) {
             self.op.ahead = Some((sent.to, reply.mark));

@@ -10,7 +10,6 @@ mod confirm;
 mod cx;
 mod op;
 mod outcome;
-mod paces;
 mod proof;
 mod read;
 mod round;

@@ -211,10 +211,10 @@ impl Read {
             Ok(Reply { response, .. }) => match response.verified(address, self.range.as_ref()) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
-                    speeds.delivered(now, sent.to, now - sent.at);
-                    cx.shared.paces.delivered(now, sent.to, sent.load, now - sent.at);
+                    speeds.delivered(now, sent.to, sent.load, now - sent.at);
+                    speeds.completed(now - sent.at);
                     for loser in cx.op.calls.values().filter(|other| other.at < sent.at) {
-                        speeds.overtaken(now, loser.to, now - loser.at);
+                        speeds.overtaken(now, loser.to, loser.load, now - loser.at);
                     }
                     return Some(bytes);
                 }
@@ -273,7 +273,9 @@ impl Read {
         // Or all new clients would pick the same holder of a popular chunk.
         cx.shared.rng.shuffle(&mut ranked);
         ranked.sort_by_cached_key(|(handicap, key)| {
-            cx.shared.speeds.cost(cx.shared.now, key) * *handicap
+            let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
+            let expected = speeds.expect(now, key, self.len) * *handicap;
+            (speeds.is_banned(now, key), speeds.is_suspected(now, key), expected)
         });
         ranked.into_iter().map(|(_, key)| key).collect()
     }

@@ -21,8 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::cx::{Cx, Input};
-use super::paces::Deliveries;
-use super::speeds::{MIN_HEDGE, UNPAID_DELAY};
+use super::speeds::{Deliveries, MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
@@ -64,7 +63,7 @@ impl Stripes {
     pub fn plan(cx: &mut Cx, range: Option<Range<u32>>, len: u32) -> Option<Self> {
         let Range { start, end } = range.unwrap_or(0..u32::MAX);
         let len = len.min(end.saturating_sub(start));
-        if len <= UNIT_BYTES || cx.shared.paces.are_fast() {
+        if len <= UNIT_BYTES || cx.shared.speeds.are_fast() {
             return None;
         }
         let size = len.div_ceil(STRIPES).next_multiple_of(UNIT_BYTES);
@@ -84,9 +83,9 @@ impl Stripes {
         }
         let shared = &mut *cx.shared;
         let spares = copies.iter().skip(HOLDERS).copied();
-        let unproved = spares.filter(|key| shared.paces.is_lacking(shared.now, key)).collect();
+        let unproved = spares.filter(|key| shared.speeds.is_lacking(shared.now, key)).collect();
         copies.retain(|key| {
-            !shared.speeds.has_failed(shared.now, key) && shared.navigator.book().get(key).is_some()
+            !shared.speeds.is_banned(shared.now, key) && shared.navigator.book().get(key).is_some()
         });
         // Or all new clients would give the same copies the most.
         shared.rng.shuffle(&mut copies);
@@ -112,15 +111,17 @@ impl Stripes {
         }
         self.hand_out(cx);
         if starts {
-            self.try_mute(cx);
+            self.try_suspects(cx);
         }
         let busy: BTreeSet<_> = cx.op.calls.values().map(|sent| sent.to).collect();
-        let silence = busy.iter().map(|key| cx.shared.paces.silence(cx.shared.now, key)).min();
+        let silence = busy.iter().map(|key| cx.shared.speeds.silence(cx.shared.now, key)).min();
         if silence.is_some_and(|silence| silence >= GIVE_UP) {
             return ControlFlow::Break(None);
         }
         let mut free = self.copies.clone();
-        free.retain(|key| !busy.contains(key) && !cx.shared.paces.is_mute(cx.shared.now, key));
+        free.retain(|key| {
+            !busy.contains(key) && !cx.shared.speeds.is_suspected(cx.shared.now, key)
+        });
         cx.op.due = self
             .stripes
             .iter_mut()
@@ -134,7 +135,7 @@ impl Stripes {
         let share = self.stripes.len() / self.copies.len();
         for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
             let mut open = self.copies.clone();
-            open.retain(|key| !cx.shared.paces.is_mute(cx.shared.now, key));
+            open.retain(|key| !cx.shared.speeds.is_suspected(cx.shared.now, key));
             open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < share);
             if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
                 stripe.ask(cx, best);
@@ -142,12 +143,13 @@ impl Stripes {
         }
     }
 
-    /// Asks each mute copy for one of the last stripes too. Nothing waits for that call. A short
+    /// Asks each suspected copy for one of the last stripes too. Nothing waits for that call. A short
     /// read asks none, as the bytes would be a large part of it.
-    fn try_mute(&mut self, cx: &mut Cx) {
-        let mut mute = self.copies.clone();
-        mute.retain(|key| cx.shared.paces.is_mute(cx.shared.now, key) && owed(cx, key) == 0);
-        for (stripe, key) in self.stripes.iter_mut().skip(self.copies.len()).rev().zip(mute) {
+    fn try_suspects(&mut self, cx: &mut Cx) {
+        let mut suspects = self.copies.clone();
+        suspects
+            .retain(|key| cx.shared.speeds.is_suspected(cx.shared.now, key) && owed(cx, key) == 0);
+        for (stripe, key) in self.stripes.iter_mut().skip(self.copies.len()).rev().zip(suspects) {
             let id = cx.read(key, Some(stripe.range.clone()), stripe.expected_bytes);
             stripe.calls.insert(0, (id, Duration::ZERO));
         }
@@ -162,14 +164,13 @@ impl Stripes {
         match result.map(|reply| reply.response) {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
             Ok(Response::Refused(_)) => {}
-            Ok(Response::Absent) => cx.shared.paces.lacked(now, sent.to),
+            Ok(Response::Absent) => cx.shared.speeds.lacked(now, sent.to),
             Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {
-                    cx.shared.paces.delivered(now, sent.to, sent.load, now - sent.at);
+                    cx.shared.speeds.delivered(now, sent.to, sent.load, now - sent.at);
                     self.delivered.add(sent.load, now - sent.at);
                     self.unproved.retain(|key| *key != sent.to);
-                    cx.shared.speeds.earn_hedge();
                     return stripe.finish(cx, bytes, sent.at);
                 }
             },
@@ -181,7 +182,7 @@ impl Stripes {
 impl Stripe {
     /// Which of `copies` would deliver it first, and how soon.
     fn best(&self, cx: &Cx, copies: &[PublicKey]) -> Option<(PublicKey, Duration)> {
-        let expect = |key| cx.shared.paces.expect(cx.shared.now, key, self.expected_bytes);
+        let expect = |key| cx.shared.speeds.expect(cx.shared.now, key, self.expected_bytes);
         copies.iter().map(|key| (*key, expect(key))).min_by_key(|(_, time)| *time)
     }
 
@@ -196,7 +197,7 @@ impl Stripe {
         let (sent, now) = (cx.op.calls[&id], cx.shared.now);
         let (waited, mut patience) = (now - sent.at, delivered.patience(sent.load, expected));
         if owed(cx, &sent.to) > 1 {
-            let heard = waited.saturating_sub(cx.shared.paces.silence(now, &sent.to));
+            let heard = waited.saturating_sub(cx.shared.speeds.silence(now, &sent.to));
             patience = patience.min(heard + delivered.patience_with_silence(sent.load, expected));
         }
         let patience = patience.max(MIN_HEDGE);
@@ -218,7 +219,7 @@ impl Stripe {
         for (id, _) in self.calls.drain(..) {
             let (loser, now) = (cx.cancel(id), cx.shared.now);
             if loser.at < at {
-                cx.shared.paces.overtaken(now, loser.to, loser.load, now - loser.at);
+                cx.shared.speeds.overtaken(now, loser.to, loser.load, now - loser.at);
             }
         }
     }
