@@ -76,26 +76,26 @@ impl Contact {
 
 /// A node that is said to be at an address. It is unproved, and good only for asking the way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct NodeInfo {
     /// Where in the address space.
     pub address: Address,
     /// Whom to dial.
     pub peer: Peer,
 }
 
-impl Lead {
+impl NodeInfo {
     /// How many one answer gives: a chunk's holders and spares, or a bucket and some to fall back on.
     pub const PER_ANSWER: usize = 7;
 
-    /// The lead to a member, if `book` can dial it.
+    /// That of a member, if `book` can dial it.
     pub(crate) fn to(address: Address, key: &PublicKey, book: &Book) -> Option<Self> {
         Some(Self { address, peer: book.get(key)?.peer.clone() })
     }
 
     /// As much of a peer's answer as is worth keeping.
-    pub(crate) fn screen(leads: impl IntoIterator<Item = Self>) -> impl Iterator<Item = Self> {
-        let small = |lead: &Self| codec::encoded_len(&lead.peer.reach) <= Contact::MAX_REACH_BYTES;
-        leads.into_iter().take(Self::PER_ANSWER).filter(small)
+    pub(crate) fn screen(nodes: impl IntoIterator<Item = Self>) -> impl Iterator<Item = Self> {
+        let small = |node: &Self| codec::encoded_len(&node.peer.reach) <= Contact::MAX_REACH_BYTES;
+        nodes.into_iter().take(Self::PER_ANSWER).filter(small)
     }
 }
 
@@ -188,8 +188,8 @@ mod tests {
     #[test]
     fn leads_that_are_too_many_or_too_large_are_dropped() {
         let peer = |sockets| Peer { key: PublicKey([1; 32]), reach: reach(sockets).into() };
-        let lead = |sockets| Lead { address: Address([1; 32]), peer: peer(sockets) };
-        assert_eq!(Lead::screen(vec![lead(1); 100]).count(), Lead::PER_ANSWER);
-        assert!(Lead::screen([lead(42), lead(41)]).eq([lead(41)]));
+        let info = |sockets| NodeInfo { address: Address([1; 32]), peer: peer(sockets) };
+        assert_eq!(NodeInfo::screen(vec![info(1); 100]).count(), NodeInfo::PER_ANSWER);
+        assert!(NodeInfo::screen([info(42), info(41)]).eq([info(41)]));
     }
 }

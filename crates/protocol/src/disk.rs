@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Chunk, Slice};
 use crate::consensus::Logged;
-use crate::contact::Lead;
+use crate::contact::NodeInfo;
 use crate::history::{Certified, Entry, Section};
 use crate::{Address, Contact, Hash, Invite, SecretKey};
 
@@ -36,8 +36,8 @@ pub enum Record {
     Gaps(BTreeSet<Hash>),
     /// Replaces the contacts of the node's section, its own among them.
     Contacts(Vec<Contact>),
-    /// Replaces the leads into other sections.
-    Leads(Vec<Lead>),
+    /// Replaces the nodes of the routing table.
+    Routes(Vec<NodeInfo>),
 }
 
 /// What a starting node is given of its journal. The entries stay on disk.
@@ -51,7 +51,7 @@ pub struct Journal {
     pub votes: Vec<Logged>,
     pub gaps: BTreeSet<Hash>,
     pub contacts: Vec<Contact>,
-    pub leads: Vec<Lead>,
+    pub routes: Vec<NodeInfo>,
 }
 
 /// Work for the disk. Each gets exactly one [`DiskResult`], unless the node dies first.

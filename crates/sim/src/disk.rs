@@ -165,7 +165,7 @@ impl Disk {
             Record::Vote(logged) => self.journal.votes.push(logged),
             Record::Gaps(gaps) => self.journal.gaps = gaps,
             Record::Contacts(contacts) => self.journal.contacts = contacts,
-            Record::Leads(leads) => self.journal.leads = leads,
+            Record::Routes(routes) => self.journal.routes = routes,
         }
     }
 

@@ -104,7 +104,7 @@ impl Envelope {
 pub enum Kind {
     Ping,
     Map,
-    Leads,
+    FindNode,
     Entries,
     Contacts,
     Join,
@@ -130,7 +130,7 @@ impl From<&Request> for Kind {
         match request {
             Request::Ping => Self::Ping,
             Request::Map { .. } => Self::Map,
-            Request::Leads(_) => Self::Leads,
+            Request::FindNode(_) => Self::FindNode,
             Request::Entries { .. } | Request::Split(_) | Request::Refound(_) => Self::Entries,
             Request::Contacts(_) | Request::Relays(_) => Self::Contacts,
             Request::Join(_) => Self::Join,

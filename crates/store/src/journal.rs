@@ -103,7 +103,7 @@ impl JournalFile {
                 votes: log(read, VOTES)?,
                 gaps: latest(read, "gaps")?.unwrap_or_default(),
                 contacts: latest(read, "contacts")?.unwrap_or_default(),
-                leads: latest(read, "leads")?.unwrap_or_default(),
+                routes: latest(read, "routes")?.unwrap_or_default(),
             })
         })
     }
@@ -207,7 +207,7 @@ fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb:
                 }
                 Record::Gaps(gaps) => latest.insert("gaps", &*codec::encode(gaps)),
                 Record::Contacts(contacts) => latest.insert("contacts", &*codec::encode(contacts)),
-                Record::Leads(leads) => latest.insert("leads", &*codec::encode(leads)),
+                Record::Routes(routes) => latest.insert("routes", &*codec::encode(routes)),
             }?;
         }
     }

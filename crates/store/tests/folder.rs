@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::consensus::Logged;
-use sectionstore_protocol::contact::Lead;
+use sectionstore_protocol::contact::NodeInfo;
 use sectionstore_protocol::disk::{DiskError, Identity, Record};
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::testing::{Cast, key};
@@ -186,9 +186,9 @@ fn no_record_takes_the_place_of_one_of_another_append_or_another_kind() {
     let (entries, head) = cast.grow(&Section::genesis(&cast.network), 1..4);
     let steps = Vec::from_iter(entries.iter().map(|entry| entry.certified.clone()));
     let contacts = vec![Contact::new(&cast.network, &key("node", 1), Default::default(), 1)];
-    let leads = vec![Lead { address: cast.address(1), peer: contacts[0].peer.clone() }];
+    let routes = vec![NodeInfo { address: cast.address(1), peer: contacts[0].peer.clone() }];
     let rest =
-        [Record::Head(head), Record::Contacts(contacts.clone()), Record::Leads(leads.clone())];
+        [Record::Head(head), Record::Contacts(contacts.clone()), Record::Routes(routes.clone())];
     for round in 0..4 {
         store.journal.append(&Vec::from_iter(steps.iter().cloned().map(Record::Step))).unwrap();
         if round == 1 {
@@ -200,7 +200,7 @@ fn no_record_takes_the_place_of_one_of_another_append_or_another_kind() {
     }
     let journal = store.journal.load().unwrap();
     assert_eq!(journal.steps, [&steps[..]; 4].concat());
-    assert_eq!((journal.contacts, journal.leads), (contacts, leads));
+    assert_eq!((journal.contacts, journal.routes), (contacts, routes));
 }
 
 #[test]
@@ -343,7 +343,7 @@ fn a_reserve_that_was_given_up_comes_back_with_the_next_append() {
     let (dir, mut store) = fresh();
     let reserve = dir.path().join("reserve");
     fs::remove_file(&reserve).unwrap();
-    store.journal.append(&[Record::Leads(vec![])]).unwrap();
+    store.journal.append(&[Record::Routes(vec![])]).unwrap();
     assert_eq!(fs::metadata(&reserve).unwrap().len(), 1 << 20);
 }
 

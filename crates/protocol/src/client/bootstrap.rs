@@ -1,7 +1,7 @@
 //! Fetching a ticket's checkpoint, before anything is known of the sections.
 //!
 //! Bytes need no authority, so this takes no proofs, which would be as long as the network is old.
-//! It walks along unproved leads towards each chunk, and asks every node on the way for it.
+//! It walks towards each chunk by unproved answers, and asks every node on the way for it.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ pub(super) struct Bootstrap {
     bytes: Vec<u8>,
     /// To the next chunk.
     walk: Option<Walk>,
-    /// With whether the call asks for the chunk, and not yet for leads.
+    /// With whether the call asks for the chunk, and not yet for closer nodes.
     calls: BTreeMap<CallId, (Hop, bool)>,
     answered: bool,
     done: Option<Result<Map, LookupError>>,
@@ -44,7 +44,11 @@ impl Bootstrap {
             self.done = Some(map.map_err(|_| LookupError::Checkpoint));
             return;
         };
-        let walk = self.walk.insert(Walk::new(shared.now, *chunk, shared.navigator.seeds(chunk)));
+        let walk = self.walk.insert(Walk::new(
+            shared.now,
+            *chunk,
+            shared.navigator.starting_points(chunk),
+        ));
         let first = walk.elsewhere(shared.now);
         self.visit(shared, first);
     }
@@ -67,8 +71,8 @@ impl Bootstrap {
                 self.stop(shared);
                 return self.start(shared);
             }
-            Ok(_) if reading => return self.call(shared, hop, Request::Leads(chunk)),
-            Ok(Response::Leads(leads)) => walk.learn(&hop, leads),
+            Ok(_) if reading => return self.call(shared, hop, Request::FindNode(chunk)),
+            Ok(Response::Nodes(nodes)) => walk.learn(&hop, nodes),
             _ => {}
         }
         let next = walk.after(shared.now, &hop);

@@ -1,15 +1,15 @@
 //! Finding a section, and having it proved.
 //!
-//! A `navigator` keeps a [map](crate::map) current, by a `walk` from `seeds` towards an address.
-//! The nodes on the way answer from their `routes`, and the last one proves from its `lineage`.
+//! A `navigator` keeps a [map](crate::map) current, by a `walk` from a `start` towards an address.
+//! The nodes on the way answer from their routing `table`, and the last one proves from its `lineage`.
 
 mod lineage;
 mod navigator;
-mod routes;
-mod seeds;
+mod start;
+mod table;
 pub(crate) mod walk;
 
 pub(crate) use lineage::Lineage;
 pub use navigator::LookupError;
 pub(crate) use navigator::Navigator;
-pub(crate) use routes::Routes;
+pub(crate) use table::RoutingTable;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::lineage::STEPS_PER_CORRECTION;
-use super::seeds::seeds;
+use super::start::starting_points;
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
 use crate::contact::Book;
 use crate::history::Generation;
@@ -17,9 +17,9 @@ use crate::map::{Correction, Map, Rejected};
 use crate::wire::{Notice, Request, Response};
 use crate::{Address, Contact, Network, Peer, PublicKey, Time, codec};
 
-/// A lookup ends once this many trails have led to nodes that know less than it wants. That
+/// A lookup ends once this many paths have led to nodes that know less than it wants. That
 /// bounds the cost of a lying mark, and still gets past two stale nodes.
-const TRAILS_BEHIND: usize = 3;
+const PATHS_BEHIND: usize = 3;
 /// The book is swept when it has grown to twice its size after the last sweep, plus this.
 const BOOK_SLACK: usize = 256;
 
@@ -167,7 +167,7 @@ impl Navigator {
         }
         let mut lookup = Lookup {
             wanted: [(address, at_least)].into(),
-            walk: Walk::new(now, address, [ask_first, self.seeds(&address)].concat()),
+            walk: Walk::new(now, address, [ask_first, self.starting_points(&address)].concat()),
             asks: BTreeMap::new(),
             behind: BTreeSet::new(),
             error: LookupError::NoAnswer,
@@ -201,8 +201,8 @@ impl Navigator {
             Ok(Response::Map(correction)) => {
                 self.handle_correction(now, out, target, &mut lookup, ask, correction)
             }
-            Ok(Response::Leads(leads)) => {
-                lookup.walk.learn(&ask.hop, leads);
+            Ok(Response::Nodes(nodes)) => {
+                lookup.walk.learn(&ask.hop, nodes);
                 lookup.walk.after(now, &ask.hop)
             }
             _ => lookup.walk.after(now, &ask.hop),
@@ -231,8 +231,8 @@ impl Navigator {
     }
 
     /// Whom a walk to `target` should start from.
-    pub fn seeds(&mut self, target: &Address) -> Vec<Peer> {
-        seeds(&self.map, &self.book, &self.fallback, target, &mut self.rng)
+    pub fn starting_points(&mut self, target: &Address) -> Vec<Peer> {
+        starting_points(&self.map, &self.book, &self.fallback, target, &mut self.rng)
     }
 
     fn take(&mut self, target: Address) -> Lookup {
@@ -304,9 +304,9 @@ impl Navigator {
         };
         lookup.error = lookup.error.max(error);
         if error >= LookupError::Behind {
-            lookup.behind.insert(ask.hop.trail);
+            lookup.behind.insert(ask.hop.path);
         }
-        (lookup.behind.len() < TRAILS_BEHIND).then(|| lookup.walk.elsewhere(now)).flatten()
+        (lookup.behind.len() < PATHS_BEHIND).then(|| lookup.walk.elsewhere(now)).flatten()
     }
 
     /// Changes `ask` into the next question for the same node, if there is one.
@@ -360,7 +360,7 @@ impl Navigator {
     fn settle(&mut self, now: Time, out: &mut Outbox, target: Address, lookup: Lookup) {
         let prefix = self.map.anchor(&target).0;
         let wanted = lookup.wanted.range(prefix.range()).next().is_some();
-        let hopeful = !lookup.asks.is_empty() && lookup.behind.len() < TRAILS_BEHIND;
+        let hopeful = !lookup.asks.is_empty() && lookup.behind.len() < PATHS_BEHIND;
         if wanted && hopeful && !lookup.walk.is_over(now) {
             self.timers.insert((lookup.walk.due(), target));
             self.lookups.insert(target, lookup);

@@ -1,16 +1,16 @@
 //! Whom to ask next on the way to an address.
 //!
-//! A walk starts from *seeds*, which its owner has some reason to believe in, and follows the
-//! leads that they give, closest first. Leads are unproved, so a liar can name any number of
-//! nodes that seem closer than all honest ones. Each seed's leads therefore form a *trail* of
-//! their own, and a trail that is slow or long makes way for the next seed: a liar can waste its
-//! own trail, and no other.
+//! A walk starts from nodes that its owner has some reason to believe in, and goes on to the nodes
+//! that they name, closest first. Those are unproved, so a liar can name any number that seem closer
+//! than all honest ones. The walk therefore keeps *disjoint paths*, as S/Kademlia does: one from each
+//! starting point. A path that is slow or long makes way for the next, so a liar can waste its own
+//! path, and no other.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::contact::Lead;
+use crate::contact::NodeInfo;
 use crate::{Address, Peer, Time};
 
 /// A new connection and an answer take four round trips, or 240 ms on a home link.
@@ -19,25 +19,25 @@ const HEDGE_AFTER: Duration = Duration::from_millis(500);
 const ROUND_TRIPS: u32 = 8;
 /// Lets a page of proof through a busy home uplink. Nobody waits for it, thanks to the hedge.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time for two or three trails of liars who answer just before each hedge.
+/// Time for two or three paths of liars who answer just before each hedge.
 const MAX_TIME: Duration = Duration::from_secs(20);
 /// Each honest hop gains at least one bit, and 400 sections have nine or ten.
-const ASKS_PER_TRAIL: usize = 12;
-/// Enough for four wasted trails and a good one.
+const ASKS_PER_PATH: usize = 12;
+/// Enough for four wasted paths and a good one.
 const MAX_ASKS: usize = 64;
 
 /// A node that is being asked.
 #[derive(Clone, Debug)]
 pub struct Hop {
     pub peer: Peer,
-    /// Counts the seeds, and names the one that this node was reached from.
-    pub trail: usize,
+    /// The path that has led to it.
+    pub path: usize,
 }
 
 #[derive(Debug, Default)]
-struct Trail {
+struct Path {
     /// Not asked yet; the closest last.
-    leads: Vec<Lead>,
+    nodes: Vec<NodeInfo>,
     asks: usize,
 }
 
@@ -45,12 +45,12 @@ struct Trail {
 #[derive(Debug)]
 pub struct Walk {
     target: Address,
-    seeds: VecDeque<Peer>,
-    trails: Vec<Trail>,
+    starts: VecDeque<Peer>,
+    paths: Vec<Path>,
     /// With their reach, or a liar could hide a node by naming it at a wrong one.
     asked: Vec<Peer>,
     asks_left: usize,
-    /// The trail that gave leads last.
+    /// The path that named nodes last.
     hottest: usize,
     asked_at: Time,
     hedge_at: Time,
@@ -58,11 +58,11 @@ pub struct Walk {
 }
 
 impl Walk {
-    pub fn new(now: Time, target: Address, seeds: Vec<Peer>) -> Self {
+    pub fn new(now: Time, target: Address, starts: Vec<Peer>) -> Self {
         Self {
             target,
-            seeds: seeds.into(),
-            trails: Vec::new(),
+            starts: starts.into(),
+            paths: Vec::new(),
             asked: Vec::new(),
             asks_left: MAX_ASKS,
             hottest: 0,
@@ -77,39 +77,39 @@ impl Walk {
         self.asked.retain(|asked| !peers.contains(asked));
     }
 
-    /// Makes `peer` the next seed.
+    /// Makes `peer` the next starting point.
     pub fn prefer(&mut self, peer: Peer) {
-        self.seeds.retain(|seed| *seed != peer);
-        self.seeds.push_front(peer);
-        self.seeds.truncate(MAX_ASKS);
+        self.starts.retain(|start| *start != peer);
+        self.starts.push_front(peer);
+        self.starts.truncate(MAX_ASKS);
     }
 
-    /// Takes the leads that `hop` gave.
-    pub fn learn(&mut self, hop: &Hop, leads: impl IntoIterator<Item = Lead>) {
-        let known = &mut self.trails[hop.trail].leads;
-        known.extend(Lead::screen(leads).filter(|lead| !self.asked.contains(&lead.peer)));
-        known.sort_by_key(|lead| Reverse(lead.address.distance(&self.target)));
-        known.drain(..known.len().saturating_sub(ASKS_PER_TRAIL));
-        self.hottest = hop.trail;
+    /// Takes the nodes that `hop` has named.
+    pub fn learn(&mut self, hop: &Hop, nodes: impl IntoIterator<Item = NodeInfo>) {
+        let known = &mut self.paths[hop.path].nodes;
+        known.extend(NodeInfo::screen(nodes).filter(|node| !self.asked.contains(&node.peer)));
+        known.sort_by_key(|node| Reverse(node.address.distance(&self.target)));
+        known.drain(..known.len().saturating_sub(ASKS_PER_PATH));
+        self.hottest = hop.path;
     }
 
     /// Whom to ask now that `hop` has answered without success, or has failed.
     pub fn after(&mut self, now: Time, hop: &Hop) -> Option<Hop> {
-        let short = self.trails[hop.trail].asks < ASKS_PER_TRAIL;
-        short.then(|| self.follow(now, hop.trail)).flatten().or_else(|| self.elsewhere(now))
+        let short = self.paths[hop.path].asks < ASKS_PER_PATH;
+        short.then(|| self.follow(now, hop.path)).flatten().or_else(|| self.elsewhere(now))
     }
 
-    /// The next seed; or, when none is left, the best lead of the least used trail.
+    /// The next starting point; or, when none is left, the best node of the least used path.
     pub fn elsewhere(&mut self, now: Time) -> Option<Hop> {
-        while let Some(seed) = self.seeds.pop_front() {
-            if !self.asked.contains(&seed) {
-                self.trails.push(Trail::default());
-                return self.visit(now, seed, self.trails.len() - 1);
+        while let Some(start) = self.starts.pop_front() {
+            if !self.asked.contains(&start) {
+                self.paths.push(Path::default());
+                return self.visit(now, start, self.paths.len() - 1);
             }
         }
-        let mut trails: Vec<_> = (0..self.trails.len()).collect();
-        trails.sort_by_key(|trail| self.trails[*trail].asks);
-        trails.into_iter().find_map(|trail| self.follow(now, trail))
+        let mut paths: Vec<_> = (0..self.paths.len()).collect();
+        paths.sort_by_key(|path| self.paths[*path].asks);
+        paths.into_iter().find_map(|path| self.follow(now, path))
     }
 
     /// Puts the hedge off, and says so, if the last question is not late when each round trip takes
@@ -119,24 +119,24 @@ impl Walk {
         self.hedge_at > now
     }
 
-    /// Whom to ask besides those who are late: the next on the trail, and someone off it.
+    /// Whom to ask besides those who are late: the next on the path, and someone off it.
     pub fn hedge(&mut self, now: Time) -> Vec<Hop> {
         self.hedge_at = now + HEDGE_AFTER;
-        let short = self.trails.get(self.hottest).is_some_and(|t| t.asks < ASKS_PER_TRAIL);
+        let short = self.paths.get(self.hottest).is_some_and(|t| t.asks < ASKS_PER_PATH);
         let onward = short.then(|| self.follow(now, self.hottest)).flatten();
         onward.into_iter().chain(self.elsewhere(now)).collect()
     }
 
     /// Counts a further question to `hop`, and says whether it may be put.
     pub fn repeat(&mut self, hop: &Hop) -> bool {
-        let trail = &mut self.trails[hop.trail];
-        trail.asks += 1;
-        trail.asks <= ASKS_PER_TRAIL
+        let path = &mut self.paths[hop.path];
+        path.asks += 1;
+        path.asks <= ASKS_PER_PATH
     }
 
     /// `hop` has brought verified progress, which earns it and the walk a fresh start.
     pub fn renew(&mut self, now: Time, hop: &Hop) {
-        self.trails[hop.trail].asks = 0;
+        self.paths[hop.path].asks = 0;
         (self.hedge_at, self.deadline) = (now + HEDGE_AFTER, now + MAX_TIME);
     }
 
@@ -149,17 +149,17 @@ impl Walk {
         now >= self.deadline
     }
 
-    fn follow(&mut self, now: Time, trail: usize) -> Option<Hop> {
-        let leads = &mut self.trails[trail].leads;
-        let lead = std::iter::from_fn(|| leads.pop()).find(|l| !self.asked.contains(&l.peer))?;
-        self.visit(now, lead.peer, trail)
+    fn follow(&mut self, now: Time, path: usize) -> Option<Hop> {
+        let nodes = &mut self.paths[path].nodes;
+        let node = std::iter::from_fn(|| nodes.pop()).find(|n| !self.asked.contains(&n.peer))?;
+        self.visit(now, node.peer, path)
     }
 
-    fn visit(&mut self, now: Time, peer: Peer, trail: usize) -> Option<Hop> {
+    fn visit(&mut self, now: Time, peer: Peer, path: usize) -> Option<Hop> {
         self.asks_left = self.asks_left.checked_sub(1)?;
-        self.trails[trail].asks += 1;
+        self.paths[path].asks += 1;
         self.asked.push(peer.clone());
         (self.asked_at, self.hedge_at) = (now, now + HEDGE_AFTER);
-        Some(Hop { peer, trail })
+        Some(Hop { peer, path })
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use crate::disk::{DiskOp, DiskResult, Done, Record};
 use crate::history::{Change, Entry, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
-use crate::lookup::Routes;
+use crate::lookup::RoutingTable;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
 use crate::{Hash, Peer, PublicKey, Time};
 
@@ -135,7 +135,7 @@ impl Archive {
         cx: &mut Context,
         id: DiskId,
         result: DiskResult,
-        routes: &Routes,
+        routes: &RoutingTable,
         rng: &mut fastrand::Rng,
     ) {
         let entries = match result {
@@ -162,7 +162,7 @@ impl Archive {
     /// An elder, to whom there may be a connection already. After a few failures anyone, as the
     /// entries before a split are in other sections too. An absorbed side gets every other try,
     /// and every fourth goes to elders that have left, as they may alone have what they decided.
-    fn source(&self, cx: &Context, routes: &Routes, rng: &mut fastrand::Rng) -> Option<Peer> {
+    fn source(&self, cx: &Context, routes: &RoutingTable, rng: &mut fastrand::Rng) -> Option<Peer> {
         let keys = cx.section.keys();
         let (absorbed, parted) = (&self.absorbed & &keys, &self.deciders - &keys);
         let mut peers: Vec<_> = match self.failures {
@@ -177,8 +177,8 @@ impl Archive {
         if let (Some(sibling), FAILURES_AMONG_ELDERS..) =
             (cx.section.prefix().sibling(), self.failures)
         {
-            let leads = routes.leads(cx.section, cx.book, &sibling.first());
-            peers.extend(leads.into_iter().map(|lead| lead.peer));
+            let nodes = routes.closest(cx.section, cx.book, &sibling.first());
+            peers.extend(nodes.into_iter().map(|node| node.peer));
         }
         peers.retain(|peer| peer.key != cx.key.public());
         rng.choice(peers)

@@ -8,7 +8,7 @@ use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
 use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot};
 use crate::io::{Context, Outbox};
-use crate::lookup::{Lineage, Navigator, Routes};
+use crate::lookup::{Lineage, Navigator, RoutingTable};
 use crate::map::{Correction, Map};
 use crate::wire::Notice;
 use crate::{Address, Contact, Network, PublicKey, Time};
@@ -43,9 +43,9 @@ impl Chain {
         for contact in &journal.contacts {
             book.learn(&network, contact.clone());
         }
-        let stored = journal.leads.iter().map(|lead| &lead.peer);
-        let leads = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
-        let navigator = Navigator::new(network.clone(), map, book, leads, rng);
+        let stored = journal.routes.iter().map(|node| &node.peer);
+        let fallback = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
+        let navigator = Navigator::new(network.clone(), map, book, fallback, rng);
         let mut out = Outbox::default();
         out.mark = section.mark();
         Self {
@@ -131,7 +131,7 @@ impl Chain {
     pub fn locate(
         &mut self,
         now: Time,
-        routes: &Routes,
+        routes: &RoutingTable,
         address: Address,
         at_least: Generation,
         claimant: Option<PublicKey>,
@@ -142,14 +142,14 @@ impl Chain {
         let outside = section.prefix().sibling().filter(|_| at_least > 0 && claimant.is_none());
         let abroad = Some(address).filter(|address| !section.prefix().covers(address));
         if let Some(towards) = abroad.or(outside.map(|sibling| sibling.first())) {
-            let leads = routes.leads(section, navigator.book(), &towards);
-            ask_first.extend(leads.into_iter().map(|lead| lead.peer));
+            let nodes = routes.closest(section, navigator.book(), &towards);
+            ask_first.extend(nodes.into_iter().map(|node| node.peer));
         }
         navigator.refresh(now, out, address, at_least, ask_first);
     }
 
-    /// Asks a `caller` from another section the way, if the routes have lost a part of the network.
-    pub fn appeal(&mut self, now: Time, routes: &mut Routes, caller: PublicKey) {
+    /// Asks a `caller` from another section the way, if the routing table has lost a part of the network.
+    pub fn ask_the_way(&mut self, now: Time, routes: &mut RoutingTable, caller: PublicKey) {
         if !self.section.knows(&caller)
             && let Some(address) = routes.lost(now)
         {

@@ -14,7 +14,7 @@
 //! | `applicant`, `member` | what the node asks of the elders |
 //! | `farewell` | when an elder that has left may stop |
 //! | `vigil` | whether to consent to a re-founding |
-//! | `Routes` | leads into other sections |
+//! | `RoutingTable` | a few nodes of other sections |
 //! | `Liveness` | who answers |
 //! | [`Custody`] | the chunks |
 //! | `Elder` | deciding entries, while the node has a seat |
@@ -52,7 +52,7 @@ pub use crate::elder::Stall;
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
-use crate::lookup::Routes;
+use crate::lookup::RoutingTable;
 use crate::wire::{Note, Reply, Response, custody};
 use crate::{Contact, PublicKey, Reach, Time};
 
@@ -64,7 +64,7 @@ pub struct Node {
     follower: Follower,
     archive: Archive,
     directory: Directory,
-    routes: Routes,
+    routes: RoutingTable,
     liveness: Liveness,
     custody: Custody,
     vigil: Vigil,
@@ -92,7 +92,7 @@ impl Node {
                 chain.navigator.book(),
                 reach,
             ),
-            routes: Routes::new(journal.leads, nonces.rng()),
+            routes: RoutingTable::new(nonces.rng()),
             liveness: Liveness::default(),
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
                 .with_set_aside(set_aside),
@@ -105,7 +105,7 @@ impl Node {
         };
         node.publish_contacts(now);
         node.liveness.handle_section(&mut node.chain.cx(now));
-        node.routes.handle_section(&mut node.chain.cx(now), None);
+        node.routes.resize(&mut node.chain.cx(now), journal.routes);
         if !node.chain.section.knows(&node.chain.key()) {
             node.follower.hurry(now);
         } else if node.chain.section.generation > 0 {

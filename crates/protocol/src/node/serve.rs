@@ -26,7 +26,8 @@ impl Node {
         request: Request,
     ) -> Option<Response> {
         let Self { chain, routes, .. } = self;
-        let leads = |to| Response::Leads(routes.leads(&chain.section, chain.navigator.book(), to));
+        let closest =
+            |to| Response::Nodes(routes.closest(&chain.section, chain.navigator.book(), to));
         Some(match request {
             Request::Ping => Response::Pong {
                 contacts: self.directory.digest(),
@@ -38,13 +39,13 @@ impl Node {
             Request::Map { address, since } if chain.section.prefix().covers(&address) => {
                 Response::Map(chain.correction(since))
             }
-            Request::Map { ref address, .. } => leads(address),
-            Request::Leads(ref address) => {
-                // Routes that took it for a live lead would never look for the real members.
+            Request::Map { ref address, .. } => closest(address),
+            Request::FindNode(ref address) => {
+                // Routing tables that took it for live would never look for the real members.
                 let is_stale = self.liveness.has_long_been_cut_off();
                 let response =
-                    if is_stale { Response::Refused(Refusal::Starting) } else { leads(address) };
-                chain.appeal(now, routes, from.key);
+                    if is_stale { Response::Refused(Refusal::Starting) } else { closest(address) };
+                chain.ask_the_way(now, routes, from.key);
                 response
             }
             Request::Split(slot) => {

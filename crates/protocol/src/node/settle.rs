@@ -113,7 +113,7 @@ impl Node {
         self.chain.learn(contacts);
         self.publish_contacts(now);
         let cx = &mut self.chain.cx(now);
-        self.routes.handle_section(cx, Some(&before));
+        self.routes.handle_section(cx, &before);
         self.liveness.handle_section(cx);
         self.vigil.handle_section(cx, &before);
         match &mut self.phase {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use verified::{Verified, verify_ahead};
 
 use crate::chunk::{BadChunk, Chunk, Slice};
-use crate::contact::Lead;
+use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
     Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
@@ -87,10 +87,10 @@ pub enum Request {
     /// Are you there? Gives [`Response::Pong`].
     Ping,
     /// The section of `address`, with the steps of its proof after generation `since`.
-    /// Gives [`Response::Map`], or [`Response::Leads`] from a node of another section.
+    /// Gives [`Response::Map`], or [`Response::Nodes`] from a node of another section.
     Map { address: Address, since: Generation },
-    /// A few members whose addresses are close to this one. Gives [`Response::Leads`].
-    Leads(Address),
+    /// A few members whose addresses are close to this one. Gives [`Response::Nodes`].
+    FindNode(Address),
     /// The entry with this hash and those before it, until they pass `max_bytes` or the node's
     /// own limit. Gives [`Response::Entries`].
     Entries { last: Hash, max_bytes: u32 },
@@ -128,7 +128,7 @@ impl Request {
         match self {
             Self::Ping | Self::Recall | Self::Confirm { .. } | Self::Join(_) => Priority::Agreement,
             Self::Relays(_) => Priority::Agreement,
-            Self::Map { .. } | Self::Split(_) | Self::Leads(_) | Self::Contacts(_) => {
+            Self::Map { .. } | Self::Split(_) | Self::FindNode(_) | Self::Contacts(_) => {
                 Priority::Reader
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
@@ -150,7 +150,7 @@ pub enum Response {
         filling: bool,
     },
     Map(Correction),
-    Leads(Vec<Lead>),
+    Nodes(Vec<NodeInfo>),
     /// Newest first, each the parent of the one before. Empty if the node lacks the entry.
     Entries(Vec<Entry>),
     Contacts(Vec<Contact>),

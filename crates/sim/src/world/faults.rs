@@ -104,8 +104,8 @@ impl World {
     fn acquaintances(&self, node: HostId) -> impl Iterator<Item = HostId> {
         let Disk { identity, journal, .. } = self.disk(node);
         let contacts = journal.contacts.iter().map(|contact| &contact.peer);
-        let leads = journal.leads.iter().map(|lead| &lead.peer);
-        contacts.chain(leads).chain(&identity.invite.ticket.peers).filter_map(|peer| {
+        let routes = journal.routes.iter().map(|info| &info.peer);
+        contacts.chain(routes).chain(&identity.invite.ticket.peers).filter_map(|peer| {
             let host = self.host_with(&peer.key);
             (self.node(host).is_some() && self.peer(host) == *peer).then_some(host)
         })

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::client::Outcome;
-use sectionstore_protocol::contact::Lead;
+use sectionstore_protocol::contact::NodeInfo;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Reply, Request, Response};
 use sectionstore_protocol::{Address, Prefix, PublicKey, Ticket};
@@ -89,15 +89,15 @@ fn s18_messages_from_before_a_split_start_no_loop_in_the_sibling() {
 
 /// Says that the other is the one to ask, for whatever address.
 #[derive(Debug)]
-struct PointsAt(Lead);
+struct PointsAt(NodeInfo);
 
 impl Liar for PointsAt {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
-        let (Request::Map { address, .. } | Request::Leads(address)) = message.request()? else {
+        let (Request::Map { address, .. } | Request::FindNode(address)) = message.request()? else {
             return None;
         };
-        let leads = vec![Lead { address: *address, ..self.0.clone() }];
-        Some(Reply { mark: cx.mark(), response: Response::Leads(leads) })
+        let routes = vec![NodeInfo { address: *address, ..self.0.clone() }];
+        Some(Reply { mark: cx.mark(), response: Response::Nodes(routes) })
     }
 }
 
@@ -106,8 +106,8 @@ fn s19_two_nodes_that_point_at_each_other_are_asked_once_each() {
     let mut world = before_split(19);
     let [a, b, honest] = adults(&world)[..3].try_into().unwrap();
     for (node, other) in [(a, b), (b, a)] {
-        let lead = Lead { address: world.address(other), peer: world.peer(other) };
-        world.corrupt(node, PointsAt(lead));
+        let info = NodeInfo { address: world.address(other), peer: world.peer(other) };
+        world.corrupt(node, PointsAt(info));
     }
     let trapped = client_of(&mut world, &[a]);
     assert_eq!(world.locate(trapped, Address([7; 32])), Err(LookupError::NoRoute));
@@ -226,7 +226,7 @@ fn a_section_finds_its_sibling_again_after_all_that_it_knew_there_have_gone_at_o
     let side = world.members(&zero);
     let blind = world.drop_messages({
         let side = side.clone();
-        move |envelope| envelope.kind == Kind::Leads && side.contains(&envelope.to)
+        move |envelope| envelope.kind == Kind::FindNode && side.contains(&envelope.to)
     });
     for node in world.members(&one) {
         world.add_node_under(one.prefix());

@@ -40,7 +40,7 @@ fn stale_nodes_that_were_most_of_their_section_catch_up() {
     await_removal(&mut world, &plain);
     replace(&mut world, section.prefix(), &elders);
     world.calm_down();
-    // The ticket's peers are long gone, so only leads into the other section can help.
+    // The ticket's peers are long gone, so only routes into the other section can help.
     plain.iter().for_each(|node| world.restart(*node));
     world.run_until("they are back", secs(120), |w| plain.iter().all(|node| w.is_member(*node)));
 }
@@ -52,7 +52,7 @@ fn the_last_member_of_a_side_notices_that_the_side_has_merged_without_it() {
     let last = world.plain_adults(&side)[0];
     // Its elders have left the section by the last entry that it sees, but still sit.
     let stuck = world.drop_messages(move |e| {
-        matches!(notice(e), Some(Notice::Ready(_) | Notice::Merge)) || e.kind == Kind::Leads
+        matches!(notice(e), Some(Notice::Ready(_) | Notice::Merge)) || e.kind == Kind::FindNode
     });
     let mut others = world.members(&side);
     others.retain(|node| *node != last);
@@ -115,10 +115,10 @@ fn two_sides_that_have_each_lost_all_of_their_leads_still_merge() {
         remove(&mut world, &[victim]);
     }
     let last = nodes_under(&world, prefix("0"))[0];
-    // Its routes' leads, which are the first that it has stored, move, and so does the node itself.
-    let leads = world.disk(last).journal.leads.iter().take(3).map(|lead| lead.peer.key);
+    // Its routes' routes, which are the first that it has stored, move, and so does the node itself.
+    let routes = world.disk(last).journal.routes.iter().take(3).map(|info| info.peer.key);
     let ticket = world.disk(last).identity.invite.ticket.peers.iter().map(|peer| peer.key);
-    let known: Vec<_> = leads.chain(ticket).map(|key| world.host_with(&key)).collect();
+    let known: Vec<_> = routes.chain(ticket).map(|key| world.host_with(&key)).collect();
     for node in other.into_iter().filter(|node| known.contains(node)).chain([last]) {
         world.move_home(node);
     }

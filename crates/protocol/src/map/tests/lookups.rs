@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::*;
-use crate::contact::{Book, Lead};
+use crate::contact::{Book, NodeInfo};
 use crate::history::Mark;
 use crate::io::{NetOp, Outbox};
 use crate::lookup::{Navigator, walk};
@@ -78,11 +78,11 @@ fn proof(past: &Past, address: &Address, since: Generation) -> Option<Response> 
     Some(Response::Map(past.correction(address, since)))
 }
 
-/// Leads to ever new nodes, which all claim to be right at `address`.
+/// Names ever new nodes, which all claim to be right at `address`.
 fn decoys(address: &Address, next: &mut u32) -> Option<Response> {
     let numbers = *next..*next + 7;
     *next = numbers.end;
-    Some(Response::Leads(numbers.map(|n| Lead { address: *address, peer: peer(n) }).collect()))
+    Some(Response::Nodes(numbers.map(|n| NodeInfo { address: *address, peer: peer(n) }).collect()))
 }
 
 #[test]

@@ -13,7 +13,7 @@ const NEIGHBOURS: usize = 4;
 /// Whom to ask for `target`: a few members of its section as last seen, and then in turn members
 /// of the closest other sections, the `fallback` peers and the section's other members. The order
 /// within each group is drawn afresh, so that no stale or lying node is always asked first.
-pub fn seeds(
+pub fn starting_points(
     map: &Map,
     book: &Book,
     fallback: &[Peer],
@@ -28,9 +28,9 @@ pub fn seeds(
     // If the section has split since, the half with the target still has it.
     let half = Prefix::of(target, prefix.depth() + 1);
     let halves = [Some(half), half.sibling().filter(|_| half != prefix)].into_iter().flatten();
-    let mut seeds: Vec<_> =
+    let mut peers: Vec<_> =
         halves.flat_map(|half| shuffled(members(anchor.last_seen.as_ref(), half, book))).collect();
-    let others = seeds.split_off(FIRST_MEMBERS.min(seeds.len()));
+    let others = peers.split_off(FIRST_MEMBERS.min(peers.len()));
 
     let siblings = (1..=prefix.depth()).rev().filter_map(|depth| prefix.truncate(depth).sibling());
     let near = (siblings.flat_map(|sibling| map.overlapping(sibling)))
@@ -42,9 +42,9 @@ pub fn seeds(
 
     let mut groups = [near, shuffled(fallback.to_vec()), others].map(Vec::into_iter);
     while groups.iter().any(|group| group.len() > 0) {
-        seeds.extend(groups.iter_mut().filter_map(Iterator::next));
+        peers.extend(groups.iter_mut().filter_map(Iterator::next));
     }
-    seeds
+    peers
 }
 
 /// The members under `prefix` that can be dialled.
