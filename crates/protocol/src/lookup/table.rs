@@ -7,8 +7,9 @@
 //! A bucket has three routes. Each has a random target in the bucket, and is *refreshed* by asking
 //! its node for the nodes closest to that. A closer one takes over once it has answered too, so
 //! routes spread evenly over the bucket instead of piling onto the network's first nodes. The rest
-//! go into the route's *replacement cache*, which costs no call while its node answers. A route
-//! keeps a silent node until it has a better one, or a partition would leave nobody to call.
+//! go into the route's *replacement cache*, which costs no call while its node answers. A silent
+//! node changes places with its replacements, round and round, until some node of the bucket answers.
+//! None is dropped for its silence, or a partition would leave nobody to call afterwards.
 //!
 //! Unlike Kademlia's, the table learns only from nodes that it has asked, and each route only from
 //! its own questions. So a stranger cannot plant a node, and a liar can pass on only its own route
@@ -53,9 +54,9 @@ struct Route {
     target: Address,
     /// In the bucket.
     node: Option<NodeInfo>,
-    /// Whether there is a node, and it has not been found silent.
+    /// Whether the node has answered, or has been taken on trust, and has not been silent since.
     live: bool,
-    /// More nodes of the bucket, the latest heard of first. Silence drops none: it may be a partition.
+    /// More nodes of the bucket, the latest heard of first.
     replacements: Vec<NodeInfo>,
     /// The best of the last answer. It is asked next if it is closer than `node`, or that is silent.
     next: Option<NodeInfo>,
@@ -190,6 +191,11 @@ impl RoutingTable {
             _ => self.silent(cx.now, index, &asked),
         }
         let (turn, route) = (self.turn(), &mut self.routes[index]);
+        // Those who ask us the way are then not sent to the same dead nodes for ever.
+        if !route.live && !route.replacements.is_empty() {
+            let replacement = route.replacements.remove(0);
+            route.replacements.extend(route.node.replace(replacement));
+        }
         route.failures = if route.live { 0 } else { route.failures.saturating_add(1) };
         let pause =
             if route.live { turn } else { back_off((RETRY_AFTER, turn), route.failures / 2) };
@@ -222,15 +228,14 @@ impl RoutingTable {
     }
 
     fn whom(&mut self, cx: &Context, index: usize) -> Option<NodeInfo> {
-        let Route { target, node, live, replacements, next, failures, .. } =
-            &mut self.routes[index];
+        let Route { target, node, live, next, failures, .. } = &mut self.routes[index];
         let in_use = node.as_ref().filter(|_| *live);
         let distance = |node: &NodeInfo| node.address.distance(target);
         let better = next.take_if(|next| in_use.is_none_or(|node| distance(next) < distance(node)));
         if let Some(node) = better.or(in_use.cloned()) {
             return Some(node);
         }
-        let known = self.rng.choice(Vec::from_iter(node.iter().chain(&*replacements))).cloned();
+        let known = node.clone();
         // Mostly a member. But they may all have lost the bucket, or it may have come back.
         let outsider = match self.rng.u8(..4) {
             _ if *failures < 2 => None,
