@@ -261,3 +261,11 @@ Not yet checked by a reviewer. This follows the change of the specification in [
 | Receipts, Placement | The five closest adults. | The first five in the order that the signed radii give. |
 | Deletion | All five holders must have been able to prove the chunk. | Any five adults ahead of the node, which is looser, as the rule now is. But a node with room may no longer delete a chunk of its own section at all. |
 | Authority | Any petition that its member had signed. | It must name the member's last change, and no radius below the floor. |
+## A blindfold that leaked
+
+Not yet checked by a reviewer. `nodes_that_have_outlived_their_section_do_not_hide_it` means one section to hear of no newcomer in the other, and
+asserts that two stale nodes cannot come back meanwhile. But it dropped only calls *to* newcomers, and let through answers that *named* them. Once
+[silent nodes made way for their replacements](tables.md), the section passed those names on, the stale nodes came back early, and that assertion failed.
+
+The test now also drops answers to that section which name a newcomer. Its seed, times and assertions are the same. With its bug put back
+(`is_forsaken` ignored in `node/serve.rs`), it fails in 40 seeds of 40, at the wait of 180 s; without, it passes all 40.

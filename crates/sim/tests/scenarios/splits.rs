@@ -338,8 +338,12 @@ fn nodes_that_have_outlived_their_section_do_not_hide_it() {
     away.iter().for_each(|node| world.cut_power(*node));
     // The other side hears of no newcomer, so that its routes can settle on those who return.
     let known = [outside.clone(), old.clone()].concat();
-    let blindfold = world.drop_messages(move |e| {
-        outside.contains(&e.from) && !known.contains(&e.to) && e.message.request().is_some()
+    let addresses = Vec::from_iter(known.iter().map(|node| world.address(*node)));
+    let blindfold = world.drop_messages(move |e| match e.message.response() {
+        Some(Response::Nodes(nodes)) => {
+            outside.contains(&e.to) && nodes.iter().any(|node| !addresses.contains(&node.address))
+        }
+        _ => outside.contains(&e.from) && !known.contains(&e.to) && e.message.request().is_some(),
     });
     (0..10).for_each(|_| _ = world.add_node_under(prefix("1")));
     world.calm_down();
