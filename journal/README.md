@@ -34,6 +34,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |
 | [maps.md](maps.md) | Finding any section, and proving it. |
+| [tables.md](tables.md) | One table of speeds, and one routing table. |
 | [confirmation.md](confirmation.md) | Knowing without clocks that a generation is current. |
 
 | Chunks | |

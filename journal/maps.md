@@ -1,5 +1,7 @@
 # Maps, lookups and routes
 
+The leads and trails of this page have since been folded into [one routing table](tables.md), under other names.
+
 ## The problem
 
 Nobody can follow 400 sections, so every map is stale. Corrections must stay small and must not cause each other, and one

@@ -58,7 +58,7 @@ send messages. So 43 files imported each other in a circle. Five files had over 
 **Left as it was.**
 - `history/rules.rs` stays one file, so that [validity can be checked by reading one](history.md).
 - A split's `ready` map shares the handover's `Option<Signature>`, though none may be missing. Dropping the option would change entries' hashes.
-- The client has two tables of nodes' speed, `speeds` for whole reads and `paces` for stripes. Joining them would change whom a read asks.
+- The client has two tables of nodes' speed, `speeds` for whole reads and `paces` for stripes. Joining them would change whom a read asks. (It has [since been done](tables.md).)
 - The types of `history` refer to each other: an absorb carries a section, and a section its last entry's header.
 
 **The check.** For seeds 0 to 11, `sim sweep --seed N --trace messages` printed the same bytes after each of the six commits as before them.
