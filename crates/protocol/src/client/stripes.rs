@@ -2,8 +2,8 @@
 //!
 //! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
 //! each from the copy that is expected to deliver it first, behind what that copy owes this read
-//! and all others. So a fast copy gets many stripes, and a slow one few or none. One
-//! that is waiting for its chunks looks idle, so it gets only an even share until it delivers. A copy
+//! and all others. So a fast copy gets many stripes, and a slow one few or none. A spare
+//! that is waiting for its copies looks idle, so it gets only an even share until it delivers. A copy
 //! that may be dead is asked only for a stripe that another is asked for too.
 //!
 //! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
@@ -24,6 +24,7 @@ use super::cx::{Cx, Input};
 use super::speeds::{Deliveries, MIN_HEDGE, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
+use crate::network::HOLDERS;
 use crate::wire::Response;
 use crate::{PublicKey, Time};
 
@@ -48,10 +49,8 @@ pub(super) struct Stripes {
     stripes: Vec<Stripe>,
     /// The copies that have not let this read down.
     copies: Vec<PublicKey>,
-    /// Those that have lately lacked a chunk, and have yet to show that they have this one.
+    /// The spares that have lately lacked a chunk, and have yet to show that they have this one.
     unproved: Vec<PublicKey>,
-    /// Those that have said that they lack this one.
-    absent: Vec<PublicKey>,
     delivered: Deliveries,
 }
 
@@ -83,8 +82,8 @@ impl Stripes {
             cx.nudge();
         }
         let shared = &mut *cx.shared;
-        let mut unproved = copies.clone();
-        unproved.retain(|key| shared.speeds.is_lacking(shared.now, key));
+        let spares = copies.iter().skip(HOLDERS).copied();
+        let unproved = spares.filter(|key| shared.speeds.is_lacking(shared.now, key)).collect();
         copies.retain(|key| {
             !shared.speeds.is_banned(shared.now, key) && shared.navigator.book().get(key).is_some()
         });
@@ -94,7 +93,6 @@ impl Stripes {
             stripes: stripes.collect(),
             copies,
             unproved,
-            absent: Vec::new(),
             delivered: Deliveries::default(),
         })
     }
@@ -106,8 +104,6 @@ impl Stripes {
         }
         let all: Option<Vec<_>> = self.stripes.iter().map(|s| s.bytes.as_deref()).collect();
         if let Some(all) = all {
-            // Only now is it clear that the chunk exists. A made-up link must count against nobody.
-            self.absent.iter().for_each(|key| cx.shared.speeds.lacked(cx.shared.now, *key));
             return ControlFlow::Break(Some(all.concat().into()));
         }
         if self.copies.len() < 2 {
@@ -168,7 +164,7 @@ impl Stripes {
         match result.map(|reply| reply.response) {
             Err(_) => cx.shared.speeds.failed(now, sent.to),
             Ok(Response::Refused(_)) => {}
-            Ok(Response::Absent) => self.absent.push(sent.to),
+            Ok(Response::Absent) => cx.shared.speeds.lacked(now, sent.to),
             Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
                 None => cx.shared.speeds.lied(now, sent.to),
                 Some(bytes) => {
