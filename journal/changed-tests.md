@@ -269,3 +269,10 @@ asserts that two stale nodes cannot come back meanwhile. But it dropped only cal
 
 The test now also drops answers to that section which name a newcomer. Its seed, times and assertions are the same. With its bug put back
 (`is_forsaken` ignored in `node/serve.rs`), it fails in 40 seeds of 40, at the wait of 180 s; without, it passes all 40.
+
+## Spares that were any two keepers
+
+Not yet checked by a reviewer. `spares_that_wait_for_their_copies_do_not_draw_the_stripes` damaged the last two of `World::keepers`, which is not in
+the order of distance. So it mostly damaged holders, and failed in 10 seeds of 40 on 0.2.0's client; a change to the routing table moved its own seed among
+those. It now damages the two spares, and asserts that there are two. Its seed, workload and limit are the same. We first
+[changed the system instead](tables.md#speeds), which made reads slower.

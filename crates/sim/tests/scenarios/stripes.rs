@@ -111,9 +111,10 @@ fn a_copy_that_has_fallen_silent_holds_up_one_read_and_is_used_again_when_it_is_
 #[test]
 fn spares_that_wait_for_their_copies_do_not_draw_the_stripes() {
     let (mut world, client, chunk) = stocked(Setup::new(10));
-    for spare in &world.keepers(&chunk)[5..] {
-        world.damage(*spare, chunk);
-    }
+    let (holders, mut spares) = (world.holders(&chunk), world.keepers(&chunk));
+    spares.retain(|node| !holders.contains(node));
+    assert_eq!(spares.len(), 2);
+    spares.into_iter().for_each(|spare| world.damage(spare, chunk));
     world.drop_messages(|envelope| envelope.priority == Priority::Spare);
     cost(&mut world, client, chunk);
     // The holders are busy with these, so the spares look like the better choice.
