@@ -268,7 +268,7 @@ asserts that two stale nodes cannot come back meanwhile. But it dropped only cal
 [silent nodes made way for their replacements](tables.md), the section passed those names on, the stale nodes came back early, and that assertion failed.
 
 The test now also drops answers to that section which name a newcomer. Its seed, times and assertions are the same. With its bug put back
-(`is_forsaken` ignored in `node/serve.rs`), it fails in 40 seeds of 40, at the wait of 180 s; without, it passes all 40.
+(a node that has long been cut off still answers `FindNode`), it fails in 40 seeds of 40, at the wait of 180 s; without, it passes all 40.
 
 ## Spares that were any two keepers
 

@@ -12,7 +12,22 @@ We kept the stripes' measure, as it knows the size of a read. A node that fails 
 that lies is *banned* for ten minutes. A plain read is still late by one average over all nodes, as in TCP.
 
 `cargo run --profile sim -p sectionstore-sim --example reads` gives 14,400 reads for each cell: p50, p99 and p99.9 in ms, with two tables and then
-with one. No read failed. The simulator's links are fluid, so it cannot show what packets cost.
+with one, on the same networks and before the two changes below. No read failed. The simulator's links are fluid, so it cannot show what packets cost.
+
+| links | KiB | faults | two tables | one |
+|---|---|---|---|---|
+| home | 16 | no | 72; 83; 84 | 72; 83; 84 |
+| home | 16 | yes | 72; 83; 184 | 72; 83; 185 |
+| home | 1,024 | no | 155; 282; 389 | 155; 282; 389 |
+| home | 1,024 | yes | 159; 317; 402 | 159; 318; 398 |
+| mixed | 16 | no | 70; 95; 135 | 70; 90; 135 |
+| mixed | 16 | yes | 70; 98; 181 | 70; 93; 183 |
+| mixed | 1,024 | no | 171; 517; 698 | 171; 517; 688 |
+| mixed | 1,024 | yes | 177; 689; 1,364 | 177; 685; 1,364 |
+| fast | 16 | no | 9; 13; 13 | 9; 13; 13 |
+| fast | 16 | yes | 9; 13; 40 | 9; 13; 41 |
+| fast | 1,024 | no | 17; 21; 22 | 17; 21; 22 |
+| fast | 1,024 | yes | 17; 21; 48 | 17; 21; 49 |
 
 **Our wrong guess** was that a queue's bytes say all about it. `sim storm --nodes 200 --chunks-each 300 --kills 20 --reads 40` has chunks of 1 KiB that
 weigh 1 MiB on the links, so its queues became invisible. A read of unknown length is the same. So a read now counts as at least one stripe.
@@ -23,8 +38,9 @@ weigh 1 MiB on the links, so its queues became invisible. A read of unknown leng
 | one | 1,397 | 1,412 | 1,316 | 1,280 |
 | **one, and a read is at least 32 KiB** | 1,251 | 1,245 | 1,226 | 1,221 |
 
-**A rule that went.** Only a *spare* that had lately lacked a chunk was held to an even share of stripes. Its test in fact damages any two keepers, and
-failed in 10 seeds of 40. Now any copy is, and none of the 40 fails. A lack counts only once the read has succeeded, or made-up links would mark everyone.
+**A rule that stayed.** Only a *spare* that has lately lacked a chunk is held to an even share of stripes. We tried holding any copy to that, as
+a test had failed. Under faults on home links, whole chunks then had a p99 of 340 ms, against 312. By our reading, a node that lacks one chunk as a spare
+was held back for all those of which it is a holder. So we went back, and [the test turned out to be wrong](changed-tests.md#spares-that-were-any-two-keepers).
 
 ## Routes
 
