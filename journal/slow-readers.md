@@ -38,14 +38,17 @@ turns it over many times a second, and a record that is shed like any miss does 
 
 All are single runs of release builds on loopback, on 32 cores that other work kept at a load of 130 to 250. So the times are only a guide.
 
-| `lab slow-readers`, 5,000 readers, no cache | slow readers failed | other reads failed | their median; p99, ms | fetched for each byte served | RSS, MiB | kernel, MiB |
+| `lab slow-readers`, 5,000 readers | slow readers failed | other reads failed | their median; p99, ms | fetched for each byte served | RSS, MiB | kernel, MiB |
 |---|---|---|---|---|---|---|
-| `--kbit-per-s 90 --records 4 --record-mib 32`, 7 nodes | 0 | 0 of 949 | 15; 69 | 1.17 | 971 | 220 |
+| `--kbit-per-s 90 --records 4 --record-mib 32`, 7 nodes, no cache | 0 | 0 of 949 | 15; 69 | 1.17 | 971 | 220 |
 | the same with `MALLOC_ARENA_MAX=4` | 0 | 0 of 937 | 15; 90 | 1.16 | 763 | 217 |
-| at 0.9 Mbit/s, `--records 16`, 16 nodes | **1,967** | **737 of 766** | | 0.76, as readers shared fetches | 1,025 | 115 |
+| at 0.9 Mbit/s, `--records 16`, 16 nodes, no cache | **1,967** | **737 of 766** | | 0.76, as readers shared fetches | 1,025 | 115 |
+| the same with the default cache | **716** | **952 of 952** | | 0.23 | 1,653 | 143 |
+| that at 0.3 Mbit/s | **106** | 0 of 684 | 32; 564, and for the cached one 6; 48 | 0.49 | 1,772 | 166 |
 
-In the last run the gateway got 1.7 cores, and carried 250 to 400 MB/s of the 562 that were asked for. So that speed has been shown only in simulated time
-(`five_thousand_slow_readers_keep_their_pace`, with a record for each reader). The buffers themselves took 540 to 660 MiB; most of the rest is what glibc keeps in 32 arenas.
+Slow readers failed with 503, as far as we looked: the lab shows only the first failure. At 0.9 Mbit/s the gateway got under two cores, and fetched 125 to 400 MB/s.
+We take that for the cause, but have not shown it on a quiet machine. So the full speed has been shown only in simulated time
+(`five_thousand_slow_readers_keep_their_pace`, with a record for each reader). The buffers themselves took 540 to 700 MiB; beside the cache, most of the rest is what glibc keeps in 32 arenas.
 
 A flood of ten times the capacity (`CACHE_MIB=48 crates/lab/overload.sh`), with 411 reads of two favourites from the same address in each:
 
