@@ -448,6 +448,16 @@ Test: `a_list_is_read_again_although`.
 
 **`If-None-Match: *` gave 304 for a record that never was.** Test: `any_tag_matches_only_a_record_that_exists`.
 
+## Found by the forging liar
+
+**A holder whose receipts were forged was never demoted.** After a write, each holder asks the others for a receipt, and complains to the elders of any
+that gives none. It took any bytes for one, so nobody looked into such a holder, and two of them blocked their chunks' writes for good. The receipt is
+now verified. `a_holder_whose_receipts_are_forged_is_demoted`.
+
+**An honest elder passed on forged contacts.** One that heard of an entry from another elder sent the contacts beside it on unchecked. It dialled the
+newcomer where the forged contact said, and members, who take only the first contact for each key, missed the true one until their next swap. Nobody stored a
+forged one. They are now verified first. `sim forgery` failed in 26 of its first 600 seeds, among them 27, 40, 41 and 115.
+
 ## In the simulator
 
 **A node was expected to find a network of strangers** (sweep seed 968). It came back after every node that it had ever

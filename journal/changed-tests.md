@@ -276,3 +276,16 @@ Not yet checked by a reviewer. `spares_that_wait_for_their_copies_do_not_draw_th
 the order of distance. So it mostly damaged holders, and failed in 10 seeds of 40 on 0.2.0's client; a change to the routing table moved its own seed among
 those. It now damages the two spares, and asserts that there are two. Its seed, workload and limit are the same. We first
 [changed the system instead](tables.md#speeds), which made reads slower.
+## The simulator's checks of deletions and receipts
+
+Not yet checked by a reviewer. No seed, workload or limit of an existing test has changed: `sim sweep` runs each seed as before, and then once more with forgers.
+
+| check | before | now |
+|---|---|---|
+| `check/deletions.rs` | Any reply of the kind "proof" counted, from any node that was closer to the chunk, in any generation. | A proof counts only if the prover's disk had a sound copy, and a liar's only if it is the true slice. Five must be from adults ahead of the node in the chunk's order, all of one generation that the node had not left when they arrived. |
+| The same, for a node that is no adult in the chunk's section | The five had to be closer than it. | It is behind all adults, as the rule for deleting says. **This alone is looser.** |
+| The same, for a file whose stamp is forged | No scenario had one. | It is no sound copy, and may go without proofs. |
+| `check/writes.rs` | Any reply of the kind "receipt" counted. | Only one with a genuine signature for that nonce. |
+
+The runs with forgers are new, and have changed twice since they were first committed, never because one failed. They gained the fault `LowerCapacity`, at the same
+rate as all their other faults together, and the forger gained attacks. So a seed of `sim forgery` replays only on its own commit, as any seed does.

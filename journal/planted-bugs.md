@@ -38,7 +38,7 @@ it cannot see the plants in that.
 
 **The simulator asked the protocol what is right.** Its checkers used the protocol's `RECEIPTS` and `quorum()`, so a wrong
 number changed the promise along with the system. They now have their own (`check/promised.rs`), and count the signers of
-every entry. They still share the XOR order and the rules of validity with the protocol; the checker does not.
+every entry. They went on sharing the rules of validity with the protocol, signatures included, which [hid 21 more bugs](#the-21-that-got-through).
 
 **Scenario 11 passed with a majority for a quorum.** Its larger side, 4 of 7 elders, had nothing to vote on: the only leaver
 was on the other side, and an elder that misses more than f others removes nobody. We had expected this scenario to be the
@@ -128,6 +128,38 @@ The two moved plants gave far fewer violations than before: 9 against 65 to 94, 
 they did, and the judge of deletions is unchanged. Both counts depend on which chunks the few liars hold, and the keys are new in every run. That is
 our guess at the cause, and was not tested. The checker might miss these two in an unlucky run; the simulator's tests of them have fixed seeds.
 
+## The 21 that got through
+
+Every plant above was chosen by us. Trials from outside then planted 21 others at 53fe7d7, and all but `three-fifths-quorum` passed `cargo test` and 600 seeds.
+[forgery.md](forgery.md) says why, and what has changed. `plants/run` now catches all 21, each by the test below. The last column is how many seeds of
+`sim forgery --seeds 40` fail as well, just after d7a14c9. Without a plant none does. That run is the second half of each seed of `sim sweep`.
+
+| plant | the test that catches it | seeds of 40 |
+|---|---|---|
+| `three-fifths-quorum` | `two_thirds_of_the_elders_or_fewer_certify_nothing` | 6, as few seeds have 13 elders |
+| `signer-counted-twice` | `one_elders_signature_under_other_seats_is_refused` | 39 |
+| `signature-omits-network` | `an_invite_or_a_grant_from_another_network_of_the_same_steward_is_refused` | 40 |
+| `signature-omits-purpose` | `a_ready_is_refused_as_a_consent` | 40 |
+| `ready-omits-slot` | `a_ready_from_an_earlier_slot_of_the_same_term_is_refused` | 40 |
+| `unverified-relayed-votes` | `votes_in_other_elders_names_are_refused_beside_a_genuine_one` | 35 |
+| `unverified-receipt` | `a_writer_refuses_receipts_for_another_nonce` | 40 |
+| `absorb-foreign-state` | `an_absorb_of_another_state_than_the_sealed_one_is_refused` | 7 |
+| `unverified-petition` | `a_petition_in_anothers_name_is_refused` | 40 |
+| `ban-on-one-signature` | `a_ban_on_one_genuine_vote_is_refused` | 34 |
+| `replayed-invitation` | `a_join_with_a_public_invitation_but_without_its_key_is_refused` | 29 |
+| `unverified-proof` | `no_copy_is_deleted_on_proofs_that_are_noise` | 16 |
+| `repair-ignores-stamp` | `repair_refuses_a_chunk_whose_stamp_is_forged` | 31 |
+| `unverified-empty-slice` | `an_empty_slice_is_refused_for_any_chunk_but_the_empty_one` | 9 |
+| `half-consent` | `a_refounding_on_the_consent_of_only_half_the_adults_is_refused` | none: no run has a re-founding |
+| `unsynced-start` | `a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_seen_it` | none: the store is not simulated |
+| `range-cached-as-whole` | `a_cached_range_is_never_taken_for_another_part_of_its_chunk` | none: nor is the gateway |
+| `deny-first-chunk-only` | `a_link_that_puts_a_harmless_chunk_before_a_denied_one_is_refused` | none |
+| `unverified-confirmation` | `a_writer_refuses_confirmations_for_another_nonce` | 40 |
+| `unverified-ready` | `a_ready_in_anothers_name_is_refused` | 27 |
+| `unverified-probe-receipt` | `a_holder_whose_receipts_are_forged_is_demoted` | 0: it breaks no promise within a run |
+
+`deny-first-chunk-only`, `range-cached-as-whole` and `unverified-proof` make the same mistake as the originals, in code that has been rewritten since.
+
 ## Liars as real processes
 
 `liar <kind> node --dir D` runs the real node with one of the simulator's liars between it and the transport. The seam is
@@ -139,3 +171,5 @@ kill,pause,join,leave --liar-count 10 --liars equivocator,silent,…`, a debug b
 lied at least 32 times, one node was banned and two were demoted, and there was no violation. But the copies were in
 place only **158 s and 150 s** after the last fault, against 6 and 7 s in a run of 30 nodes with only pretenders and
 corrupters. We did not find out which liar costs the time.
+
+`.ci/run` now has one short storm with two forgers, an equivocator and a corrupter among 30 nodes. In our two runs it took about a minute, and gave no violation.
