@@ -65,6 +65,9 @@ impl Signatures<'_> {
         match request {
             Request::Contacts(contacts) => self.contacts(contacts),
             Request::Write { address, chunk: Some(chunk), .. } => self.chunk(address, chunk),
+            Request::Custody(custody::Request::Store { address, chunk }) => {
+                self.chunk(address, chunk)
+            }
             other => has_no_garbage(other),
         }
     }

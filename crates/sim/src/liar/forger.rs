@@ -194,7 +194,14 @@ impl Forger {
             draft.header.outcomes.first_mut()?.state.0[0] ^= 1;
             return Some(draft);
         }
-        let change = self.tamper(cx, &*draft.change)?;
+        let mut change = Change::clone(&draft.change);
+        match &mut change {
+            // A run has only one absorb, too few to leave this to chance.
+            Change::Absorb { sealed, .. } if cx.rng.bool() => {
+                Arc::make_mut(&mut sealed.state).members.pop_first();
+            }
+            _ => change = self.tamper(cx, &change)?,
+        }
         redraft(cx, change)
     }
 
@@ -398,13 +405,17 @@ fn redirect(cx: &mut Lies, victim: PublicKey) -> Option<()> {
     Some(())
 }
 
-/// Writes a chunk under a grant that the liar has issued itself.
+/// Writes or hands over a chunk under a grant that the liar has issued itself.
 fn store_unstamped(cx: &mut Lies) -> Option<()> {
     let bytes = bytes::Bytes::from(cx.rng.u64(..).to_string());
     let (address, key) = (Address::of_chunk(&bytes), new_key(cx));
     let stamp = Grant::issue(cx.network, cx.key, key).stamp(cx.network, address);
-    let request =
-        Request::Write { address, nonce: Hash(address.0), chunk: Some(Chunk { stamp, bytes }) };
+    let chunk = Chunk { stamp, bytes };
+    let request = if cx.rng.bool() {
+        Request::Write { address, nonce: Hash(address.0), chunk: Some(chunk) }
+    } else {
+        custody::Request::Store { address, chunk: chunk.into() }.into()
+    };
     let (_, holder) = *cx.section?.holders(&address).first()?;
     cx.send(holder, Message::Call(Call { known: cx.mark(), request }));
     Some(())
