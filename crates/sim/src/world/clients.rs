@@ -265,10 +265,10 @@ impl World {
             Outcome::Written(Ok(proof)) => {
                 let section = &proof.confirmed.section;
                 self.history.accept(section.prefix(), section.head())?;
-                self.signatures().proof(proof)?;
                 let proved = proof.verify(self.network()).is_ok();
                 ensure(proved, Violation::BadAcknowledgment(address))?;
                 self.writes.acknowledged(&self.history, op.0, address, began)?;
+                self.signatures().proof(proof)?;
                 let holders = proof.holders.keys().map(|holder| self.host(self.node_at(holder)));
                 let liars = holders.filter(|host| host.liar.is_some() && !host.serves_chunks());
                 self.copies.acknowledged(address, liars.count())

@@ -77,6 +77,29 @@ fn a_join_whose_contact_is_forged_is_refused() {
 }
 
 #[test]
+fn a_gap_in_the_history_is_not_filled_with_other_entries_however_genuine() {
+    let mut world = one_section(8, 4, 8);
+    // It comes first, as its ticket would name no liar.
+    let (old, newcomer) = (world.nodes(), world.add_node());
+    for &node in &old {
+        let skips_one = Rewrites(|_, _, response| match response {
+            Response::Entries(page) if !page.is_empty() => drop(page.remove(0)),
+            _ => {}
+        });
+        world.corrupt(node, skips_one);
+    }
+    let pages = world.record(|e| e.kind == Kind::Entries);
+    world.run_for(secs(30));
+    assert!(pages.count() > 0);
+
+    old.iter().for_each(|node| world.reform(*node));
+    world.run_until("it has every entry", secs(300), |world| {
+        let mut hashes = world.history().decisions().iter().map(|d| d.entry.header().hash());
+        hashes.all(|hash| world.disk(newcomer).has_entry(&hash))
+    });
+}
+
+#[test]
 fn a_writer_refuses_receipts_for_another_nonce() {
     // With only five adults, nobody can be demoted and replaced.
     let mut world = one_section(2, 4, 5);
