@@ -6,8 +6,8 @@
 //! It logs "has lied" at its first lie and whenever their number has doubled, so that a test can
 //! tell a liar from one that never had the chance.
 
-mod forger;
 mod kind;
+mod tap;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -19,8 +19,8 @@ use sectionstore_protocol::{Invite, custody};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::forger::Forger;
 use crate::kind::Kind;
+use crate::tap::LyingTap;
 
 /// Runs a Sectionstore node that breaks the rules. Use it only on networks of your own.
 #[derive(Parser)]
@@ -69,5 +69,5 @@ async fn main() -> Result<()> {
     let mut stops = signal(SignalKind::terminate())?;
     let leave = async { leaves.recv().await.unwrap_or_default() };
     let stop = async { stops.recv().await.unwrap_or_default() };
-    Ok(run_tapped(config, |boot| Forger::new(kind, boot), leave, stop).await?)
+    Ok(run_tapped(config, |boot| LyingTap::new(kind, boot), leave, stop).await?)
 }

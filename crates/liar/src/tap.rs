@@ -23,7 +23,7 @@ const OWN_CALL: CallId = CallId(u64::MAX);
 const OWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A tap that lies, from the moment that its node has a section.
-pub struct Forger {
+pub struct LyingTap {
     kind: Kind,
     liar: Option<Box<dyn Liar>>,
     network: Network,
@@ -36,7 +36,7 @@ pub struct Forger {
     lies: u64,
 }
 
-impl Forger {
+impl LyingTap {
     pub fn new(kind: Kind, boot: &Boot) -> Self {
         Self {
             kind,
@@ -102,7 +102,7 @@ impl Forger {
     }
 }
 
-impl Tap for Forger {
+impl Tap for LyingTap {
     async fn next(&mut self, transport: &mut Transport, node: &Node) -> Incoming {
         loop {
             let due = self.held.first_key_value().map(|((at, _), _)| *at);
