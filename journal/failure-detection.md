@@ -51,8 +51,8 @@ are still a second apart. On paper a death is noticed a third of a second later 
 ## Why custody has probes of its own
 
 Custody stands in for a neighbour that does not answer, and finds that out with `custody/repair/probe.rs`. We tried to leave it to this
-detector: custody asked it to probe after any failed call, and took seven missed probes for an answer. That is the commit
-"custody: leave it to the one failure detector to find silent neighbours". It saved 58 lines of code, and lost on these scenarios of the simulator, each at its one seed:
+detector: custody asked it to probe after any failed call, and took seven missed probes for an answer. That is
+b72ca43. It saved 58 lines of code, and lost on these scenarios of the simulator, each at its one seed:
 
 | | two detectors | one | one that counts misses only while others answer promptly (the commit) |
 |---|---|---|---|

@@ -40,7 +40,7 @@ We rejected, by reasoning, seating whoever is ready (the proposer could leave ou
 | 0.2.0: it is removed | 8.5 s | 14 | |
 | it is ranked last after 4 s, dead or alive (b9591be) | 4.7 s | 136 | The mark is for good. Whoever can flood a node for a few seconds could unseat the honest one by one. |
 | it is judged as fast as an elder, and ranked last after 10 s (not kept) | 6.5 s | 44 | Scenario 36 takes more than four entries, in 10 seeds of 12. |
-| **it is removed** | 8.5 s |  | |
+| **it is removed** | 8.5 s | 27 | The old rule also gives 27 on the same base, d8d2519. The rows above are from before that commit. |
 
 Our wrong guess was the second row: we weighed how seldom an honest successor is dead by chance, and not that an attacker can arrange it. So the wait stays.
 It needs a death in just the seconds before that node is called. The waits are printed by `cargo test -p sectionstore-sim just_died -- --nocapture`.
@@ -55,3 +55,4 @@ With an adult dying every second among 41, a split that was due took this long, 
 | the same, without judging its successors as fast as elders | 45 s | over 280 s |
 
 With an elder dying every 6 s (`s10_a_dead_elder`), each now sits for a median of 8.3 s, where it was 9.0 s.
+Not waiting has a price: those 400 seeds made 7,236 handovers where the old rule made 6,514, and 346 were calm within a minute of their last fault, where 364 were.
