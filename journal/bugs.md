@@ -25,9 +25,8 @@ links until its manifests have been read again. See [takedowns.md](takedowns.md#
 does not sit yet, holds a handover up until it is removed itself, for about 8 s. Two ways to shorten that cost more than they gave:
 see [ready.md](ready.md#a-successor-that-has-just-died) and [elders.md](elders.md#deaths-that-add-up).
 
-**Two holders that refuse publishers but give members receipts are never demoted**, and block the writes of the chunks that they share. In the
-simulator such a write failed for all of the ten minutes that we tried. By reading, one lying elder can also undo any demotion at once. Nor is one demoted that takes members' writes
-and refuses only strangers' ([repair.md](repair.md#not-tuned-and-not-solved)).
+**Two holders that can tell a forwarded write from an elder's inquiry can still block writes**, by reading. The nonce gives it away, as they have seen it
+from the publisher ([write-path.md](write-path.md#limits)). One lying elder can also undo any demotion at once.
 
 **Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
 
@@ -599,6 +598,10 @@ Each reserved all that it might read ahead. [slow-readers.md](slow-readers.md) h
 
 **A link with a wrong length got a whole chunk fetched for one `HEAD`**, as its last chunk or as a manifest, and **a made-up link got four chunks searched
 for at once**, time after time. Tests: `a_link_with_a_wrong_length`, `after_one_made_up_link`.
+
+**A write was acknowledged with no copy on any disk**, as its holders were destroyed while it waited for a quorum. **A second `put` said "Saved" for
+deleted files. Under overload most `put`s gave up. A publisher that could not reach a few nodes failed one write in seven, two holders that refused only
+publishers blocked writes for ever, and refused writes filled the disks.** [write-path.md](write-path.md) has the fixes and the tests.
 
 ## Under attack
 

@@ -289,3 +289,13 @@ Not yet checked by a reviewer. No seed, workload or limit of an existing test ha
 
 The runs with forgers are new, and have changed twice since they were first committed, never because one failed. They gained the fault `LowerCapacity`, at the same
 rate as all their other faults together, and the forger gained attacks. So a seed of `sim forgery` replays only on its own commit, as any seed does.
+## Writes ask for room first, and have a way round
+
+Not yet checked by a reviewer. No seed, limit or workload has changed.
+
+| test | change | why |
+|---|---|---|
+| `a_write_says_what_stops_it` | In its last case two holders get no write from anyone. Before, they only got nothing from the client. It demands the same error. | The old case now succeeds through a go-between, as it should: `a_publisher_that_cannot_reach_some_nodes_saves_everything` demands that. |
+| `s28_a_torn_file_is_never_acknowledged_or_served_and_is_replaced` | It accepts `Lacks` where it accepted `Absent`. | That is the new name of the answer to a write without bytes. |
+| The simulator's disk | Asking for the free space takes no time, even on a slow disk. | The request is new. At first it waited behind reads, on real nodes too, and scenario 28 failed because five holders no longer wrote at the same moment. Real nodes now answer it apart from all reads and writes, and the simulator follows. |
+| The simulator's check of acknowledgments | A receipt that a go-between hands the writer counts, if the holder's signature on it is good. | Before, a receipt could only come from its holder. |

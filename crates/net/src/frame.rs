@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use sectionstore_protocol::codec;
 use sectionstore_protocol::wire::{
-    Call, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response, custody,
+    Call, Forwarded, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response, custody,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,7 +27,10 @@ pub trait Message: Serialize + DeserializeOwned {
 impl Message for Call {
     fn payload(&mut self) -> Option<&mut Bytes> {
         match &mut self.request {
-            Request::Write { chunk: Some(chunk), .. } => Some(&mut chunk.bytes),
+            Request::Write { chunk: Some(chunk), .. }
+            | Request::Forward { request: Forwarded::Write { chunk: Some(chunk), .. }, .. } => {
+                Some(&mut chunk.bytes)
+            }
             Request::Custody(custody::Request::Store { chunk, .. }) => Some(&mut chunk.bytes),
             _ => None,
         }

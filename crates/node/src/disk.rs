@@ -38,6 +38,8 @@ pub struct Disk {
     chunks: Arc<Chunks>,
     readers: Arc<Semaphore>,
     writers: Arc<Semaphore>,
+    /// The system knows its free space without touching the disk, so that need not wait for reads.
+    measurers: Arc<Semaphore>,
     finish: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
 }
@@ -53,6 +55,7 @@ impl Disk {
             chunks: Arc::new(chunks),
             readers: Arc::new(Semaphore::new(READERS)),
             writers: Arc::new(Semaphore::new(WRITERS)),
+            measurers: Arc::new(Semaphore::new(1)),
             finish,
             finished,
         }
@@ -82,7 +85,7 @@ impl Disk {
             DiskOp::Stat(chunks) => self.on_chunks(id, &self.writers, move |c| {
                 Ok(Done::Lengths(chunks.into_iter().map(|address| c.length(address)).collect()))
             }),
-            DiskOp::Free => self.on_chunks(id, &self.readers, |c| c.free().map(Done::Free)),
+            DiskOp::Free => self.on_chunks(id, &self.measurers, |c| c.free().map(Done::Free)),
             DiskOp::SetAside(address) => {
                 self.on_chunks(id, &self.writers, move |c| {
                     c.set_aside(address).map(|()| Done::Durable)

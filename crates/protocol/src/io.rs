@@ -175,6 +175,11 @@ impl Outbox {
         self.net.push_back(NetOp::Reply { id, reply: Reply { mark: self.mark, response } });
     }
 
+    /// Answers a request with another node's reply.
+    pub fn pass_back(&mut self, id: RequestId, reply: Reply) {
+        self.net.push_back(NetOp::Reply { id, reply });
+    }
+
     /// Sends a notice.
     pub fn notify(&mut self, to: Peer, notice: Notice) {
         self.net.push_back(NetOp::Notify { to, note: Note { mark: self.mark, notice } });

@@ -56,6 +56,7 @@ impl Message {
         match (self.request(), self.response()) {
             (Some(Request::Write { chunk: Some(chunk), .. }), _) => chunk.bytes.len(),
             (Some(Request::Custody(custody::Request::Store { chunk, .. })), _) => chunk.bytes.len(),
+            (Some(Request::Forward { request, .. }), _) => request.chunk_bytes(),
             (_, Some(Response::Whole(bytes))) => bytes.len(),
             (_, Some(Response::Slice(slice))) => slice.encoded.len(),
             (_, Some(Response::Custody(custody::Response::Chunk(chunk)))) => chunk.bytes.len(),
@@ -139,6 +140,7 @@ impl From<&Request> for Kind {
             Request::Read { .. } => Self::Read,
             Request::Write { .. } | Request::Custody(custody::Request::Store { .. }) => Self::Write,
             Request::Custody(_) => Self::Custody,
+            Request::Forward { request, .. } => Self::from(&Request::from(request.clone())),
         }
     }
 }

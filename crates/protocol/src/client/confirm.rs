@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use super::outcome::OpId;
 use super::proof::Confirmed;
-use super::round::{Line, Round};
+use super::round::{Ask, Line, Round};
 use crate::io::{CallId, CallResult};
-use crate::{Address, Hash, PublicKey, Time};
+use crate::{Address, Hash, Time};
 
 #[derive(Clone, Copy, Debug)]
 struct Waiter {
@@ -102,7 +102,7 @@ impl Rounds {
         &mut self,
         line: &mut Line,
         address: Address,
-        event: impl FnOnce(&mut Round, &mut Line) -> Vec<PublicKey>,
+        event: impl FnOnce(&mut Round, &mut Line) -> Vec<Ask>,
     ) {
         let mut running = self.rounds.remove(&address).expect("events end with their round");
         let round = &mut running.round;
@@ -112,7 +112,7 @@ impl Rounds {
             elders = round.elders();
         }
         if !round.is_over(line.now) {
-            self.calls.extend(elders.into_iter().map(|key| (round.ask(line, key), address)));
+            self.calls.extend(elders.into_iter().map(|ask| (round.ask(line, ask), address)));
             self.timers.insert((round.due(), address));
             self.rounds.insert(address, running);
             return;

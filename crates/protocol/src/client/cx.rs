@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::confirm::Rounds;
+use super::credit::Credits;
 use super::outcome::{OpId, Stats};
 use super::proof::Confirmed;
 use super::round::Line;
@@ -51,6 +52,7 @@ pub(super) struct Shared {
     pub rounds: Rounds,
     pub speeds: Speeds,
     pub stragglers: Stragglers,
+    pub credits: Credits,
     pub nonces: Nonces,
     pub rng: fastrand::Rng,
     pub stats: Stats,
@@ -72,6 +74,7 @@ impl Shared {
             rounds: Rounds::default(),
             speeds: Speeds::default(),
             stragglers: Stragglers::default(),
+            credits: Credits::default(),
             rng: nonces.rng(),
             nonces,
             stats: Stats::default(),
@@ -188,8 +191,8 @@ impl Cx<'_> {
     }
 
     /// Calls a member of the operation's section.
-    pub fn call(&mut self, to: PublicKey, request: Request, timeout: Duration) {
-        self.send(to, request, 0, timeout);
+    pub fn call(&mut self, to: PublicKey, request: Request, timeout: Duration) -> CallId {
+        self.send(to, request, 0, timeout)
     }
 
     /// Asks one for the operation's chunk or a range of it, of about `len` bytes.

@@ -7,7 +7,9 @@
 
 mod bootstrap;
 mod confirm;
+mod credit;
 mod cx;
+mod holder;
 mod op;
 mod outcome;
 mod proof;
@@ -113,7 +115,8 @@ impl Client {
     }
 
     /// Saves the chunk of `address`. With `ask_first`, each holder is offered the address before
-    /// the bytes, which pays when it probably has them. Ends in [`Outcome::Written`].
+    /// the bytes, which pays when it probably has them. Otherwise only those are asked of whom
+    /// it is not known that they have plenty of room. Ends in [`Outcome::Written`].
     pub fn write(&mut self, now: Time, address: Address, chunk: Chunk, ask_first: bool) -> OpId {
         let write = Write::new(address, self.shared.nonces.draw(), chunk, ask_first);
         self.start(now, address, Kind::Write(Box::new(write)))
@@ -122,6 +125,12 @@ impl Client {
     /// Fetches the section of `address` afresh. Ends in [`Outcome::Located`].
     pub fn locate(&mut self, now: Time, address: Address) -> OpId {
         self.start(now, address, Kind::Locate)
+    }
+
+    /// What a write of `address` is waiting for. None if there is none, or if it is waiting for its
+    /// own bytes to arrive. This takes time for each operation in flight.
+    pub fn held_up_by(&self, address: &Address) -> Option<WriteError> {
+        self.ops.values().find_map(|op| op.held_up_by(self.map(), address))
     }
 
     /// Drops an operation, which then has no outcome unless it has ended already.

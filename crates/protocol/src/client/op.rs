@@ -7,6 +7,7 @@ use super::outcome::{OpId, Outcome, ReadError, WriteError};
 use super::read::Read;
 use super::write::Write;
 use crate::lookup::LookupError;
+use crate::map::Map;
 use crate::{Address, Time};
 
 #[derive(Debug)]
@@ -31,6 +32,14 @@ impl Op {
 
     pub fn due(&self) -> Option<Time> {
         self.common.due
+    }
+
+    /// See [`Client::held_up_by`](super::Client::held_up_by).
+    pub fn held_up_by(&self, map: &Map, address: &Address) -> Option<WriteError> {
+        match &self.kind {
+            Kind::Write(write) if self.common.address == *address => write.held_up_by(map),
+            _ => None,
+        }
     }
 
     /// Gives the outcome, if this input ends the operation.

@@ -46,7 +46,7 @@ pub enum WriteError {
     #[error("the holders' disks are full: add nodes")]
     Full,
     #[error(
-        "only {0} of {HOLDERS} holders stored the chunk, and it takes {RECEIPTS}: try again later"
+        "only {0} of {HOLDERS} holders take the chunk, and it needs {RECEIPTS}: try again later"
     )]
     TooFewReceipts(usize),
     #[error("too few of the section's elders answer: try again later")]

@@ -9,6 +9,9 @@
 //! order they come. Each time that it learns of a new generation, it asks all elders and looks the
 //! section up in the same instant, so that the answers meet even if a round trip takes longer than
 //! an entry.
+//!
+//! A client may be unable to reach a quorum of elders that can reach each other. So those who are
+//! late are also asked through one who has signed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,16 +20,15 @@ use super::proof::Confirmed;
 use crate::history::{Generation, Mark, SeatIndex, Section};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::lookup::Navigator;
-use crate::wire::{Confirmation, Reply, Request, Response};
+use crate::wire::{Confirmation, Forwarded, Reply, Request, Response};
 use crate::{Address, Hash, Network, PublicKey, Signature, Time};
 
-/// An elder that has precommitted answers after the decision, which may take a failed round.
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this the section is taken to have no quorum. Operations may ask again.
 const MAX_TIME: Duration = Duration::from_secs(5);
 /// An elder that was one entry behind has caught up by then. The pause doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// From this pause on, the elders may be gone for good, and the section is looked up again.
+/// Or they may be out of reach, so they are asked through others too.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(400);
 
 /// What a round borrows from the client.
@@ -64,6 +66,13 @@ impl Tally {
     }
 }
 
+/// Whose signature to ask for, and through which other elder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Ask {
+    elder: PublicKey,
+    via: Option<PublicKey>,
+}
+
 /// One attempt to confirm the section of an address.
 #[derive(Debug)]
 pub(super) struct Round {
@@ -74,7 +83,9 @@ pub(super) struct Round {
     earlier: Vec<Tally>,
     /// Answers from beyond the latest generation, which cannot be checked yet.
     ahead: BTreeMap<(PublicKey, Generation), (Mark, Option<Signature>)>,
-    calls: BTreeMap<CallId, PublicKey>,
+    calls: BTreeMap<CallId, Ask>,
+    /// How often it has asked through other elders.
+    forwarded: usize,
     pause: Duration,
     due: Time,
     deadline: Time,
@@ -90,6 +101,7 @@ impl Round {
             earlier: Vec::new(),
             ahead: BTreeMap::new(),
             calls: BTreeMap::new(),
+            forwarded: 0,
             pause: FIRST_PAUSE,
             due: now + FIRST_PAUSE,
             deadline: now + MAX_TIME,
@@ -97,22 +109,27 @@ impl Round {
     }
 
     /// The elders that have not signed the latest generation.
-    pub fn elders(&self) -> Vec<PublicKey> {
+    pub fn elders(&self) -> Vec<Ask> {
         let Tally { section, signatures, .. } = &self.latest;
         let open = section.authority.indexed().filter(|(index, _)| !signatures.contains_key(index));
-        open.map(|(_, seat)| seat.key).collect()
+        open.map(|(_, seat)| Ask { elder: seat.key, via: None }).collect()
     }
 
-    pub fn ask(&mut self, line: &mut Line, elder: PublicKey) -> CallId {
-        let (peer, known) = (line.navigator.book().peer(elder), self.latest.section.mark());
-        let request = Request::Confirm { nonce: self.latest.statement.nonce };
-        let id = line.out.call(peer, known, request, CALL_TIMEOUT);
-        self.calls.insert(id, elder);
+    pub fn ask(&mut self, line: &mut Line, ask: Ask) -> CallId {
+        let request = Forwarded::Confirm { nonce: self.latest.statement.nonce };
+        let timeout = request.timeout();
+        let (callee, request) = match ask.via {
+            None => (ask.elder, request.into()),
+            Some(via) => (via, Request::Forward { to: ask.elder, request }),
+        };
+        let (peer, known) = (line.navigator.book().peer(callee), self.latest.section.mark());
+        let id = line.out.call(peer, known, request, timeout);
+        self.calls.insert(id, ask);
         id
     }
 
     pub fn handle_reply(&mut self, line: &mut Line, id: CallId, result: CallResult) {
-        let elder = self.calls.remove(&id).expect("a call belongs to its round");
+        let Ask { elder, .. } = self.calls.remove(&id).expect("a call belongs to its round");
         let Ok(Reply { mark, response }) = result else { return };
         let signature = match response {
             Response::Confirmed(signature) => Some(signature),
@@ -126,15 +143,31 @@ impl Round {
     }
 
     /// When it is [`Self::due`]. Gives the elders to ask again.
-    pub fn retry(&mut self, line: &mut Line) -> Vec<PublicKey> {
-        if self.pause >= LOOKUP_PAUSE || !self.ahead.is_empty() {
+    pub fn retry(&mut self, line: &mut Line) -> Vec<Ask> {
+        let is_late = self.pause >= LOOKUP_PAUSE;
+        if is_late || !self.ahead.is_empty() {
             self.look_up(line);
         }
         self.pause *= 2;
         self.due = (line.now + self.pause).min(self.deadline);
-        let mut elders = self.elders();
-        elders.retain(|elder| !self.calls.values().any(|asked| asked == elder));
-        elders
+        let mut asks = self.elders();
+        if is_late {
+            asks.extend(self.through_signers());
+        }
+        asks.retain(|ask| !self.calls.values().any(|asked| asked == ask));
+        asks
+    }
+
+    /// Asks for each missing signature through an elder that has signed. They take turns, so that
+    /// a liar among them cannot swallow every attempt.
+    fn through_signers(&mut self) -> Vec<Ask> {
+        let Tally { section, signatures, .. } = &self.latest;
+        let signed =
+            section.authority.indexed().filter(|(index, _)| signatures.contains_key(index));
+        let signers: Vec<_> = signed.map(|(_, seat)| seat.key).collect();
+        self.forwarded += 1;
+        let asks = self.elders().into_iter().zip(signers.into_iter().cycle().skip(self.forwarded));
+        asks.map(|(ask, via)| Ask { via: Some(via), ..ask }).collect()
     }
 
     /// Moves on to the map's section if that is later, and says whether it was.

@@ -6,6 +6,13 @@
 //! If the holders have changed, it sends to the new ones only, and confirms again. It never waits
 //! for the fifth.
 //!
+//! - **No bytes go out until four holders have room**, or have the chunk. So a write that is refused
+//!   leaves nothing behind. Holders with plenty of room are seldom asked: see [`super::credit`].
+//! - **A write that has taken [`STALE`] asks the holders once more** after the confirmation, without
+//!   the bytes, as their copies may have been destroyed while it waited.
+//! - **Holders that are out of reach or refuse are tried through a go-between**, if the write cannot
+//!   do without them.
+//!
 //! Every input ends in the same question, "what is still missing in the section as now known?", so
 //! no change of section can be overlooked. A timer retries those who failed, with growing pauses.
 
@@ -14,14 +21,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::cx::{Cx, Input};
+use super::holder::{Holder, Stage, Way};
 use super::outcome::WriteError;
 use super::proof::{Confirmed, Proof};
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, footprint};
 use crate::history::Section;
 use crate::io::{CallId, CallResult};
 use crate::lookup::LookupError;
+use crate::map::Map;
 use crate::network::{HOLDERS, RECEIPTS};
-use crate::wire::{Receipt, Refusal, Request, Response};
+use crate::wire::{Forwarded, Receipt, Refusal, Request, Response};
 use crate::{Address, Hash, PublicKey, Signature, Time};
 
 /// Outlasts the removal of dead holders, a handover or a merge.
@@ -34,36 +43,36 @@ const OFFLINE: Duration = Duration::from_secs(15);
 const SLOW: Duration = Duration::from_secs(1);
 /// How often it looks. With two holders dead, all of this is added to the time of their removal.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// For a new connection and a slow disk.
-const CALL_TIMEOUT: Duration = Duration::from_secs(8);
-/// A transfer's share of a home uplink on which 20 chunks go to five holders each.
-const BYTES_PER_SECOND: u32 = 25_000;
-
-/// Where a holder stands. One that is not listed has not been asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Holder {
-    /// It has been asked whether it has the chunk.
-    Offered,
-    Sending,
-    Signed(Signature),
-    Failed,
-    /// It has failed, and the pause is over. It may have stored the chunk all the same.
-    Retry,
-}
+/// A write that is confirmed later than this does not rely on its first receipts alone.
+const STALE: Duration = Duration::from_secs(3);
+/// After this long without a new receipt, even holders that seem only busy or slow may be refusing.
+const OVERDUE: Duration = Duration::from_secs(20);
 
 type Signed = BTreeMap<Address, Signature>;
+
+/// A call to a holder.
+#[derive(Clone, Copy, Debug)]
+struct Attempt {
+    holder: PublicKey,
+    way: Way,
+    nonce: Hash,
+}
 
 #[derive(Debug)]
 pub(super) struct Write {
     receipt: Receipt,
     chunk: Chunk,
     ask_first: bool,
-    /// Whether a holder has said that it lacks the chunk.
+    /// Whether any holder has been sent the bytes.
     is_new: bool,
     holders: BTreeMap<PublicKey, Holder>,
-    full: BTreeSet<PublicKey>,
+    attempts: BTreeMap<CallId, Attempt>,
     /// The receipts that a round is confirming, with their signers' keys.
     confirming: Option<(Signed, BTreeSet<PublicKey>)>,
+    /// The proof of a slow write, while the holders are asked once more.
+    proved: Option<Proof>,
+    /// The write's age when it last got a receipt or a confirmation.
+    progressed: Duration,
     /// Whether a lookup has been asked for since the timer last fired.
     refreshed: bool,
     looking: bool,
@@ -80,8 +89,10 @@ impl Write {
             ask_first,
             is_new: false,
             holders: BTreeMap::new(),
-            full: BTreeSet::new(),
+            attempts: BTreeMap::new(),
             confirming: None,
+            proved: None,
+            progressed: Duration::ZERO,
             refreshed: false,
             looking: false,
             last_lookup: Err(LookupError::NoAnswer),
@@ -109,20 +120,50 @@ impl Write {
             Input::Confirmed(confirmed) => {
                 let receipts = self.confirming.take();
                 if let Some(proof) = confirmed.zip(receipts).and_then(|(c, r)| self.proof(c, r)) {
-                    self.stop_offering(cx);
-                    cx.release_calls(self.chunk.bytes.len());
-                    return Ok(Some(proof));
+                    if cx.age() < STALE {
+                        return Ok(Some(self.finish(cx, proof)));
+                    }
+                    self.ask_again(cx, proof);
                 }
             }
+        }
+        let holders = &self.holders;
+        if let Some(proof) = self.proved.take_if(|proof| is_still_held(proof, holders)) {
+            return Ok(Some(self.finish(cx, proof)));
         }
         self.advance(cx);
         Ok(None)
     }
 
+    /// Sets the proof aside, and starts over with a new nonce, so that no old receipt can pass for
+    /// a new one. Once four holders have the chunk, [`is_still_held`] ends the write.
+    fn ask_again(&mut self, cx: &mut Cx, proof: Proof) {
+        (self.proved, self.progressed) = (Some(proof), cx.age());
+        self.receipt.nonce = cx.shared.nonces.draw();
+        self.holders.values_mut().for_each(Holder::start_over);
+        (self.tries, self.retry_at) = (0, cx.shared.now);
+    }
+
+    /// Lets the transfer to the fifth holder run on. Nobody will be left to act on a late
+    /// invitation, so one that is slow to answer gets a new chunk unasked.
+    fn finish(&mut self, cx: &mut Cx, proof: Proof) -> Proof {
+        let lacks = |holder: &Holder| {
+            holder.direct == Stage::Asked && !holder.is_willing() && !holder.was_full
+        };
+        let holders = proof.confirmed.section.holders(&cx.op.address).into_iter();
+        for (address, key) in holders.filter(|_| self.is_new).collect::<Vec<_>>() {
+            if !proof.holders.contains_key(&address) && self.holders.get(&key).is_some_and(lacks) {
+                self.call(cx, key, Way::Direct, Stage::Sending);
+            }
+        }
+        cx.release_calls(self.chunk.bytes.len());
+        proof
+    }
+
     /// Gives up if it is time, or else, once the pause is over, allows all that has failed one more try.
     fn retry(&mut self, cx: &mut Cx) -> Result<(), WriteError> {
         if cx.age() >= SLOW {
-            let obstacle = self.obstacle(cx);
+            let obstacle = self.obstacle(cx.map());
             let patience = match obstacle {
                 WriteError::TooFewAdults | WriteError::Full => BRIEF,
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
@@ -135,9 +176,7 @@ impl Write {
         }
         let now = cx.shared.now;
         if self.retry_at <= now {
-            for holder in self.holders.values_mut().filter(|holder| **holder == Holder::Failed) {
-                *holder = Holder::Retry;
-            }
+            self.holders.values_mut().for_each(Holder::allow_retry);
             self.refreshed = false;
             self.tries += 1;
             self.retry_at = now + cx.backoff(self.tries);
@@ -152,28 +191,47 @@ impl Write {
         id: CallId,
         result: CallResult,
     ) -> Result<(), WriteError> {
-        let key = cx.receive(id, &result).to;
-        let before = self.holders.insert(key, Holder::Failed);
-        match result.map(|reply| reply.response) {
-            Ok(Response::Receipt(signature))
+        let (callee, now) = (cx.receive(id, &result).to, cx.shared.now);
+        let Attempt { holder: key, way, nonce } =
+            self.attempts.remove(&id).expect("every call is an attempt");
+        let (needed, holder) = (self.footprint(), self.holders.entry(key).or_default());
+        let response = result.ok().map(|reply| reply.response);
+        match response {
+            Some(_) => cx.shared.credits.heard(now, callee),
+            None => cx.shared.speeds.failed(now, callee),
+        }
+        let room = match response {
+            // It was under way when the nonce changed.
+            Some(Response::Receipt(_) | Response::Lacks { .. }) if nonce != self.receipt.nonce => {
+                *holder.stage(way) = Stage::Idle;
+                return Ok(());
+            }
+            Some(Response::Receipt(signature))
                 if cx.shared.network.verify(&key, &self.receipt, &signature) =>
             {
-                self.holders.insert(key, Holder::Signed(signature));
-                self.full.remove(&key);
+                holder.signed(way, signature);
+                self.progressed = cx.age();
+                return Ok(());
             }
-            Ok(Response::Lacks { .. }) if before == Some(Holder::Offered) => {
-                self.is_new = true;
-                self.send(cx, key, Holder::Sending);
+            Some(Response::Lacks { room })
+                if *holder.stage(way) == Stage::Asked && room >= needed =>
+            {
+                *holder.stage(way) = Stage::Invited;
+                room
             }
-            Ok(Response::Refused(Refusal::Full)) => {
-                self.full.insert(key);
+            _ => {
+                holder.failed(way, response.as_ref());
+                0
             }
-            // One holder's word is not enough.
-            Ok(Response::Refused(Refusal::Chunk(_))) => self.check_chunk(cx)?,
-            Err(_) => cx.shared.speeds.failed(cx.shared.now, key),
-            Ok(_) => {}
+        };
+        if way == Way::Direct {
+            cx.shared.credits.set_room(now, &key, room);
         }
-        Ok(())
+        match response {
+            // One holder's word is not enough.
+            Some(Response::Refused(Refusal::Chunk(_))) => self.check_chunk(cx),
+            _ => Ok(()),
+        }
     }
 
     fn check_chunk(&self, cx: &Cx) -> Result<(), WriteError> {
@@ -182,24 +240,27 @@ impl Write {
 
     /// Does whatever is still missing in the section as it is now known.
     fn advance(&mut self, cx: &mut Cx) {
-        let Some(section) = writable(cx) else { return self.refresh(cx) };
+        let Some(section) = writable(cx.map(), &cx.op.address).cloned() else {
+            return self.refresh(cx);
+        };
         let holders = section.holders(&cx.op.address);
-        let signed = self.signed(&holders);
-        let mut failed = 0;
-        for (_, key) in &holders {
-            match self.holders.get(key) {
-                None if self.ask_first => self.send(cx, *key, Holder::Offered),
-                None => self.send(cx, *key, Holder::Sending),
-                // The lookup may show that it is no holder any more.
-                Some(Holder::Retry) if self.looking && cx.op.ahead.is_some() => {}
-                Some(Holder::Retry) => self.send(cx, *key, Holder::Offered),
-                Some(Holder::Failed) => failed += 1,
-                Some(_) => {}
+        let keys: Vec<_> = holders.iter().map(|(_, key)| *key).collect();
+        keys.iter().for_each(|key| self.ask(cx, *key));
+        let shut_out = self.shut_out(cx, &keys);
+        for key in &shut_out {
+            if self.holders[key].forwarded == Stage::Idle
+                && let Some(via) = self.go_between(cx, &section, &keys, &shut_out)
+            {
+                self.call(cx, *key, Way::Via(via), Stage::Asked);
             }
         }
-        if failed > HOLDERS - RECEIPTS {
+        if self.count(&keys, Holder::is_willing) >= RECEIPTS {
+            keys.iter().for_each(|key| self.send(cx, *key, shut_out.contains(key)));
+        }
+        if self.count(&keys, |holder| holder.direct == Stage::Failed) > HOLDERS - RECEIPTS {
             self.refresh(cx);
         }
+        let signed = self.signed(&holders);
         if signed.len() >= RECEIPTS && self.confirming.is_none() {
             cx.confirm(Proof::digest(&self.receipt, &signed));
             let signers = holders.iter().filter(|(address, _)| signed.contains_key(address));
@@ -208,24 +269,93 @@ impl Write {
         }
     }
 
-    fn send(&mut self, cx: &mut Cx, key: PublicKey, how: Holder) {
-        let Receipt { address, nonce } = self.receipt;
-        let chunk = (how == Holder::Sending).then(|| self.chunk.clone());
-        let bytes = chunk.as_ref().map_or(0, |chunk| chunk.bytes.len() as u64);
-        cx.shared.stats.written_bytes += bytes;
-        let timeout = CALL_TIMEOUT + Duration::from_secs(bytes) / BYTES_PER_SECOND;
-        cx.call(key, Request::Write { address, nonce, chunk }, timeout);
-        self.holders.insert(key, how);
+    /// Asks a holder directly, without the bytes, unless that is under way or need not be done.
+    fn ask(&mut self, cx: &mut Cx, key: PublicKey) {
+        let (is_first, bytes) = (!self.holders.contains_key(&key), self.footprint());
+        let holder = self.holders.entry(key).or_default();
+        // The lookup may show that it is no holder any more.
+        let may_have_gone = !is_first && self.looking && cx.op.ahead.is_some();
+        if is_first && !self.ask_first && cx.shared.credits.spend(cx.shared.now, &key, bytes) {
+            holder.direct = Stage::Invited;
+        } else if holder.signature.is_none() && holder.direct == Stage::Idle && !may_have_gone {
+            self.call(cx, key, Way::Direct, Stage::Asked);
+        }
     }
 
-    /// Nobody will be left to act on a late answer to an offer, so a slow fifth holder gets a
-    /// new chunk unasked.
-    fn stop_offering(&mut self, cx: &mut Cx) {
-        let offered =
-            self.holders.iter().filter(|(_, how)| self.is_new && **how == Holder::Offered);
-        for key in Vec::from_iter(offered.map(|(key, _)| *key)) {
-            self.send(cx, key, Holder::Sending);
+    /// Sends a holder the bytes on each way by which it has invited them.
+    fn send(&mut self, cx: &mut Cx, key: PublicKey, is_shut_out: bool) {
+        let Holder { direct, forwarded, go_between, signature: None, .. } = self.holders[&key]
+        else {
+            return;
+        };
+        if direct == Stage::Invited {
+            self.call(cx, key, Way::Direct, Stage::Sending);
         }
+        // One that has since invited them directly may be counted on for that alone.
+        if let Some(via) = go_between.filter(|_| forwarded == Stage::Invited)
+            && (is_shut_out || !matches!(direct, Stage::Invited | Stage::Sending))
+        {
+            self.call(cx, key, Way::Via(via), Stage::Sending);
+        }
+    }
+
+    /// The holders from whom no receipt is to be expected directly, if the write cannot do without them.
+    fn shut_out(&self, cx: &Cx, keys: &[PublicKey]) -> Vec<PublicKey> {
+        // If no transfer at all has ended, the publisher's own link is slow, and more would not help.
+        let is_overdue = cx.age() >= self.progressed + OVERDUE
+            && (self.count(keys, |holder| holder.signature.is_some()) > 0
+                || self.count(keys, Holder::is_sending) == 0
+                || self.count(keys, |holder| holder.go_between.is_some()) > 0);
+        let is_shut_out = |key: &PublicKey| {
+            let holder = &self.holders[key];
+            let is_silent = cx.age() >= SLOW
+                && !matches!(holder.direct, Stage::Invited | Stage::Sending)
+                && !cx.shared.credits.is_in_reach(cx.shared.now, key);
+            holder.signature.is_none() && (holder.needs_go_between || is_silent || is_overdue)
+        };
+        let shut_out: Vec<_> = keys.iter().copied().filter(is_shut_out).collect();
+        if shut_out.len() > HOLDERS - RECEIPTS { shut_out } else { Vec::new() }
+    }
+
+    /// Draws a holder that has answered, or an elder. The first is known to be in reach. The second
+    /// is for holders that refuse all but elders: one that refuses those too is demoted.
+    fn go_between(
+        &self,
+        cx: &mut Cx,
+        section: &Section,
+        holders: &[PublicKey],
+        shut_out: &[PublicKey],
+    ) -> Option<PublicKey> {
+        let in_reach = |key: &PublicKey| cx.shared.credits.is_in_reach(cx.shared.now, key);
+        let elders = section.authority.seats.iter().map(|seat| seat.key);
+        let mut elders: Vec<_> = elders.filter(|key| !shut_out.contains(key)).collect();
+        // Only more than f make sure of an honest one.
+        if elders.iter().filter(|key| in_reach(key)).count() > section.authority.tolerated() {
+            elders.retain(in_reach);
+        }
+        let mut holders = holders.to_vec();
+        holders.retain(|key| in_reach(key) && !shut_out.contains(key));
+        let rng = &mut cx.shared.rng;
+        let drawn = [rng.choice(holders), rng.choice(elders)];
+        rng.choice(Vec::from_iter(drawn.into_iter().flatten()))
+    }
+
+    fn call(&mut self, cx: &mut Cx, key: PublicKey, way: Way, stage: Stage) {
+        let Receipt { address, nonce } = self.receipt;
+        let (holder, sends) = (self.holders.entry(key).or_default(), stage == Stage::Sending);
+        let request = Forwarded::Write { address, nonce, chunk: sends.then(|| self.chunk.clone()) };
+        cx.shared.stats.written_bytes += request.chunk_bytes() as u64;
+        let timeout = request.timeout();
+        let id = match way {
+            Way::Direct => cx.call(key, request.into(), timeout),
+            Way::Via(via) => {
+                holder.go_between = Some(via);
+                cx.call(via, Request::Forward { to: key, request }, 2 * timeout)
+            }
+        };
+        *holder.stage(way) = stage;
+        self.is_new |= sends;
+        self.attempts.insert(id, Attempt { holder: key, way, nonce });
     }
 
     fn refresh(&mut self, cx: &mut Cx) {
@@ -235,12 +365,17 @@ impl Write {
         }
     }
 
+    fn footprint(&self) -> u64 {
+        footprint(self.chunk.bytes.len() as u32)
+    }
+
+    fn count(&self, keys: &[PublicKey], counts: impl Fn(&Holder) -> bool) -> usize {
+        keys.iter().filter(|key| self.holders.get(key).is_some_and(&counts)).count()
+    }
+
     fn signed(&self, holders: &[(Address, PublicKey)]) -> Signed {
-        let signed = holders.iter().filter_map(|(address, key)| match self.holders.get(key)? {
-            Holder::Signed(signature) => Some((*address, *signature)),
-            _ => None,
-        });
-        signed.collect()
+        let signature = |key| self.holders.get(key)?.signature;
+        holders.iter().filter_map(|(address, key)| Some((*address, signature(key)?))).collect()
     }
 
     /// The proof, if the receipts that the round covered are enough in the generation that it found.
@@ -257,26 +392,47 @@ impl Write {
             .then_some(Proof { receipt: self.receipt, holders: signed, confirmed })
     }
 
+    /// Why the write is held up, if it is not for bytes that are on their way.
+    pub fn held_up_by(&self, map: &Map) -> Option<WriteError> {
+        let sending = self.holders.values().filter(|holder| holder.is_sending()).count();
+        let signed = self.holders.values().filter(|holder| holder.signature.is_some()).count();
+        (sending == 0 || signed >= RECEIPTS).then(|| self.obstacle(map))
+    }
+
     /// Why the chunk is not saved yet.
-    fn obstacle(&self, cx: &Cx) -> WriteError {
-        let Some(section) = writable(cx) else {
-            return match (self.last_lookup, cx.map().section(&cx.op.address)) {
+    fn obstacle(&self, map: &Map) -> WriteError {
+        let address = &self.receipt.address;
+        let Some(section) = writable(map, address) else {
+            return match (self.last_lookup, map.section(address)) {
                 (Err(error), _) => WriteError::Lookup(error),
                 (Ok(()), None) => WriteError::Lookup(LookupError::NoRoute),
                 (Ok(()), Some(section)) if section.sealed => WriteError::Sealed,
                 (Ok(()), Some(_)) => WriteError::TooFewAdults,
             };
         };
-        let holders = section.holders(&cx.op.address);
-        let full = holders.iter().filter(|(_, key)| self.full.contains(key)).count();
-        match self.signed(&holders).len() {
+        let keys: Vec<_> = section.holders(address).into_iter().map(|(_, key)| key).collect();
+        let full = self.count(&keys, |holder| holder.was_full && !holder.is_willing());
+        let willing = self.count(&keys, Holder::is_willing);
+        match self.count(&keys, |holder| holder.signature.is_some()) {
             RECEIPTS.. => WriteError::NoQuorum,
             _ if full > HOLDERS - RECEIPTS => WriteError::Full,
+            _ if willing < RECEIPTS => WriteError::TooFewReceipts(willing),
             signed => WriteError::TooFewReceipts(signed),
         }
     }
 }
 
-fn writable(cx: &Cx) -> Option<Section> {
-    cx.map().section(&cx.op.address).filter(|section| section.takes_writes()).cloned()
+/// Whether four holders of the proof's generation have given receipts since its confirmation. One that
+/// had lost its copy has been sent it again.
+///
+/// How long that took does not matter, so load cannot make a write go round and round. It is
+/// confirmed again only if the holders have changed.
+fn is_still_held(proof: &Proof, holders: &BTreeMap<PublicKey, Holder>) -> bool {
+    let then = proof.confirmed.section.holders(&proof.receipt.address);
+    let now = then.iter().filter_map(|(_, key)| holders.get(key));
+    now.filter(|holder| holder.signature.is_some()).count() >= RECEIPTS
+}
+
+fn writable<'a>(map: &'a Map, address: &Address) -> Option<&'a Section> {
+    map.section(address).filter(|section| section.takes_writes())
 }

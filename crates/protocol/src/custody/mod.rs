@@ -270,6 +270,12 @@ impl Custody {
         self.drive(cx);
     }
 
+    /// A holder has not taken a write that this node passed on to it.
+    pub fn handle_refusal(&mut self, cx: &mut Context, holder: Address, chunk: Address) {
+        self.complain(cx, holder, chunk);
+        self.drive(cx);
+    }
+
     fn complain(&mut self, cx: &mut Context, holder: Address, chunk: Address) {
         let (own, section) = (cx.key.public(), cx.section);
         for seat in &section.authority.seats {

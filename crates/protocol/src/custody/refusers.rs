@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, footprint};
 use crate::crypto::Nonces;
 use crate::history::Member;
 use crate::io::{CallId, CallResult, Context, said};
@@ -144,7 +144,15 @@ impl Refusers {
             return;
         };
         let (address, key) = (inquiry.address, inquiry.accused.key);
-        let strikes = match (&inquiry.stage, said(result)) {
+        // Publishers send nothing to anyone while two holders lack room, so there may be no chunk
+        // to try the holder with. Its own word that it could not take a whole one is enough.
+        let response = said(result).map(|response| match response {
+            Lacks { room } if room < footprint(cx.network.params().chunk_bytes() as u32) => {
+                Refused(Refusal::Full)
+            }
+            other => other,
+        });
+        let strikes = match (&inquiry.stage, response) {
             (
                 &(Stage::Ask(_, nonce) | Stage::Write(_, nonce)),
                 Ok(wire::Response::Receipt(signature)),

@@ -16,8 +16,9 @@ const MAX_JOBS: usize = 128;
 /// Bytes of chunks that wait to be written.
 const MAX_STORING_BYTES: usize = 16 << 20;
 /// What each member may have waiting beyond those bounds. Members judge each other by their
-/// answers, so a flood from strangers must not make a node look as if it refused.
-const JOBS_FOR_A_MEMBER: usize = 1;
+/// answers, so a flood from strangers must not make a node look as if it refused. One is for the
+/// member itself, and one for a write that it passes on.
+const JOBS_FOR_A_MEMBER: usize = 2;
 /// What each source of strangers may, up to as many jobs again: a flood must leave readers some.
 const JOBS_FOR_A_SOURCE: usize = 4;
 /// How much of its upload limit a node promises to repair in advance, unless one chunk is more.

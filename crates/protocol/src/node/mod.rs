@@ -25,6 +25,7 @@ mod chain;
 mod directory;
 mod farewell;
 mod follower;
+mod forward;
 mod member;
 mod outside;
 mod phase;
@@ -39,6 +40,7 @@ use archive::Archive;
 use chain::Chain;
 use directory::Directory;
 use follower::Follower;
+use forward::Forwarder;
 pub use outside::{Boot, Event, Health, Standing};
 use phase::Phase;
 pub use vigil::REFOUND_AFTER;
@@ -67,6 +69,7 @@ pub struct Node {
     routes: RoutingTable,
     liveness: Liveness,
     custody: Custody,
+    forwarder: Forwarder,
     vigil: Vigil,
     leaving: bool,
     rng: fastrand::Rng,
@@ -96,6 +99,7 @@ impl Node {
             liveness: Liveness::default(),
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
                 .with_set_aside(set_aside),
+            forwarder: Forwarder::default(),
             vigil: Vigil::new(),
             leaving: false,
             rng: nonces.rng(),
@@ -134,6 +138,11 @@ impl Node {
             }
         } else if self.custody.awaits(id) {
             self.custody.handle_reply(&mut chain.cx(now), id, result);
+        } else if self.forwarder.awaits(id) {
+            let cx = &mut chain.cx(now);
+            if let Some((holder, chunk)) = self.forwarder.handle_reply(cx, id, result) {
+                self.custody.handle_refusal(cx, holder, chunk);
+            }
         } else if chain.navigator.awaits(id) {
             chain.navigator.handle_reply(now, &mut chain.out, id, result);
         } else if self.routes.awaits(id) {

@@ -72,6 +72,10 @@ impl Node {
                 self.custody.handle_request(&mut chain.cx(now), id, from, request);
                 return None;
             }
+            Request::Forward { to, request } => {
+                self.forwarder.handle_request(&mut chain.cx(now), id, from, to, request);
+                return None;
+            }
             Request::Relays(_) => Response::Relays(None),
             Request::Consent => self.vigil.stance(&mut chain.cx(now)),
             Request::Refound(entry) => {

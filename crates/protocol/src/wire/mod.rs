@@ -10,6 +10,7 @@ pub mod custody;
 mod verified;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ use crate::history::{
 };
 use crate::map::Correction;
 use crate::relays::Relays;
-use crate::{Address, Contact, Hash, Params, Signature, Zone, consensus};
+use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, consensus};
 
 /// Parties with different versions refuse each other.
 pub const VERSION: u32 = 4;
@@ -120,6 +121,51 @@ pub enum Request {
     Refound(Entry),
     /// The caller's list of relays. The transport gives its own, in [`Response::Relays`].
     Relays(Option<Relays>),
+    /// Passes a request on to another member of the node's section, whom the caller cannot reach
+    /// or who refuses it. Gives that member's whole reply, mark and all.
+    Forward { to: PublicKey, request: Forwarded },
+}
+
+/// The requests that a node passes on. Their answers are signed, so it need not be trusted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Forwarded {
+    /// A [`Request::Confirm`], to an elder.
+    Confirm { nonce: Hash },
+    /// A [`Request::Write`], to a holder of the chunk.
+    Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
+}
+
+impl Forwarded {
+    /// The length of the chunk that it carries, or 0.
+    pub fn chunk_bytes(&self) -> usize {
+        if let Self::Write { chunk: Some(chunk), .. } = self { chunk.bytes.len() } else { 0 }
+    }
+
+    /// How long its answer may take over one hop.
+    pub(crate) fn timeout(&self) -> Duration {
+        /// An elder that has precommitted answers after the decision, which may take a failed round.
+        const CONFIRM: Duration = Duration::from_secs(3);
+        /// For a new connection and a slow disk.
+        const WRITE: Duration = Duration::from_secs(8);
+        /// A transfer's share of a home uplink on which 20 chunks go to five holders each.
+        const BYTES_PER_SECOND: u32 = 25_000;
+        match self {
+            Self::Confirm { .. } => CONFIRM,
+            Self::Write { .. } => {
+                WRITE + Duration::from_secs(self.chunk_bytes() as u64) / BYTES_PER_SECOND
+            }
+        }
+    }
+}
+
+impl From<Forwarded> for Request {
+    fn from(request: Forwarded) -> Self {
+        match request {
+            Forwarded::Confirm { nonce } => Self::Confirm { nonce },
+            Forwarded::Write { address, nonce, chunk } => Self::Write { address, nonce, chunk },
+        }
+    }
 }
 
 impl Request {
@@ -135,6 +181,8 @@ impl Request {
             Self::Consent | Self::Refound(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
+            Self::Forward { request: Forwarded::Confirm { .. }, .. } => Priority::Agreement,
+            Self::Forward { request: Forwarded::Write { .. }, .. } => Priority::Reader,
         }
     }
 }
@@ -168,7 +216,8 @@ pub enum Response {
     Receipt(Signature),
     /// The node can give no receipt without being sent the chunk.
     Lacks {
-        /// The bytes that it would take from publishers now. Nothing is reserved.
+        /// What it would take from publishers now, counted as [`footprint`](crate::chunk::footprint)
+        /// counts. Nothing is reserved.
         room: u64,
     },
     Custody(custody::Response),
@@ -219,6 +268,8 @@ pub enum Refusal {
     Zone(Zone),
     #[error("this address has left and come back too often, and must wait")]
     TooSoon,
+    #[error("the node has passed the request on, and got no answer")]
+    NoAnswer,
 }
 
 /// What members tell each other.

@@ -131,7 +131,12 @@ impl World {
     }
 
     fn start_disk(&mut self, host: HostId, id: DiskId, op: DiskOp) {
-        let most = self.host(host).volunteer().disk_delay;
+        // Finding the free space does not touch the disk, however slow that is.
+        let most = if matches!(op, DiskOp::Free) {
+            Duration::ZERO
+        } else {
+            self.host(host).volunteer().disk_delay
+        };
         let mut done =
             self.now + (most / 4 + self.up_to(most * 3 / 4)).max(Duration::from_micros(1));
         if let DiskOp::Append(records) = &op {

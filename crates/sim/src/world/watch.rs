@@ -9,7 +9,7 @@ use sectionstore_protocol::disk::Record;
 use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::{Event, Standing};
-use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response, custody};
+use sectionstore_protocol::wire::{Forwarded, Note, Notice, Reply, Request, Response, custody};
 
 use super::{World, require};
 use crate::check::{Signatures, Witnesses, ensure};
@@ -203,6 +203,14 @@ impl World {
                 if self.signatures().signed(&host.key, "receipt", fields, signature).is_ok() {
                     self.writes.receipt(self.now, asked.by, address, host.key);
                 }
+            }
+            // The holder's reply to the go-between has been checked above. This one counts for the
+            // writer only if it really is the holder's.
+            (
+                &Request::Forward { to, request: Forwarded::Write { address, nonce, .. } },
+                Response::Receipt(signature),
+            ) if self.signatures().signed(&to, "receipt", (address, nonce), signature).is_ok() => {
+                self.writes.receipt(self.now, asked.by, address, to);
             }
             (&Request::Confirm { nonce }, Response::Confirmed(signature)) => {
                 let confirms = |slot| {

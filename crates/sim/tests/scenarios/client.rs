@@ -282,6 +282,7 @@ fn a_write_says_what_stops_it() {
     let (other, chunk) = (world.add_client(), world.new_chunk(10));
     world.nodes().into_iter().for_each(|node| world.fill_disk(node, None));
     let hung = world.holders(&chunk.0)[..2].to_vec();
-    hide(&mut world, other, &hung);
+    world
+        .drop_messages(move |envelope| envelope.kind == Kind::Write && hung.contains(&envelope.to));
     assert_eq!(world.write(other, chunk).err(), Some(WriteError::TooFewReceipts(3)));
 }

@@ -2,9 +2,9 @@
 
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::custody::{self, Need};
-use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
+use sectionstore_protocol::wire::{Call, Forwarded, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash};
-use sectionstore_sim::{HostId, Message, Setup, World, millis, secs};
+use sectionstore_sim::{HostId, Kind, Message, Setup, World, millis, secs};
 
 const BUSY: Response = Response::Refused(Refusal::Busy);
 
@@ -56,4 +56,28 @@ fn a_stranger_who_fills_a_disks_queue_leaves_room_for_a_reader_elsewhere() {
     world.kill(reader);
     world.slow_disk(node, Some(secs(2)));
     assert_served(&mut world, [node, stranger, reader], &Request::Read { address, range: None });
+}
+
+#[test]
+fn a_stranger_gets_little_passed_on_and_leaves_room_for_others() {
+    let (mut world, address, stranger) = stocked(Limits::default());
+    let (holders, nonce) = (world.holders(&address), Hash([0; 32]));
+    let (node, holder) = (holders[0], holders[1]);
+    let spare = world.nodes().into_iter().find(|node| !holders.contains(node)).unwrap();
+    let key = |world: &World, node| world.disk(node).identity.key.public();
+    let write =
+        |to, chunk| Request::Forward { to, request: Forwarded::Write { address, nonce, chunk } };
+    let passed_on = world.record(move |e| {
+        e.from == node && e.kind == Kind::Write && e.to != stranger && e.message.request().is_some()
+    });
+
+    let (to_holder, to_spare, other_chunk) =
+        (key(&world, holder), key(&world, spare), world.new_chunk(10).1);
+    send(&mut world, stranger, node, 1, &write(to_spare, None));
+    send(&mut world, stranger, node, 1, &write(to_holder, Some(other_chunk)));
+    assert_eq!(passed_on.count(), 0);
+
+    world.slow_disk(holder, Some(secs(4)));
+    assert_served(&mut world, [node, stranger, spare], &write(to_holder, None));
+    assert_eq!(passed_on.count(), 1, "a holder gets one write at a time");
 }

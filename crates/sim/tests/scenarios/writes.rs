@@ -1,8 +1,16 @@
-//! How long writes wait when holders fail.
+//! Writes whose holders fail, refuse, are full or cannot be reached.
 
 use std::time::Duration;
 
-use sectionstore_sim::{millis, secs};
+use sectionstore_protocol::chunk::{Chunk, footprint};
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::wire::{
+    Confirmation, Forwarded, Receipt, Refusal, Reply, Request, Response,
+};
+use sectionstore_protocol::{Address, PublicKey};
+use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_sim::{Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs};
 
 use crate::words::{elders, one_section, root};
 
@@ -48,4 +56,213 @@ fn writes_that_lack_two_holders_end_soon_after_their_removal() {
     let stalled = writes.iter().filter(|(_, took)| *took > secs(1));
     let last = stalled.map(|(began, took)| *began + *took).max().expect("some lack two holders");
     assert!(last < removed + millis(1200), "removed after {removed:?}, last write after {last:?}");
+}
+
+/// A new chunk of which no elder is a holder.
+fn chunk_of_plain_adults(world: &mut World) -> (Address, Chunk) {
+    loop {
+        let chunk = world.new_chunk(1024);
+        if world.holders(&chunk.0).iter().all(|holder| !world.is_elder(*holder)) {
+            return chunk;
+        }
+    }
+}
+
+fn copies(world: &World, chunk: &Address) -> usize {
+    world.nodes().into_iter().filter(|node| world.disk(*node).has(chunk)).count()
+}
+
+#[test]
+fn s43_a_write_whose_copies_are_destroyed_while_it_waits_for_a_quorum_is_stored_again() {
+    let destructions: [fn(&mut World, HostId, Address); 2] =
+        [|world, node, chunk| world.damage(node, chunk), |world, node, _| world.kill(node)];
+    for destroy in destructions {
+        let mut setup = Setup::new(43).one_section(7);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 30);
+        let (client, chunk) = (world.add_client(), chunk_of_plain_adults(&mut world));
+        let (address, holders, asleep) = (chunk.0, world.holders(&chunk.0), elders(&world));
+        world.locate(client, address).unwrap();
+        asleep[..5].iter().for_each(|elder| world.pause(*elder));
+        let write = world.begin_write(client, chunk);
+        world.run_for(secs(1));
+        assert_eq!(copies(&world, &address), 5);
+        holders.iter().for_each(|holder| destroy(&mut world, *holder, address));
+        world.run_for(secs(10));
+        assert!(world.outcome(write).is_none() && copies(&world, &address) == 0);
+        asleep[..5].iter().for_each(|elder| world.resume(*elder));
+        world.finish(write);
+        assert!(copies(&world, &address) >= 4, "{:?}", world.succeeded(write));
+        assert!(world.succeeded(write));
+    }
+}
+
+/// Every step takes longer than a receipt stays fresh, so asking until all is fresh would never end.
+#[test]
+fn s43_slow_holders_are_asked_once_more_and_are_sent_the_bytes_once() {
+    let mut world = one_section(43, 7, 30);
+    let (client, chunk) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    world.locate(client, chunk.0).unwrap();
+    let is_ours = move |e: &Envelope| e.from == client && e.kind == Kind::Write;
+    world.filter(move |e| if is_ours(e) { Fate::Delay(secs(5)) } else { Fate::Deliver });
+    let confirmations = world.record(move |e| e.from == client && e.kind == Kind::Confirm);
+    world.write(client, chunk).unwrap();
+    assert_eq!(confirmations.count(), 7);
+    assert_eq!(world.sent_by(client).of(Kind::Write).chunk_bytes, 5 * 1024);
+}
+
+#[test]
+fn a_publisher_that_cannot_reach_some_nodes_saves_everything() {
+    // 15% of the nodes; and then three of seven elders besides, which leaves no quorum in reach.
+    for hidden_elders in [0, 3] {
+        let mut world = one_section(15, 7, 40);
+        let (client, start) = (world.add_client(), world.now());
+        let mut hidden = world.dice.choose_multiple(world.plain_adults(&root(&world)), 6);
+        hidden.extend(&elders(&world)[..hidden_elders]);
+        world.drop_messages(move |e| e.from == client && hidden.contains(&e.to));
+        let chunks = world.save(client, 200);
+        assert!(chunks.iter().all(|chunk| copies(&world, chunk) >= 4));
+        assert!(world.history().since(start).is_empty(), "nobody is at fault");
+    }
+}
+
+/// Behaves towards members, and gives everyone else's writes this answer, or none.
+#[derive(Clone, Debug)]
+struct Snob {
+    answer: Option<Response>,
+    /// Whether it lets a publisher send the bytes first.
+    invites: bool,
+    /// Whether only elders are good enough.
+    elders_only: bool,
+}
+
+impl Liar for Snob {
+    fn hear(&mut self, cx: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        let Request::Write { chunk, .. } = message.request()? else { return None };
+        let section = cx.section?;
+        if if self.elders_only { section.authority.has(&from) } else { section.knows(&from) } {
+            return None;
+        }
+        let response = match &self.answer {
+            _ if self.invites && chunk.is_none() => Response::Lacks { room: u64::MAX },
+            Some(answer) => answer.clone(),
+            None => {
+                cx.delay = secs(600);
+                Response::Noted
+            }
+        };
+        Some(Reply { mark: cx.mark(), response })
+    }
+}
+
+#[test]
+fn s32_two_holders_that_refuse_only_publishers_do_not_block_a_write() {
+    let refusals = [Refusal::DiskFailed, Refusal::Full, Refusal::Busy].map(Response::Refused);
+    let answers = refusals.into_iter().chain([Response::Lacks { room: 0 }]).map(Some);
+    for answer in answers.chain([None]) {
+        for (invites, elders_only) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mut world = one_section(32, 7, 20);
+            let (client, chunk) = (world.add_client(), world.new_chunk(1024));
+            let (address, snob) = (chunk.0, Snob { answer: answer.clone(), invites, elders_only });
+            for holder in &world.holders(&address)[1..3] {
+                world.corrupt(*holder, snob.clone());
+            }
+            assert_eq!(world.write(client, chunk).err(), None, "{snob:?}");
+            assert!(copies(&world, &address) >= 4);
+        }
+    }
+}
+
+/// Passes nothing on, and makes up the answers.
+#[derive(Debug)]
+struct FalseGoBetween;
+
+impl Liar for FalseGoBetween {
+    fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+        let Request::Forward { request, .. } = message.request()? else { return None };
+        let response = match *request {
+            Forwarded::Write { address, nonce, .. } => {
+                Response::Receipt(cx.network.sign(cx.key, &Receipt { address, nonce }))
+            }
+            Forwarded::Confirm { nonce } => {
+                let slot = cx.section?.slot();
+                Response::Confirmed(cx.network.sign(cx.key, &Confirmation { slot, nonce }))
+            }
+        };
+        Some(Reply { mark: cx.mark(), response })
+    }
+}
+
+#[test]
+fn a_go_between_cannot_sign_for_those_behind_it() {
+    let mut world = one_section(15, 7, 30);
+    let (client, chunk) = (world.add_client(), chunk_of_plain_adults(&mut world));
+    world.nodes().into_iter().for_each(|node| world.corrupt(node, FalseGoBetween));
+    let cases = [
+        (world.holders(&chunk.0)[..2].to_vec(), WriteError::TooFewReceipts(3)),
+        (elders(&world)[..3].to_vec(), WriteError::NoQuorum),
+    ];
+    for (hidden, error) in cases {
+        let filter = world.drop_messages(move |e| e.from == client && hidden.contains(&e.to));
+        assert_eq!(world.write(client, chunk.clone()).err(), Some(error));
+        world.unfilter(filter);
+    }
+}
+
+#[test]
+fn a_write_that_lacks_room_is_stored_by_nobody() {
+    let shortages: [fn(&mut World, HostId); 2] = [
+        |world, node| world.fill_disk(node, Some(1023)),
+        |world, node| {
+            world.set_limits(
+                node,
+                Limits { capacity: Some(footprint(1024) - 1), ..Limits::default() },
+            );
+            world.restart(node);
+        },
+    ];
+    for shortage in shortages {
+        let mut world = one_section(31, 4, 5);
+        world.nodes()[..2].iter().for_each(|node| shortage(&mut world, *node));
+        world.run_for(secs(10));
+        let client = world.add_client();
+        for _ in 0..5 {
+            let chunk = world.new_chunk(1024);
+            assert_eq!(world.write(client, chunk).err(), Some(WriteError::Full));
+        }
+        assert_eq!(world.sent_by(client).total().chunk_bytes, 0);
+        assert!(world.nodes().iter().all(|node| world.disk(*node).used_bytes() == 0));
+    }
+}
+
+#[test]
+fn a_publisher_that_fills_disks_leaves_no_copy_of_a_refused_chunk() {
+    let mut world = one_section(31, 4, 5);
+    for node in world.nodes().into_iter().take(2) {
+        let capacity = Some(200 * footprint(1024));
+        world.set_limits(node, Limits { capacity, ..Limits::default() });
+        world.restart(node);
+    }
+    world.run_for(secs(10));
+    let client = world.add_client();
+    for written in 0..205 {
+        let chunk = world.new_chunk(1024);
+        let (address, result) = (chunk.0, world.write(client, chunk));
+        assert_eq!(result.is_ok(), written < 200);
+        assert_eq!(copies(&world, &address) > 0, written < 200);
+    }
+}
+
+#[test]
+fn holders_with_plenty_of_room_are_not_asked_before_each_chunk() {
+    let mut setup = Setup::new(31).one_section(4);
+    setup.limits.capacity = Some(1 << 30);
+    let mut world = World::grown(setup, 5);
+    let client = world.add_client();
+    world.save(client, 1);
+    let asks = world.record(move |e| {
+        e.from == client && matches!(e.message.request(), Some(Request::Write { chunk: None, .. }))
+    });
+    world.save(client, 200);
+    assert_eq!(asks.count(), 0);
 }

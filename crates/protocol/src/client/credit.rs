@@ -1,0 +1,59 @@
+//! Which holders may be sent chunks without being asked first whether they have room.
+//!
+//! This is credit-based flow control. A holder that says how much room it has thereby gives the
+//! publisher credit for a small part of it. With plenty of room one question serves for hundreds of
+//! chunks. Near the limit the credit is less than a chunk, so the holder is asked every time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{PublicKey, Time};
+
+/// So many publishers can spend their credit at once before one of them is refused.
+const SHARES: u64 = 64;
+/// How long credit lasts. At a terabyte a day, a node of 25,000 gains 2 MB in this time.
+const LASTS: Duration = Duration::from_secs(600);
+/// A holder that has answered this lately is taken to be slow when it is silent, and not out of reach.
+const LATELY: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+struct Credit {
+    bytes: u64,
+    expires: Time,
+    /// When the holder last answered this client directly.
+    heard: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Credits {
+    holders: BTreeMap<PublicKey, Credit>,
+    swept: Time,
+}
+
+impl Credits {
+    /// The holder has answered, whatever it said.
+    pub fn heard(&mut self, now: Time, holder: PublicKey) {
+        if now - self.swept >= LASTS {
+            self.holders.retain(|_, credit| now - credit.heard < LASTS);
+            self.swept = now;
+        }
+        self.holders.entry(holder).or_default().heard = now;
+    }
+
+    pub fn is_in_reach(&self, now: Time, holder: &PublicKey) -> bool {
+        self.holders.get(holder).is_some_and(|credit| now - credit.heard < LATELY)
+    }
+
+    /// The holder has said that it has this much room. After a failure, it is taken to have none.
+    pub fn set_room(&mut self, now: Time, holder: &PublicKey, room: u64) {
+        if let Some(credit) = self.holders.get_mut(holder) {
+            (credit.bytes, credit.expires) = (room / SHARES, now + LASTS);
+        }
+    }
+
+    /// Whether there is credit for so many bytes, which is then spent.
+    pub fn spend(&mut self, now: Time, holder: &PublicKey, bytes: u64) -> bool {
+        let credit = self.holders.get_mut(holder).filter(|c| now < c.expires && bytes < c.bytes);
+        credit.map(|credit| credit.bytes -= bytes).is_some()
+    }
+}

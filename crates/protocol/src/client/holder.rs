@@ -1,0 +1,97 @@
+//! Where one write stands with one holder.
+//!
+//! There are two ways to a holder: directly, and through another member, the *go-between*. On each
+//! the write asks without the bytes, is invited to send them, and sends them. The two run side by
+//! side, so a direct call that is merely slow is never given up for the other.
+
+use crate::wire::{Refusal, Response};
+use crate::{PublicKey, Signature};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Way {
+    Direct,
+    /// Through this go-between.
+    Via(PublicKey),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Idle,
+    /// It has been asked for a receipt, without the bytes.
+    Asked,
+    /// It lacks the chunk and has room for it.
+    Invited,
+    Sending,
+    /// Until the pause is over. It may have stored the chunk all the same.
+    Failed,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Holder {
+    pub direct: Stage,
+    pub forwarded: Stage,
+    /// Whom `forwarded` goes through.
+    pub go_between: Option<PublicKey>,
+    /// Its verified receipt.
+    pub signature: Option<Signature>,
+    /// Whether waiting is unlikely to get a receipt from it directly.
+    pub needs_go_between: bool,
+    /// Whether it has said that it lacks room, and has given no receipt since.
+    pub was_full: bool,
+}
+
+impl Holder {
+    pub fn stage(&mut self, way: Way) -> &mut Stage {
+        if way == Way::Direct { &mut self.direct } else { &mut self.forwarded }
+    }
+
+    /// Whether it has the chunk, or has room for it.
+    pub fn is_willing(&self) -> bool {
+        let willing = |stage| matches!(stage, Stage::Invited | Stage::Sending);
+        self.signature.is_some() || willing(self.direct) || willing(self.forwarded)
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.direct == Stage::Sending || self.forwarded == Stage::Sending
+    }
+
+    pub fn signed(&mut self, way: Way, signature: Signature) {
+        (self.signature, self.was_full) = (Some(signature), false);
+        self.needs_go_between = way != Way::Direct;
+        *self.stage(way) = Stage::Idle;
+    }
+
+    /// It has given an answer that is of no use, or none.
+    pub fn failed(&mut self, way: Way, response: Option<&Response>) {
+        use Refusal::{Busy, Full, NotResponsible, Starting};
+        *self.stage(way) = Stage::Failed;
+        match response {
+            Some(Response::Refused(Full) | Response::Lacks { .. }) => {
+                (self.was_full, self.needs_go_between) = (true, true);
+            }
+            // These pass by themselves, and going round them would only add to an overload.
+            Some(Response::Refused(Busy | Starting | NotResponsible)) | None => {}
+            Some(_) => self.needs_go_between = true,
+        }
+    }
+
+    /// Drops its receipt, and any invitation that may be older than that.
+    pub fn start_over(&mut self) {
+        self.signature = None;
+        for stage in [&mut self.direct, &mut self.forwarded] {
+            if matches!(stage, Stage::Invited | Stage::Failed) {
+                *stage = Stage::Idle;
+            }
+        }
+    }
+
+    /// The pause after a failure is over.
+    pub fn allow_retry(&mut self) {
+        for stage in [&mut self.direct, &mut self.forwarded] {
+            if *stage == Stage::Failed {
+                *stage = Stage::Idle;
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Passes a publisher's writes and confirmations on to members that it cannot reach, or that refuse it.
+//!
+//! Receipts and confirmations are signed, so the publisher need not trust this node. The holder
+//! sees an ordinary write from a member. If it refuses that too, this node complains to the elders.
+//!
+//! Anyone may ask, so what a stranger can make the node do is bounded:
+//!
+//! - One request causes one call, no larger than itself, and only to a holder of the chunk or to an
+//!   elder. A chunk must bear a stamp.
+//! - What waits here is limited, and one source gets a quarter of it.
+//! - A holder is sent one write at a time. It keeps room for that and for one request of this
+//!   node's own, so strangers cannot make it look to this node as if it refused.
+//! - The elders hear of one holder at most once in [`COMPLAIN_EVERY`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::chunk::footprint;
+use crate::io::{CallId, CallResult, Context, Origin, RequestId};
+use crate::wire::{Forwarded, Receipt, Refusal, Response};
+use crate::{Address, PublicKey, Time};
+
+/// Requests that wait here or for an answer.
+const MAX_OPEN: usize = 128;
+/// No further write is taken once their chunks come to this.
+const MAX_BYTES: usize = 16 << 20;
+/// It takes this many sources to use all of that.
+const SHARES: usize = 4;
+/// An inquiry makes about one attempt in this time, so more complaints would add nothing.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(8);
+
+#[derive(Debug)]
+struct Open {
+    id: RequestId,
+    from: Origin,
+    to: PublicKey,
+    request: Forwarded,
+    /// None while a write waits for its turn.
+    call: Option<CallId>,
+}
+
+impl Open {
+    fn is_write_to(&self, holder: &PublicKey) -> bool {
+        self.to == *holder && matches!(self.request, Forwarded::Write { .. })
+    }
+
+    fn send(&mut self, cx: &mut Context) {
+        self.call = Some(cx.call(self.to, self.request.clone().into(), self.request.timeout()));
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Forwarder {
+    /// Oldest first.
+    open: Vec<Open>,
+    complained: BTreeMap<PublicKey, Time>,
+}
+
+impl Forwarder {
+    /// Answers now or later.
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        id: RequestId,
+        from: Origin,
+        to: PublicKey,
+        request: Forwarded,
+    ) {
+        let mut new = Open { id, from, to, request, call: None };
+        if let Err(refusal) = self.admit(cx, &new) {
+            return cx.out.reply(id, Response::Refused(refusal));
+        }
+        if !(new.is_write_to(&to) && self.open.iter().any(|open| open.is_write_to(&to))) {
+            new.send(cx);
+        }
+        self.open.push(new);
+    }
+
+    fn admit(&self, cx: &Context, new: &Open) -> Result<(), Refusal> {
+        let is_responsible = match &new.request {
+            Forwarded::Confirm { .. } => cx.section.authority.has(&new.to),
+            Forwarded::Write { address, .. } => holder(cx, &new.to, address).is_some(),
+        };
+        if !is_responsible || cx.member().is_none() || new.to == cx.key.public() {
+            return Err(Refusal::NotResponsible);
+        }
+        // Also for a write without its chunk, so that the publisher does not send that in vain.
+        let is_full = |open: &mut dyn Iterator<Item = &Open>, shares| {
+            let (count, bytes) =
+                open.fold((0, 0), |(n, b), o| (n + 1, b + o.request.chunk_bytes()));
+            count >= MAX_OPEN / shares || new.is_write_to(&new.to) && bytes >= MAX_BYTES / shares
+        };
+        let mut theirs = self.open.iter().filter(|open| open.from.source() == new.from.source());
+        if is_full(&mut self.open.iter(), 1) || is_full(&mut theirs, SHARES) {
+            return Err(Refusal::Busy);
+        }
+        match &new.request {
+            Forwarded::Write { address, chunk: Some(chunk), .. } => {
+                chunk.verify(cx.network, *address).map_err(Refusal::Chunk)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn awaits(&self, id: CallId) -> bool {
+        self.open.iter().any(|open| open.call == Some(id))
+    }
+
+    /// Passes the reply back. Gives a holder and a chunk, if the elders should look into those.
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        id: CallId,
+        result: CallResult,
+    ) -> Option<(Address, Address)> {
+        let at = self.open.iter().position(|open| open.call == Some(id))?;
+        let Open { id, to, request, .. } = self.open.remove(at);
+        let (answered, response) = (result.is_ok(), result.as_ref().map(|reply| &reply.response));
+        let is_willing = match (&request, response) {
+            (&Forwarded::Write { address, nonce, .. }, Ok(Response::Receipt(signature))) => {
+                cx.network.verify(&to, &Receipt { address, nonce }, signature)
+            }
+            (Forwarded::Write { chunk: None, .. }, Ok(Response::Lacks { room })) => {
+                *room >= footprint(cx.network.params().chunk_bytes() as u32)
+            }
+            _ => false,
+        };
+        match result {
+            Ok(reply) => cx.out.pass_back(id, reply),
+            Err(_) => cx.out.reply(id, Response::Refused(Refusal::NoAnswer)),
+        }
+        let Forwarded::Write { address, .. } = request else { return None };
+        if !answered {
+            // Each of those would take as long to fail, and their publishers have other ways to try.
+            for open in self.open.extract_if(.., |open| open.is_write_to(&to)) {
+                cx.out.reply(open.id, Response::Refused(Refusal::NoAnswer));
+            }
+        } else if let Some(next) = self.open.iter_mut().find(|open| open.is_write_to(&to)) {
+            next.send(cx);
+        }
+        self.complained.retain(|_, at| cx.now - *at < COMPLAIN_EVERY);
+        if is_willing || self.complained.contains_key(&to) {
+            return None;
+        }
+        self.complained.insert(to, cx.now);
+        Some((holder(cx, &to, &address)?, address))
+    }
+}
+
+/// The address of the adult with this key, if it is a holder of `chunk` in the node's section.
+fn holder(cx: &Context, key: &PublicKey, chunk: &Address) -> Option<Address> {
+    let mut holders = cx.section.holders(chunk).into_iter();
+    let (address, _) = holders.find(|(_, holder)| holder == key)?;
+    cx.section.prefix().covers(chunk).then_some(address)
+}
