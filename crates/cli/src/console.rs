@@ -4,13 +4,14 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::error::ErrorKind;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 
@@ -22,6 +23,9 @@ const NOTES: &str = "note";
 
 /// Then nothing else may go to standard error, or a line of it would not parse.
 static LOGS_JSON: AtomicBool = AtomicBool::new(false);
+
+/// Draws every progress bar.
+static BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum LogFormat {
@@ -117,9 +121,14 @@ pub fn start_logging(filter: &str, format: LogFormat) {
 /// A progress bar in indicatif's `template`. It shows only on a terminal, until it is dropped.
 pub fn progress(template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("our templates are well formed");
-    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let bar = BARS.add(ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear));
     bar.enable_steady_tick(REDRAW);
     bar
+}
+
+/// Lets `print` write lines while a progress bar may be showing.
+pub fn above_progress(print: impl FnOnce()) {
+    BARS.suspend(print);
 }
 
 /// "1 node", "2 nodes".

@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -29,6 +30,9 @@ pub struct Put {
     /// Have holders check every chunk on their disks, also those that this folder's last put saved
     #[arg(long)]
     recheck: bool,
+    /// Give up once no chunk has been saved for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    patience: u64,
     #[command(flatten)]
     access: Access,
     #[command(flatten)]
@@ -39,7 +43,9 @@ impl Put {
     pub async fn run(self, console: Console) -> Result<()> {
         let grant = self.permission.grant()?;
         let put = async |client: &Client| {
-            let publisher = client.publisher(grant)?;
+            let tell = |wait| console::above_progress(|| note(wait));
+            let publisher =
+                client.publisher(grant)?.with_patience(Duration::from_secs(self.patience), tell);
             let link = if self.path.as_os_str() == STANDARD_STREAM {
                 publisher.put_stream(tokio::io::stdin()).await?
             } else {

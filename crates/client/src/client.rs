@@ -12,7 +12,9 @@ use futures_util::future::{BoxFuture, try_join_all};
 use futures_util::{StreamExt, stream};
 use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::client::{Client as Machine, OpId, Outcome, Proof, ReadError};
+use sectionstore_protocol::client::{
+    Client as Machine, OpId, Outcome, Proof, ReadError, WriteError,
+};
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
@@ -302,6 +304,15 @@ impl Sink for Granted {
     ) -> BoxFuture<'_, Result<(), Error>> {
         let chunk = Chunk { stamp: self.grant.stamp(&self.client.network, address), bytes };
         Box::pin(async move { self.client.write(address, chunk, ask_first).await.map(drop) })
+    }
+
+    fn held_up_by(
+        &self,
+        address: Address,
+    ) -> BoxFuture<'_, Result<(Prefix, Option<WriteError>), Error>> {
+        Box::pin(self.client.look(move |Driver { machine, .. }| {
+            (machine.map().anchor(&address).0, machine.held_up_by(&address))
+        }))
     }
 }
 

@@ -64,6 +64,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod waits;
 mod window;
 
 pub use client::{Client, Survey};
@@ -76,3 +77,4 @@ pub use publisher::{Publisher, Sink};
 pub use reader::{Reader, Source};
 pub use sectionstore_protocol::client::Stats;
 pub use sectionstore_protocol::{Grant, Ticket};
+pub use waits::Wait;

@@ -5,24 +5,34 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use futures_util::future::BoxFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use sectionstore_protocol::Address;
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::{Address, Prefix};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep};
 
 use crate::error::blocking;
 use crate::file::{Builder, Shape};
 use crate::progress::Meter;
 use crate::scan::Tree;
-use crate::window::Window;
-use crate::{Error, Link, Progress};
+use crate::waits::{Patience, Waits};
+use crate::window::{Room, Window};
+use crate::{Error, Link, Progress, Wait};
 
 /// Each byte goes to five holders, so this fills 1 Gbit/s at a round trip of half a second.
 const WINDOW_BYTES: usize = 12 << 20;
+/// What may wait outside the window, for sections that cannot take it now.
+const WAITING_BYTES: usize = 64 << 20;
+/// How often a patient publisher looks at what a slow write is waiting for.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// The pause after a write that failed.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Where a [`Publisher`] saves chunks.
 pub trait Sink: Send + Sync {
@@ -37,6 +47,13 @@ pub trait Sink: Send + Sync {
         bytes: Bytes,
         ask_first: bool,
     ) -> BoxFuture<'_, Result<(), Error>>;
+
+    /// The section of `address`, as far as it is known. With it comes what holds up a write of
+    /// that chunk, unless there is none or its bytes are on their way.
+    fn held_up_by(
+        &self,
+        address: Address,
+    ) -> BoxFuture<'_, Result<(Prefix, Option<WriteError>), Error>>;
 }
 
 /// Turns files and folders into links.
@@ -45,6 +62,7 @@ pub struct Publisher {
     sink: Arc<dyn Sink>,
     window_bytes: usize,
     skipped: Arc<BTreeSet<Address>>,
+    patience: Option<Patience>,
 }
 
 type Addressed = (Address, Bytes);
@@ -52,7 +70,7 @@ type Addressed = (Address, Bytes);
 impl Publisher {
     /// A publisher that saves chunks in `sink`.
     pub fn new(sink: Arc<dyn Sink>) -> Self {
-        Self { sink, window_bytes: WINDOW_BYTES, skipped: Arc::default() }
+        Self { sink, window_bytes: WINDOW_BYTES, skipped: Arc::default(), patience: None }
     }
 
     /// Sets the most that each transfer has unacknowledged, which bounds its memory. The default
@@ -60,6 +78,20 @@ impl Publisher {
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
         Self { window_bytes, ..self }
+    }
+
+    /// Keeps trying chunks that cannot be saved just now, and goes on with others meanwhile, for
+    /// which it may hold another 64 MiB. It calls `tell` now and then with what it waits for, and
+    /// gives up once no chunk has been saved for `limit`, or sooner if only people can help.
+    ///
+    /// Without this, a transfer ends with the first write that fails, which takes up to a minute.
+    #[must_use]
+    pub fn with_patience(
+        self,
+        limit: Duration,
+        tell: impl Fn(Wait) + Send + Sync + 'static,
+    ) -> Self {
+        Self { patience: Some(Patience { limit, tell: Arc::new(tell) }), ..self }
     }
 
     /// Takes `chunks` to be saved. They must have been, and [`crate::Client::held`] says which of
@@ -81,52 +113,166 @@ impl Publisher {
         path: &Path,
         progress: impl Fn(Progress) + Send + Sync,
     ) -> Result<Link, Error> {
-        let (path, shape) = (path.to_owned(), self.shape());
-        let (tree, path) = blocking(|| Ok((Tree::scan(&path)?, path))).await?;
+        let (scanned, shape) = (path.to_owned(), self.shape());
+        let tree = Arc::new(blocking(move || Tree::scan(&scanned)).await?);
         let meter = Meter::new(tree.bytes(), &progress);
-        let (sender, chunks) = channel();
-        let cut = blocking(move || {
-            tree.cut(&path, shape, &mut |chunk| {
-                let address = Address::of_chunk(&chunk);
-                sender.blocking_send((address, chunk)).map_err(|_| Error::Closed)?;
-                Ok(address)
-            })
-        });
-        let saved = self.save(chunks, true, |bytes| meter.advance(bytes));
-        Ok(tokio::try_join!(biased; saved, cut)?.1)
+        let transfer = Transfer::new(self, true);
+        // The link, and the chunks that the last pass has left.
+        let mut unfinished: Option<(Link, BTreeSet<Address>)> = None;
+        loop {
+            let ((sender, chunks), tree, root) = (channel(), tree.clone(), path.to_owned());
+            let cut = blocking(move || {
+                tree.cut(&root, shape, &mut |chunk| {
+                    let address = Address::of_chunk(&chunk);
+                    sender.blocking_send((address, chunk)).map_err(|_| Error::Closed)?;
+                    Ok(address)
+                })
+            });
+            let is_left =
+                |chunk: &Address| unfinished.as_ref().is_none_or(|(_, left)| left.contains(chunk));
+            let chunks = chunks.filter(|(address, _)| std::future::ready(is_left(address)));
+            let saved = transfer.save_all(chunks, |bytes| meter.advance(bytes));
+            let (left, link) = tokio::try_join!(biased; saved, cut)?;
+            // Different bytes would have brought chunks that no pass has saved.
+            if unfinished.is_some_and(|(first, _)| first != link) {
+                return Err(Error::Changed(path.to_owned()));
+            }
+            if left.is_empty() {
+                return Ok(link);
+            }
+            unfinished = Some((link, left));
+        }
     }
 
     /// Saves all that `input` gives as one file. It gets the link that [`Self::put`] would give.
     pub async fn put_stream(&self, input: impl AsyncRead + Unpin) -> Result<Link, Error> {
-        let (sender, chunks) = channel();
+        let ((sender, chunks), transfer) = (channel(), Transfer::new(self, false));
         let cut = cut_stream(input, self.shape(), sender);
-        Ok(tokio::try_join!(biased; self.save(chunks, false, |_| {}), cut)?.1)
-    }
-
-    async fn save(
-        &self,
-        chunks: impl Stream<Item = Addressed>,
-        ask_first: bool,
-        saved: impl Fn(u64),
-    ) -> Result<(), Error> {
-        let (window, saved) = (&Window::new(self.window_bytes, self.sink.chunk_bytes()), &saved);
-        chunks
-            .then(|(address, chunk)| async move {
-                Ok((window.admit(chunk.len() as u64).await, address, chunk))
-            })
-            .try_for_each_concurrent(None, |(mut room, address, chunk)| async move {
-                let bytes = chunk.len() as u64;
-                if !self.skipped.contains(&address) {
-                    room.carry(self.sink.write(address, chunk, ask_first)).await?;
-                }
-                saved(bytes);
-                Ok(())
-            })
-            .await
+        let (left, link) = tokio::try_join!(biased; transfer.save_all(chunks, |_| {}), cut)?;
+        assert!(left.is_empty(), "a stream's chunks are never passed over");
+        Ok(link)
     }
 
     fn shape(&self) -> Shape {
         Shape { chunk_bytes: self.sink.chunk_bytes() }
+    }
+}
+
+/// The saving of one file, folder or stream.
+struct Transfer<'a> {
+    publisher: &'a Publisher,
+    /// Then its chunks can be read again, and an earlier run may have saved them.
+    is_on_disk: bool,
+    window: Window,
+    /// Bytes, for the chunks in the window and those that wait.
+    memory: Semaphore,
+    waits: Option<Waits>,
+}
+
+impl<'a> Transfer<'a> {
+    fn new(publisher: &'a Publisher, is_on_disk: bool) -> Self {
+        let window = Window::new(publisher.window_bytes, publisher.sink.chunk_bytes());
+        let memory =
+            Semaphore::new((window.most_bytes() + WAITING_BYTES).min(Semaphore::MAX_PERMITS));
+        Self {
+            publisher,
+            is_on_disk,
+            window,
+            memory,
+            waits: publisher.patience.clone().map(Waits::new),
+        }
+    }
+
+    /// Saves `chunks`, but for those that it gives back for another pass.
+    async fn save_all(
+        &self,
+        chunks: impl Stream<Item = Addressed>,
+        saved: impl Fn(u64),
+    ) -> Result<BTreeSet<Address>, Error> {
+        let (left, saved) = (Mutex::new(BTreeSet::new()), &saved);
+        let admitted = chunks.then(|(address, chunk)| async move {
+            let bytes = chunk.len() as u64;
+            let memory = self.memory.acquire_many(self.window.cost(bytes)).await;
+            let is_blocked = self.waits.as_ref().is_some_and(|waits| waits.is_blocked(&address));
+            let room = if is_blocked { None } else { Some(self.window.admit(bytes).await) };
+            Ok((memory.expect("it is never closed"), room, address, chunk))
+        });
+        let each = |(memory, room, address, chunk): (_, _, _, Bytes)| {
+            let left = &left;
+            async move {
+                let (_memory, bytes) = (memory, chunk.len() as u64);
+                if self.publisher.skipped.contains(&address)
+                    || self.save(room, address, chunk).await?
+                {
+                    saved(bytes);
+                } else {
+                    left.lock().expect("nothing panics under this lock").insert(address);
+                }
+                Ok::<_, Error>(())
+            }
+        };
+        admitted.try_for_each_concurrent(None, each).await?;
+        Ok(left.into_inner().expect("nothing panics under this lock"))
+    }
+
+    /// Saves one chunk, which has no `room` yet if its section is blocked. False if it is left for
+    /// another pass.
+    async fn save(
+        &self,
+        mut room: Option<Room<'_>>,
+        address: Address,
+        chunk: Bytes,
+    ) -> Result<bool, Error> {
+        let (sink, bytes) = (&self.publisher.sink, chunk.len() as u64);
+        let Some(waits) = &self.waits else {
+            let mut room = room.expect("only a patient transfer blocks sections");
+            return room.carry(sink.write(address, chunk, self.is_on_disk)).await.map(|()| true);
+        };
+        if room.is_none() && !waits.until_unblocked(&address, self.is_on_disk).await {
+            return Ok(false);
+        }
+        let (began, mut ask_first) = (Instant::now(), self.is_on_disk);
+        loop {
+            let mut place = match room.take() {
+                Some(room) => room,
+                None => self.window.admit(bytes).await,
+            };
+            let mut write = sink.write(address, chunk.clone(), ask_first);
+            let mut step = place.carry(self.follow(&mut write, address)).await;
+            drop(place);
+            while let Ok(Some(wait)) = step {
+                waits.stuck(address, began, wait)?;
+                step = self.follow(&mut write, address).await;
+            }
+            let Err(Error::NotSaved(cause)) = step else {
+                step?;
+                waits.saved(&address);
+                return Ok(true);
+            };
+            waits.stuck(
+                address,
+                began,
+                Wait { section: sink.held_up_by(address).await?.0, cause },
+            )?;
+            sleep(RETRY_AFTER).await;
+            ask_first = true;
+        }
+    }
+
+    /// Follows a write until it ends, or is found to be stuck.
+    async fn follow(
+        &self,
+        write: &mut BoxFuture<'_, Result<(), Error>>,
+        address: Address,
+    ) -> Result<Option<Wait>, Error> {
+        loop {
+            if let Ok(result) = tokio::time::timeout(LOOK_EVERY, &mut *write).await {
+                return result.map(|()| None);
+            }
+            if let (section, Some(cause)) = self.publisher.sink.held_up_by(address).await? {
+                return Ok(Some(Wait { section, cause }));
+            }
+        }
     }
 }
 

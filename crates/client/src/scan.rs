@@ -82,12 +82,12 @@ impl Tree {
     }
 
     /// Emits every chunk of the tree, which lies at `path`.
-    pub fn cut(self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
+    pub fn cut(&self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
         match self {
-            Self::File(version) => cut_file(path, version, shape, emit).map(Link::File),
+            Self::File(version) => cut_file(path, *version, shape, emit).map(Link::File),
             Self::Folder(trees) => {
-                let entries = trees.into_iter().map(|(name, tree)| {
-                    Ok(Entry { link: tree.cut(&path.join(&name), shape, emit)?, name })
+                let entries = trees.iter().map(|(name, tree)| {
+                    Ok(Entry { link: tree.cut(&path.join(name), shape, emit)?, name: name.clone() })
                 });
                 let entries = entries.collect::<Result<Vec<_>, Error>>()?;
                 folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use sectionstore_protocol::Address;
 use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::{Address, Prefix};
+use tokio::time::Instant;
 
 use crate::{Entry, Error, FileLink, Link, Publisher, Reader, Sink, Source, folder};
 
@@ -25,6 +26,8 @@ pub struct State {
     pub chunks: BTreeMap<Address, Bytes>,
     /// The chunks that can be neither read nor written.
     pub unavailable: BTreeSet<Address>,
+    /// A section, one of four, in which writes wait for a minute and then fail with this error.
+    pub stalled: Option<(Prefix, WriteError)>,
     /// How long each read and write takes.
     pub delay: Duration,
     /// The reads that were begun.
@@ -71,6 +74,10 @@ impl Memory {
                 folder::build(&entries, self.chunk_bytes, &mut emit).expect("it is in memory"),
             )
         })
+    }
+
+    fn stalled(&self, chunk: &Address) -> Option<WriteError> {
+        self.state().stalled.filter(|(section, _)| section.covers(chunk)).map(|(_, cause)| cause)
     }
 
     async fn round_trip(&self) {
@@ -122,6 +129,13 @@ impl Sink for Memory {
         assert!(bytes.len() <= self.chunk_bytes && address == Address::of_chunk(&bytes));
         Box::pin(async move {
             self.round_trip().await;
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while let Some(cause) = self.stalled(&address) {
+                if Instant::now() >= deadline {
+                    return Err(Error::NotSaved(cause));
+                }
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
             let mut state = self.state();
             if state.unavailable.contains(&address) {
                 return Err(Error::NotSaved(WriteError::NoQuorum));
@@ -131,5 +145,12 @@ impl Sink for Memory {
             }
             Ok(())
         })
+    }
+
+    fn held_up_by(
+        &self,
+        address: Address,
+    ) -> BoxFuture<'_, Result<(Prefix, Option<WriteError>), Error>> {
+        Box::pin(async move { Ok((Prefix::of(&address, 2), self.stalled(&address))) })
     }
 }

@@ -38,10 +38,20 @@ impl Window {
         self.most_bytes / self.least_bytes
     }
 
+    /// The most bytes that it will ever admit at once.
+    pub fn most_bytes(&self) -> usize {
+        self.most_bytes
+    }
+
+    /// What so many bytes of one chunk count as.
+    pub fn cost(&self, bytes: u64) -> u32 {
+        bytes.clamp(LEAST_BYTES as u64, self.least_bytes as u64) as u32
+    }
+
     /// Waits for room for so many bytes of one chunk. Callers are admitted in turn.
     pub async fn admit(&self, bytes: u64) -> Room<'_> {
-        let cost = bytes.clamp(LEAST_BYTES as u64, self.least_bytes as u64) as u32;
-        let permit = self.free.acquire_many(cost).await.expect("a window is never closed");
+        let permit =
+            self.free.acquire_many(self.cost(bytes)).await.expect("a window is never closed");
         Room { window: self, permit }
     }
 }

@@ -24,6 +24,7 @@ mod settings;
 mod shell;
 mod slow_readers;
 mod transfer;
+mod writes;
 
 use sectionstore_lab::Network;
 

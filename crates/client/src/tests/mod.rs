@@ -4,6 +4,7 @@ mod cover;
 mod files;
 mod folders;
 mod hostile;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::fs;
