@@ -23,7 +23,7 @@ pub fn run(input: &[u8]) {
     let mut client = Client::new(now, STAGE.captured.clone(), &scene.ticket, None, [0; 32]);
     match scene.task.clone() {
         Task::Read(range) => client.read(now, scene.address, range, 0),
-        Task::Write(chunk) => client.write(now, scene.address, chunk, false),
+        Task::Write(chunk) => client.write(now, scene.address, chunk, Default::default()),
     };
     let mut replay = Replay::new(Machine::Client(client.into()), None, &scene.tape);
     for mut step in steps {

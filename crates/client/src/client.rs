@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{
-    Client as Machine, OpId, Outcome, Proof, ReadError, WriteError,
+    Client as Machine, OpId, Outcome, Proof, ReadError, WriteError, WriteOptions,
 };
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::Section;
@@ -102,14 +102,23 @@ impl Client {
         Ok(Publisher::new(Arc::new(Granted { client: self.clone(), grant })))
     }
 
-    /// Saves one chunk, and gives the proof of it. See [`Sink::write`] for `ask_first`.
+    /// Saves one chunk, and gives the proof of it. See [`WriteOptions`] for `ask_first`.
     pub async fn write(
         &self,
         address: Address,
         chunk: Chunk,
         ask_first: bool,
     ) -> Result<Proof, Error> {
-        match self.op(move |machine, now| machine.write(now, address, chunk, ask_first)).await? {
+        self.write_with(address, chunk, WriteOptions { ask_first, patient: false }).await
+    }
+
+    async fn write_with(
+        &self,
+        address: Address,
+        chunk: Chunk,
+        options: WriteOptions,
+    ) -> Result<Proof, Error> {
+        match self.op(move |machine, now| machine.write(now, address, chunk, options)).await? {
             Outcome::Written(result) => result.map_err(Error::NotSaved),
             other => unreachable!("a write ended in {other:?}"),
         }
@@ -201,7 +210,7 @@ impl Client {
         let granted = &Granted { client: self.clone(), grant: grant.clone() };
         let writes = self.map().await?.checkpoint(&self.network).into_iter().map(async |bytes| {
             let address = Address::of_chunk(&bytes);
-            granted.write(address, bytes, false).await.map(|()| address)
+            granted.write(address, bytes, WriteOptions::default()).await.map(|()| address)
         });
         Ok(Ticket { checkpoint: try_join_all(writes).await?, ..ticket })
     }
@@ -300,10 +309,10 @@ impl Sink for Granted {
         &self,
         address: Address,
         bytes: Bytes,
-        ask_first: bool,
+        options: WriteOptions,
     ) -> BoxFuture<'_, Result<(), Error>> {
         let chunk = Chunk { stamp: self.grant.stamp(&self.client.network, address), bytes };
-        Box::pin(async move { self.client.write(address, chunk, ask_first).await.map(drop) })
+        Box::pin(async move { self.client.write_with(address, chunk, options).await.map(drop) })
     }
 
     fn held_up_by(

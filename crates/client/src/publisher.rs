@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use futures_util::future::BoxFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::client::{WriteError, WriteOptions};
 use sectionstore_protocol::{Address, Prefix};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Semaphore, mpsc};
@@ -39,13 +39,12 @@ pub trait Sink: Send + Sync {
     /// The network's chunk size.
     fn chunk_bytes(&self) -> usize;
 
-    /// Succeeds once the chunk is saved. With `ask_first`, a holder that has it already gives a
-    /// fresh receipt without being sent the bytes, and the others cost one more round trip.
+    /// Succeeds once the chunk is saved.
     fn write(
         &self,
         address: Address,
         bytes: Bytes,
-        ask_first: bool,
+        options: WriteOptions,
     ) -> BoxFuture<'_, Result<(), Error>>;
 
     /// The section of `address`, as far as it is known. With it comes what holds up a write of
@@ -224,20 +223,22 @@ impl<'a> Transfer<'a> {
         chunk: Bytes,
     ) -> Result<bool, Error> {
         let (sink, bytes) = (&self.publisher.sink, chunk.len() as u64);
+        let mut options =
+            WriteOptions { ask_first: self.is_on_disk, patient: self.waits.is_some() };
         let Some(waits) = &self.waits else {
             let mut room = room.expect("only a patient transfer blocks sections");
-            return room.carry(sink.write(address, chunk, self.is_on_disk)).await.map(|()| true);
+            return room.carry(sink.write(address, chunk, options)).await.map(|()| true);
         };
         if room.is_none() && !waits.until_unblocked(&address, self.is_on_disk).await {
             return Ok(false);
         }
-        let (began, mut ask_first) = (Instant::now(), self.is_on_disk);
+        let began = Instant::now();
         loop {
             let mut place = match room.take() {
                 Some(room) => room,
                 None => self.window.admit(bytes).await,
             };
-            let mut write = sink.write(address, chunk.clone(), ask_first);
+            let mut write = sink.write(address, chunk.clone(), options);
             let mut step = place.carry(self.follow(&mut write, address)).await;
             drop(place);
             while let Ok(Some(wait)) = step {
@@ -255,7 +256,7 @@ impl<'a> Transfer<'a> {
                 Wait { section: sink.held_up_by(address).await?.0, cause },
             )?;
             sleep(RETRY_AFTER).await;
-            ask_first = true;
+            options.ask_first = true;
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::client::{WriteError, WriteOptions};
 use sectionstore_protocol::{Address, Prefix};
 use tokio::time::Instant;
 
@@ -124,7 +124,7 @@ impl Sink for Memory {
         &self,
         address: Address,
         bytes: Bytes,
-        ask_first: bool,
+        options: WriteOptions,
     ) -> BoxFuture<'_, Result<(), Error>> {
         assert!(bytes.len() <= self.chunk_bytes && address == Address::of_chunk(&bytes));
         Box::pin(async move {
@@ -140,7 +140,7 @@ impl Sink for Memory {
             if state.unavailable.contains(&address) {
                 return Err(Error::NotSaved(WriteError::NoQuorum));
             }
-            if state.chunks.insert(address, bytes.clone()).is_none() || !ask_first {
+            if state.chunks.insert(address, bytes.clone()).is_none() || !options.ask_first {
                 state.sent_bytes += bytes.len();
             }
             Ok(())

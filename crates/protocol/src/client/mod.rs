@@ -1,7 +1,7 @@
 //! Writing, confirming and reading, as a state machine.
 //!
 //! A client caches all that it learns of the sections, and talks to holders directly. Each
-//! operation is a small machine of its own, which ends by itself within a minute or so. What they
+//! operation is a small machine of its own, which ends by itself within a minute or so, unless it is a patient write. What they
 //! share is a map with its lookups, the rounds of confirmation, and what is known of each node's
 //! speed. An event costs the same however many operations are in flight.
 
@@ -34,6 +34,7 @@ pub use outcome::{OpId, Outcome, ReadError, Stats, WriteError};
 pub use proof::{BadProof, Confirmed, Proof};
 use read::Read;
 use write::Write;
+pub use write::WriteOptions;
 
 use crate::chunk::Chunk;
 use crate::contact::Book;
@@ -114,11 +115,15 @@ impl Client {
         self.start(now, address, Kind::Read(Box::new(Read::new(range, len))))
     }
 
-    /// Saves the chunk of `address`. With `ask_first`, each holder is offered the address before
-    /// the bytes, which pays when it probably has them. Otherwise only those are asked of whom
-    /// it is not known that they have plenty of room. Ends in [`Outcome::Written`].
-    pub fn write(&mut self, now: Time, address: Address, chunk: Chunk, ask_first: bool) -> OpId {
-        let write = Write::new(address, self.shared.nonces.draw(), chunk, ask_first);
+    /// Saves the chunk of `address`. Ends in [`Outcome::Written`].
+    pub fn write(
+        &mut self,
+        now: Time,
+        address: Address,
+        chunk: Chunk,
+        options: WriteOptions,
+    ) -> OpId {
+        let write = Write::new(address, self.shared.nonces.draw(), chunk, options);
         self.start(now, address, Kind::Write(Box::new(write)))
     }
 

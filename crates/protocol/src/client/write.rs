@@ -46,7 +46,22 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A write that is confirmed later than this does not rely on its first receipts alone.
 const STALE: Duration = Duration::from_secs(3);
 /// After this long without a new receipt, even holders that seem only busy or slow may be refusing.
+/// The time that the other receipts took is added, as under load all are slow.
 const OVERDUE: Duration = Duration::from_secs(20);
+/// How many times longer a patient write gives its transfers, and itself while it gets anywhere.
+/// A chunk may then go at under 3 KB/s.
+const PATIENT_TRANSFERS: u32 = 8;
+
+/// How to go about a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriteOptions {
+    /// Offers every holder the address before the bytes, which pays when it probably has them.
+    /// Otherwise only those are asked that are not known to have plenty of room.
+    pub ask_first: bool,
+    /// Lets transfers take minutes, and does not give up while one is under way. Transfers that
+    /// share a slow link are all late together, and to start them again only wastes what was sent.
+    pub patient: bool,
+}
 
 type Signed = BTreeMap<Address, Signature>;
 
@@ -62,7 +77,7 @@ struct Attempt {
 pub(super) struct Write {
     receipt: Receipt,
     chunk: Chunk,
-    ask_first: bool,
+    options: WriteOptions,
     /// Whether any holder has been sent the bytes.
     is_new: bool,
     holders: BTreeMap<PublicKey, Holder>,
@@ -82,11 +97,11 @@ pub(super) struct Write {
 }
 
 impl Write {
-    pub fn new(address: Address, nonce: Hash, chunk: Chunk, ask_first: bool) -> Self {
+    pub fn new(address: Address, nonce: Hash, chunk: Chunk, options: WriteOptions) -> Self {
         Self {
             receipt: Receipt { address, nonce },
             chunk,
-            ask_first,
+            options,
             is_new: false,
             holders: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -169,7 +184,14 @@ impl Write {
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
             };
-            if cx.age() >= patience {
+            let waited = match self.options.patient && patience == MAX_TIME {
+                true if self.holders.values().any(Holder::is_sending) => {
+                    cx.age() / PATIENT_TRANSFERS
+                }
+                true => (cx.age() - self.progressed).max(cx.age() / PATIENT_TRANSFERS),
+                false => cx.age(),
+            };
+            if waited >= patience {
                 return Err(obstacle);
             }
             cx.nudge_every(LOOK_EVERY);
@@ -275,7 +297,10 @@ impl Write {
         let holder = self.holders.entry(key).or_default();
         // The lookup may show that it is no holder any more.
         let may_have_gone = !is_first && self.looking && cx.op.ahead.is_some();
-        if is_first && !self.ask_first && cx.shared.credits.spend(cx.shared.now, &key, bytes) {
+        if is_first
+            && !self.options.ask_first
+            && cx.shared.credits.spend(cx.shared.now, &key, bytes)
+        {
             holder.direct = Stage::Invited;
         } else if holder.signature.is_none() && holder.direct == Stage::Idle && !may_have_gone {
             self.call(cx, key, Way::Direct, Stage::Asked);
@@ -302,7 +327,7 @@ impl Write {
     /// The holders from whom no receipt is to be expected directly, if the write cannot do without them.
     fn shut_out(&self, cx: &Cx, keys: &[PublicKey]) -> Vec<PublicKey> {
         // If no transfer at all has ended, the publisher's own link is slow, and more would not help.
-        let is_overdue = cx.age() >= self.progressed + OVERDUE
+        let is_overdue = cx.age() >= 2 * self.progressed + OVERDUE
             && (self.count(keys, |holder| holder.signature.is_some()) > 0
                 || self.count(keys, Holder::is_sending) == 0
                 || self.count(keys, |holder| holder.go_between.is_some()) > 0);
@@ -347,6 +372,9 @@ impl Write {
         cx.shared.stats.written_bytes += request.chunk_bytes() as u64;
         let timeout = request.timeout();
         let id = match way {
+            Way::Direct if sends && self.options.patient => {
+                cx.call(key, request.into(), PATIENT_TRANSFERS * timeout)
+            }
             Way::Direct => cx.call(key, request.into(), timeout),
             Way::Via(via) => {
                 holder.go_between = Some(via);

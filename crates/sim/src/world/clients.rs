@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::client::{Client, OpId, Outcome, Proof, ReadError, Saved, WriteError};
+use sectionstore_protocol::client::{
+    Client, OpId, Outcome, Proof, ReadError, Saved, WriteError, WriteOptions,
+};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::io::CallResult;
 use sectionstore_protocol::lookup::LookupError;
@@ -78,12 +80,26 @@ impl World {
 
     /// Begins a write.
     pub fn begin_write(&mut self, client: HostId, (address, chunk): (Address, Chunk)) -> Op {
-        self.begin(client, address, None, |client, now| client.write(now, address, chunk, false))
+        self.begin_write_with(client, (address, chunk), WriteOptions::default())
     }
 
     /// Begins a write that offers the address before the bytes, as a retry does.
     pub fn begin_rewrite(&mut self, client: HostId, (address, chunk): (Address, Chunk)) -> Op {
-        self.begin(client, address, None, |client, now| client.write(now, address, chunk, true))
+        self.begin_write_with(
+            client,
+            (address, chunk),
+            WriteOptions { ask_first: true, patient: false },
+        )
+    }
+
+    /// Begins a write in any way.
+    pub fn begin_write_with(
+        &mut self,
+        client: HostId,
+        (address, chunk): (Address, Chunk),
+        options: WriteOptions,
+    ) -> Op {
+        self.begin(client, address, None, |client, now| client.write(now, address, chunk, options))
     }
 
     /// Begins a read that knows its length, as from a link.

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use sectionstore_protocol::chunk::{Chunk, footprint};
-use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::client::{WriteError, WriteOptions};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::{
     Confirmation, Forwarded, Receipt, Refusal, Reply, Request, Response,
 };
 use sectionstore_protocol::{Address, PublicKey};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs};
+use sectionstore_sim::{
+    Bandwidth, Envelope, Fate, HostId, Kind, Message, Setup, World, millis, secs,
+};
 
 use crate::words::{elders, one_section, root};
 
@@ -265,4 +267,17 @@ fn holders_with_plenty_of_room_are_not_asked_before_each_chunk() {
     });
     world.save(client, 200);
     assert_eq!(asks.count(), 0);
+}
+
+/// The five copies share the link, so each takes about 100 s.
+#[test]
+fn a_patient_write_gets_through_a_slow_link_and_sends_each_copy_once() {
+    let mut world = one_section(8, 4, 12);
+    let (client, chunk) = (world.add_client(), world.new_chunk(1 << 20));
+    world.set_bandwidth(client, Bandwidth { up: 50_000, ..Bandwidth::UNLIMITED });
+    let write =
+        world.begin_write_with(client, chunk, WriteOptions { ask_first: true, patient: true });
+    world.finish(write);
+    assert!(world.succeeded(write) && world.latency(write) > Some(secs(90)));
+    assert_eq!(world.sent_by(client).total().chunk_bytes, 5 << 20);
 }
