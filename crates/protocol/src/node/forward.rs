@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use crate::chunk::footprint;
 use crate::io::{CallId, CallResult, Context, Origin, RequestId};
-use crate::wire::{Forwarded, Receipt, Refusal, Response};
+use crate::wire::{Confirmation, Forwarded, Receipt, Refusal, Reply, Response};
 use crate::{Address, PublicKey, Time};
 
 /// Requests that wait here or for an answer.
@@ -28,6 +28,8 @@ const MAX_BYTES: usize = 16 << 20;
 const SHARES: usize = 4;
 /// An inquiry makes about one attempt in this time, so more complaints would add nothing.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(8);
+
+const NO_ANSWER: Response = Response::Refused(Refusal::NoAnswer);
 
 #[derive(Debug)]
 struct Open {
@@ -115,25 +117,21 @@ impl Forwarder {
     ) -> Option<(Address, Address)> {
         let at = self.open.iter().position(|open| open.call == Some(id))?;
         let Open { id, to, request, .. } = self.open.remove(at);
-        let (answered, response) = (result.is_ok(), result.as_ref().map(|reply| &reply.response));
-        let is_willing = match (&request, response) {
-            (&Forwarded::Write { address, nonce, .. }, Ok(Response::Receipt(signature))) => {
-                cx.network.verify(&to, &Receipt { address, nonce }, signature)
-            }
-            (Forwarded::Write { chunk: None, .. }, Ok(Response::Lacks { room })) => {
-                *room >= footprint(cx.network.params().chunk_bytes() as u32)
-            }
-            _ => false,
-        };
-        match result {
-            Ok(reply) => cx.out.pass_back(id, reply),
-            Err(_) => cx.out.reply(id, Response::Refused(Refusal::NoAnswer)),
+        let answered = result.is_ok();
+        let mut reply = result.unwrap_or(Reply { mark: cx.out.mark, response: NO_ANSWER });
+        if !is_answer(cx, &to, &request, &reply.response) {
+            reply.response = NO_ANSWER;
         }
+        let is_willing = match reply.response {
+            Response::Lacks { room } => room >= footprint(cx.network.params().chunk_bytes() as u32),
+            ref other => matches!(other, Response::Receipt(_)),
+        };
+        cx.out.pass_back(id, reply);
         let Forwarded::Write { address, .. } = request else { return None };
         if !answered {
             // Each of those would take as long to fail, and their publishers have other ways to try.
             for open in self.open.extract_if(.., |open| open.is_write_to(&to)) {
-                cx.out.reply(open.id, Response::Refused(Refusal::NoAnswer));
+                cx.out.reply(open.id, NO_ANSWER);
             }
         } else if let Some(next) = self.open.iter_mut().find(|open| open.is_write_to(&to)) {
             next.send(cx);
@@ -144,6 +142,22 @@ impl Forwarder {
         }
         self.complained.insert(to, cx.now);
         Some((holder(cx, &to, &address)?, address))
+    }
+}
+
+/// Whether `from` could honestly have answered `request` so. Nothing else is passed back. That goes
+/// for a confirmation of another generation than this node's too, which it cannot check.
+fn is_answer(cx: &Context, from: &PublicKey, request: &Forwarded, response: &Response) -> bool {
+    match (request, response) {
+        (&Forwarded::Write { address, nonce, .. }, Response::Receipt(signature)) => {
+            cx.network.verify(from, &Receipt { address, nonce }, signature)
+        }
+        (&Forwarded::Confirm { nonce }, Response::Confirmed(signature)) => {
+            cx.network.verify(from, &Confirmation { slot: cx.section.slot(), nonce }, signature)
+        }
+        (Forwarded::Write { chunk: None, .. }, Response::Lacks { .. })
+        | (_, Response::Refused(_)) => true,
+        _ => false,
     }
 }
 

@@ -122,13 +122,17 @@ pub enum Request {
     /// The caller's list of relays. The transport gives its own, in [`Response::Relays`].
     Relays(Option<Relays>),
     /// Passes a request on to another member of the node's section, whom the caller cannot reach
-    /// or who refuses it. Gives that member's whole reply, mark and all.
+    /// or who refuses it. Gives that member's reply, with that member's mark.
     Forward { to: PublicKey, request: Forwarded },
 }
 
 /// The requests that a node passes on. Their answers are signed, so it need not be trusted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "it has the shape and size of the request that it becomes"
+)]
 pub enum Forwarded {
     /// A [`Request::Confirm`], to an elder.
     Confirm { nonce: Hash },
@@ -268,7 +272,7 @@ pub enum Refusal {
     Zone(Zone),
     #[error("this address has left and come back too often, and must wait")]
     TooSoon,
-    #[error("the node has passed the request on, and got no answer")]
+    #[error("the node has passed the request on, and got no sound answer")]
     NoAnswer,
 }
 

@@ -285,7 +285,7 @@ fn a_bad_chunk_is_an_error_at_once() {
             world.now,
             address,
             Chunk { bytes: vec![0; len].into(), ..chunk },
-            false,
+            Default::default(),
         );
         let result = world.run(|world, node, request| match request {
             Request::Write { chunk: Some(chunk), .. } => {

@@ -71,7 +71,7 @@ impl World {
 
     pub fn begin(&mut self, number: usize) {
         let (address, chunk) = self.chunk(number);
-        self.client.write(self.now, address, chunk, false);
+        self.client.write(self.now, address, chunk, Default::default());
     }
 
     /// Writes chunk 0.
