@@ -4,8 +4,15 @@
 //! the write asks without the bytes, is invited to send them, and sends them. The two run side by
 //! side, so a direct call that is merely slow is never given up for the other.
 
+use std::time::Duration;
+
+use crate::io::back_off;
 use crate::wire::{Refusal, Response};
-use crate::{PublicKey, Signature};
+use crate::{PublicKey, Signature, Time};
+
+/// The first and the longest pause after a transfer that came to nothing. A node that has no memory
+/// for a chunk turns it away only once it has begun to arrive, so quick retries feed an overload.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Way {
@@ -39,6 +46,9 @@ pub(super) struct Holder {
     pub needs_go_between: bool,
     /// Whether it has said that it lacks room, and has given no receipt since.
     pub was_full: bool,
+    /// For the direct way and then the other: the transfers that came to nothing, and until when
+    /// the next must wait.
+    wasted: [(u32, Time); 2],
 }
 
 impl Holder {
@@ -62,9 +72,14 @@ impl Holder {
         *self.stage(way) = Stage::Idle;
     }
 
-    /// It has given an answer that is of no use, or none.
-    pub fn failed(&mut self, way: Way, response: Option<&Response>) {
+    /// It has given an answer that is of no use, or none. `spread` is random, from 0 to 1.
+    pub fn failed(&mut self, now: Time, way: Way, response: Option<&Response>, spread: f32) {
         use Refusal::{Busy, Full, NotResponsible, Starting};
+        if *self.stage(way) == Stage::Sending {
+            let (count, until) = &mut self.wasted[usize::from(way != Way::Direct)];
+            *until = now + back_off(PAUSES, *count).mul_f32(0.5 + spread);
+            *count += 1;
+        }
         *self.stage(way) = Stage::Failed;
         match response {
             Some(Response::Refused(Full) | Response::Lacks { .. }) => {
@@ -87,9 +102,11 @@ impl Holder {
     }
 
     /// The pause after a failure is over.
-    pub fn allow_retry(&mut self) {
-        for stage in [&mut self.direct, &mut self.forwarded] {
-            if *stage == Stage::Failed {
+    pub fn allow_retry(&mut self, now: Time) {
+        for (stage, (_, until)) in
+            [&mut self.direct, &mut self.forwarded].into_iter().zip(self.wasted)
+        {
+            if *stage == Stage::Failed && until <= now {
                 *stage = Stage::Idle;
             }
         }

@@ -184,21 +184,18 @@ impl Write {
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
             };
-            let waited = match self.options.patient && patience == MAX_TIME {
-                true if self.holders.values().any(Holder::is_sending) => {
-                    cx.age() / PATIENT_TRANSFERS
-                }
-                true => (cx.age() - self.progressed).max(cx.age() / PATIENT_TRANSFERS),
-                false => cx.age(),
-            };
-            if waited >= patience {
+            let is_moving = self.holders.values().any(Holder::is_sending)
+                || cx.age() < self.progressed + MAX_TIME;
+            let goes_on = self.options.patient && is_moving && patience == MAX_TIME;
+            if cx.age() >= if goes_on { PATIENT_TRANSFERS * patience } else { patience } {
                 return Err(obstacle);
             }
-            cx.nudge_every(LOOK_EVERY);
+            // Nobody counts the seconds of a patient write, and many of them may be waiting.
+            if self.options.patient { cx.nudge() } else { cx.nudge_every(LOOK_EVERY) }
         }
         let now = cx.shared.now;
         if self.retry_at <= now {
-            self.holders.values_mut().for_each(Holder::allow_retry);
+            self.holders.values_mut().for_each(|holder| holder.allow_retry(now));
             self.refreshed = false;
             self.tries += 1;
             self.retry_at = now + cx.backoff(self.tries);
@@ -242,7 +239,7 @@ impl Write {
                 room
             }
             _ => {
-                holder.failed(way, response.as_ref());
+                holder.failed(now, way, response.as_ref(), cx.shared.rng.f32());
                 0
             }
         };
