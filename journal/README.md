@@ -50,6 +50,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [bad-copies.md](bad-copies.md) | A copy that fails a read is set aside and tried again; the capacity counts whole blocks. |
 | [files.md](files.md) | Links, manifests, folders and resuming. |
 | [ingest.md](ingest.md) | What limits writing. |
+| [write-path.md](write-path.md) | A write asks for room first, looks again if it was slow, and goes round what it cannot reach; `put` waits. |
 
 | Between machines | |
 |---|---|
