@@ -138,6 +138,6 @@ The bound is for a holder that withholds everything. One that withholds a few ch
   other values were measured. One rotten chunk among 17 GB can take a day to find; once one is found the scrub speeds up.
 - Probes wait longer when many neighbours are missed at once, so that a starved node does not dial its whole section. That
   is a precaution, and its effect was not measured.
-- A holder that takes members' writes and refuses only strangers' is never demoted. Nor is one that gives receipts and
+- A holder that takes members' writes and refuses only strangers' is never demoted, but publishers [go round it](write-path.md). Nor is one that gives receipts and
   drops the bytes: its neighbours stand in for it, and the copies that it displaces are never deleted.
 - A chunk whose only copy is on a node that is no member stays there until that node has joined again.

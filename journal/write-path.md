@@ -27,8 +27,8 @@ A second `put` skips what four holders say they have, and they answered from mem
 
 With two holders full, the other three stored the chunk, and repair kept it. Now a holder that lacks a chunk says how much room it has, and the bytes go out once
 four have enough. That holds for holders that are dead or busy too, so there is one rule. The answer is credit for a 64th of that room, good for ten minutes:
-with 1 GiB free, 200 writes asked no question, and near the limit each asks. The first write to a holder costs one more round trip than before. `put PATH` always asked.
-Tests: `a_write_that_lacks_room`, `a_publisher_that_fills_disks`, `holders_with_plenty_of_room`.
+with 1 GiB free, 200 writes asked no question, and near the limit each asks. A holder that is about to make room says so, and is waited for. The first write to a holder costs one more round trip than before. `put PATH` always asked.
+Tests: `a_write_that_lacks_room`, `a_publisher_that_fills_disks`, `a_section_that_fills_up_keeps_no_copy`, `holders_with_plenty_of_room`.
 
 *Sending unasked until a holder refuses* would spare that round trip, but every new client would leave its first chunks behind.
 
@@ -43,7 +43,7 @@ seem busy or slow, so as not to add to an overload. The direct call stays open m
 
 This also ends the blocking by holders that refuse only publishers, with no new finding. To the holder a forwarded write is a member's. If it refuses that too, the
 go-between complains, and the elders' inquiry demotes it as before. Half of the go-betweens are elders, so it does not help to refuse everyone else.
-Tests: `a_publisher_that_cannot_reach_some_nodes`, `s32_two_holders_that_refuse_only_publishers` (20 kinds of refusal), `a_go_between_cannot_sign`,
+Tests: `a_publisher_that_cannot_reach_some_nodes`, `s32_two_holders_that_refuse_only_publishers` (24 kinds of refusal), `a_go_between_cannot_sign`,
 `a_stranger_gets_little_passed_on`.
 
 ## Overload
@@ -53,7 +53,16 @@ Tests: `a_publisher_that_cannot_reach_some_nodes`, `s32_two_holders_that_refuse_
 Two loads, each on `sectionstore dev --nodes 10 --elders 4 --spares 0` with all `put`s started at once, in the development build, with its folders in memory. Each figure
 is one run on a machine that other work kept busy, so the times are rough. "Begun" is the bytes of all transfers that were begun, for each byte of the files; 5 is the least.
 
-FIGURES
+| | 100 `put`s of 8 MiB, all on one core with the nodes (`taskset`) | 24 `put`s of 2 MiB, with `--download-limit 200KB` |
+|---|---|---|
+| 0.2.0 | 98 gave up, after 64 s | 19 gave up, after 61 s |
+| trying until ten minutes pass with nothing saved | all done in 395 s; 88 begun | all done in 223 s; 32 begun |
+| and transfers get eight times as long | 475 s; 139 begun | 181 s; 7.3 begun |
+| **and the pause after a wasted transfer doubles, up to 16 s** | **321 s; 50 begun** | **191 s; 11 begun** |
+
+We expected retrying to be enough. It finished, but on slow links every transfer was late together, was cut off at 50 s, and began again. On one core the waste
+is of another kind, by our reading: a node's transport has no memory for a chunk and turns it away at its first bytes, which count here as a whole transfer. Ten tries for each copy
+are still too many. A holder that kept memory for those whom it has invited would need none, but strangers could then hold it by asking.
 
 Tests: `many_puts_at_once_on_slow_nodes_all_finish`, `a_patient_write_gets_through_a_slow_link`, `a_put_saves_all_else_while_a_section_is_stalled`,
 `a_put_says_what_it_waits_for`.

@@ -82,11 +82,12 @@ impl Holder {
         }
         *self.stage(way) = Stage::Failed;
         match response {
-            Some(Response::Refused(Full) | Response::Lacks { .. }) => {
+            Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. }) => {
                 (self.was_full, self.needs_go_between) = (true, true);
             }
             // These pass by themselves, and going round them would only add to an overload.
-            Some(Response::Refused(Busy | Starting | NotResponsible)) | None => {}
+            Some(Response::Refused(Busy | Starting | NotResponsible) | Response::Lacks { .. })
+            | None => {}
             Some(_) => self.needs_go_between = true,
         }
     }

@@ -232,7 +232,7 @@ impl Write {
                 self.progressed = cx.age();
                 return Ok(());
             }
-            Some(Response::Lacks { room })
+            Some(Response::Lacks { room, .. })
                 if *holder.stage(way) == Stage::Asked && room >= needed =>
             {
                 *holder.stage(way) = Stage::Invited;

@@ -147,7 +147,7 @@ impl Refusers {
         // Publishers send nothing to anyone while two holders lack room, so there may be no chunk
         // to try the holder with. Its own word that it could not take a whole one is enough.
         let response = said(result).map(|response| match response {
-            Lacks { room } if room < footprint(cx.network.params().chunk_bytes() as u32) => {
+            Lacks { room, .. } if room < footprint(cx.network.params().chunk_bytes() as u32) => {
                 Refused(Refusal::Full)
             }
             other => other,

@@ -78,6 +78,11 @@ impl Room {
         self.below_refusal().max(if self.is_shrinking() { chunk } else { 0 })
     }
 
+    /// What they may bring at this moment.
+    pub fn for_publishers_now(&self) -> u64 {
+        self.below_refusal().min(self.free())
+    }
+
     /// Whether the needed copies take too much, and a smaller radius is to be expected.
     pub fn is_shrinking(&self) -> bool {
         self.load.needed > self.at(Watermark::ShrinkAbove) && !self.load.cannot_shrink
@@ -91,7 +96,7 @@ impl Room {
     pub fn admit(&self, bytes: u64) -> Result<(), Refusal> {
         if bytes > self.for_publishers(bytes) {
             Err(Refusal::Full)
-        } else if bytes > self.below_refusal().min(self.free()) {
+        } else if bytes > self.for_publishers_now() {
             Err(Refusal::Busy)
         } else {
             Ok(())

@@ -166,9 +166,7 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
         (Ask::Keep(_), Ok(_)) => custody::Response::Noted { full: shelf.is_full() }.into(),
-        (Ask::Receipt { .. }, Ok(Done::Free(free))) => {
-            Response::Lacks { room: room_for_publishers(cx, shelf).min(free) }
-        }
+        (Ask::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, shelf, free),
         (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, shelf, asks),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
@@ -180,13 +178,19 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
 fn absent(cx: &Context, shelf: &Shelf, asks: &Ask) -> Response {
     match asks {
         Ask::Read(_) => Response::Absent,
-        Ask::Receipt { .. } => Response::Lacks { room: room_for_publishers(cx, shelf) },
+        Ask::Receipt { .. } => lacks(cx, shelf, u64::MAX),
         Ask::Proof(_) | Ask::Copy(_) | Ask::Keep(_) => custody::Response::Missing.into(),
     }
 }
 
-fn room_for_publishers(cx: &Context, shelf: &Shelf) -> u64 {
-    shelf.room().for_publishers(footprint(cx.network.params().chunk_bytes() as u32))
+/// Invites only what would be stored at once. If the node invited a chunk and then turned it away,
+/// the other holders would have stored it already, and repair would bring it here all the same.
+fn lacks(cx: &Context, shelf: &Shelf, disk_free: u64) -> Response {
+    let (room, params) = (shelf.room(), cx.network.params());
+    let now = room.for_publishers_now();
+    let soon = room.for_publishers(footprint(params.chunk_bytes() as u32)).min(disk_free);
+    let is_stuck = shelf.is_full() && cx.section.is_tight(params);
+    Response::Lacks { room: now.min(disk_free), makes_room: soon > now && !is_stuck }
 }
 
 fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> bool {

@@ -123,7 +123,9 @@ impl Forwarder {
             reply.response = NO_ANSWER;
         }
         let is_willing = match reply.response {
-            Response::Lacks { room } => room >= footprint(cx.network.params().chunk_bytes() as u32),
+            Response::Lacks { room, .. } => {
+                room >= footprint(cx.network.params().chunk_bytes() as u32)
+            }
             ref other => matches!(other, Response::Receipt(_)),
         };
         cx.out.pass_back(id, reply);

@@ -223,6 +223,8 @@ pub enum Response {
         /// What it would take from publishers now, counted as [`footprint`](crate::chunk::footprint)
         /// counts. Nothing is reserved.
         room: u64,
+        /// Whether there will soon be more, as it is deleting extra copies or shrinking its radius.
+        makes_room: bool,
     },
     Custody(custody::Response),
     Refused(Refusal),

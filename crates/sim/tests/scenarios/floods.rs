@@ -78,6 +78,7 @@ fn a_stranger_gets_little_passed_on_and_leaves_room_for_others() {
     assert_eq!(passed_on.count(), 0);
 
     world.slow_disk(holder, Some(secs(4)));
-    assert_served(&mut world, [node, stranger, spare], &write(to_holder, None));
+    let other = world.add_client();
+    assert_served(&mut world, [node, stranger, other], &write(to_holder, None));
     assert_eq!(passed_on.count(), 1, "a holder gets one write at a time");
 }

@@ -14,15 +14,15 @@ use std::panic::Location;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::BadProof;
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::history::{Invalid, Motion};
 use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::testing::key;
-use sectionstore_protocol::wire::{Reply, Request, Response, custody};
-use sectionstore_protocol::{Hash, Invite, PublicKey, SecretKey, Signature};
+use sectionstore_protocol::wire::{Forwarded, Receipt, Refusal, Reply, Request, Response, custody};
+use sectionstore_protocol::{Address, Hash, Invite, PublicKey, SecretKey, Signature};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Batch, Detail, Message, Setup, World, chaos, secs};
 
@@ -109,6 +109,49 @@ fn forge_a_stamp() {
     assert!(!matches!(world.ask(holder, ask).unwrap().response, Response::Receipt(_)));
 }
 
+/// A go-between is given a forged stamp to pass on, and forged answers to pass back.
+fn forge_for_a_go_between() {
+    #[derive(Debug)]
+    struct SignsNoise;
+
+    impl Liar for SignsNoise {
+        fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
+            let noise = cx
+                .network
+                .sign(cx.key, &Receipt { address: Address([0; 32]), nonce: Hash([0; 32]) });
+            let response = match message.request()? {
+                Request::Write { .. } => Response::Receipt(noise),
+                Request::Confirm { .. } => Response::Confirmed(noise),
+                _ => return None,
+            };
+            Some(Reply { mark: cx.mark(), response })
+        }
+
+        fn keeps_chunks(&self) -> bool {
+            false
+        }
+    }
+
+    let mut world = world();
+    let ((address, mut chunk), nonce) = (world.new_chunk(1024), Hash([1; 32]));
+    chunk.stamp.signature = chunk.stamp.grant;
+    let liar = world.holders(&address).into_iter().find(|node| world.is_elder(*node)).unwrap();
+    let (to, go_between) = (world.key(liar), adults(&world)[0]);
+    world.corrupt(liar, SignsNoise);
+    let cases = [
+        (
+            Forwarded::Write { address, nonce, chunk: Some(chunk) },
+            Refusal::Chunk(BadChunk::Unstamped),
+        ),
+        (Forwarded::Write { address, nonce, chunk: None }, Refusal::NoAnswer),
+        (Forwarded::Confirm { nonce }, Refusal::NoAnswer),
+    ];
+    for (request, refusal) in cases {
+        let reply = world.ask(go_between, Request::Forward { to, request }).unwrap();
+        assert_eq!(reply.response, Response::Refused(refusal));
+    }
+}
+
 /// An elder looks into a complaint, and the only one who has the chunk has forged its stamp.
 fn forge_a_complaint() {
     #[derive(Debug)]
@@ -181,6 +224,7 @@ fn every_signature_check_refuses_something() {
     forge_an_invite();
     forge_a_stamp();
     forge_a_complaint();
+    forge_for_a_go_between();
     forge_a_proof();
     forge_for_the_steward();
     // Some checks are reached in few runs, so it goes on until all have been.

@@ -146,7 +146,9 @@ impl Liar for Snob {
             return None;
         }
         let response = match &self.answer {
-            _ if self.invites && chunk.is_none() => Response::Lacks { room: u64::MAX },
+            _ if self.invites && chunk.is_none() => {
+                Response::Lacks { room: u64::MAX, makes_room: false }
+            }
             Some(answer) => answer.clone(),
             None => {
                 cx.delay = secs(600);
@@ -160,7 +162,10 @@ impl Liar for Snob {
 #[test]
 fn s32_two_holders_that_refuse_only_publishers_do_not_block_a_write() {
     let refusals = [Refusal::DiskFailed, Refusal::Full, Refusal::Busy].map(Response::Refused);
-    let answers = refusals.into_iter().chain([Response::Lacks { room: 0 }]).map(Some);
+    let answers = refusals
+        .into_iter()
+        .chain([false, true].map(|makes_room| Response::Lacks { room: 0, makes_room }))
+        .map(Some);
     for answer in answers.chain([None]) {
         for (invites, elders_only) in [(false, false), (true, false), (false, true), (true, true)] {
             let mut world = one_section(32, 7, 20);
@@ -247,12 +252,29 @@ fn a_publisher_that_fills_disks_leaves_no_copy_of_a_refused_chunk() {
     }
     world.run_for(secs(10));
     let client = world.add_client();
-    for written in 0..205 {
+    let mut saved = 0;
+    for _ in 0..205 {
         let chunk = world.new_chunk(1024);
         let (address, result) = (chunk.0, world.write(client, chunk));
-        assert_eq!(result.is_ok(), written < 200);
-        assert_eq!(copies(&world, &address) > 0, written < 200);
+        assert_eq!(copies(&world, &address) > 0, result.is_ok());
+        saved += usize::from(result.is_ok());
     }
+    // A tenth of the room is kept for repair.
+    assert_eq!(saved, 180);
+}
+
+/// Radii shrink and extra copies are deleted on the way, so holders are often about to have room.
+#[test]
+fn a_section_that_fills_up_keeps_no_copy_of_a_refused_chunk() {
+    let mut world = one_section(41, 7, 16);
+    world.nodes().into_iter().for_each(|node| world.set_capacity(node, 100 * footprint(16)));
+    let (client, mut refused) = (world.add_client(), Vec::new());
+    while refused.len() < 100 {
+        let chunk = world.new_chunk(16);
+        refused.extend(world.write(client, chunk.clone()).err().map(|_| chunk.0));
+    }
+    refused.retain(|chunk| copies(&world, chunk) > 0);
+    assert_eq!(refused, []);
 }
 
 #[test]

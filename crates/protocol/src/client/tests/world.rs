@@ -134,7 +134,7 @@ impl World {
                 if self.copies.contains(&(node, address)) {
                     Response::Receipt(network.sign(key, &Receipt { address, nonce }))
                 } else {
-                    Response::Lacks { room: 1 << 40 }
+                    Response::Lacks { room: 1 << 40, makes_room: false }
                 }
             }
             Request::Confirm { nonce } => {
