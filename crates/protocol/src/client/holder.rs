@@ -46,6 +46,8 @@ pub(super) struct Holder {
     pub needs_go_between: bool,
     /// Whether it has said that it lacks room, and has given no receipt since.
     pub was_full: bool,
+    /// Whether its last direct failure was only that it was busy.
+    pub was_busy: bool,
     /// For the direct way and then the other: the transfers that came to nothing, and until when
     /// the next must wait.
     wasted: [(u32, Time); 2],
@@ -81,6 +83,9 @@ impl Holder {
             *count += 1;
         }
         *self.stage(way) = Stage::Failed;
+        if way == Way::Direct {
+            self.was_busy = matches!(response, Some(Response::Refused(Busy)));
+        }
         match response {
             Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. }) => {
                 (self.was_full, self.needs_go_between) = (true, true);

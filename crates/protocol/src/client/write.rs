@@ -190,8 +190,14 @@ impl Write {
             if cx.age() >= if goes_on { PATIENT_TRANSFERS * patience } else { patience } {
                 return Err(obstacle);
             }
-            // Nobody counts the seconds of a patient write, and many of them may be waiting.
-            if self.options.patient { cx.nudge() } else { cx.nudge_every(LOOK_EVERY) }
+            // Lookups add to an overload. Busy holders say in each reply if the section has changed,
+            // and nobody counts the seconds of a patient write.
+            let is_busy = self.holders.values().any(|holder| holder.was_busy);
+            if !is_busy && !self.options.patient {
+                cx.nudge_every(LOOK_EVERY);
+            } else if !is_busy || cx.age() >= BRIEF {
+                cx.nudge();
+            }
         }
         let now = cx.shared.now;
         if self.retry_at <= now {
@@ -276,7 +282,8 @@ impl Write {
         if self.count(&keys, Holder::is_willing) >= RECEIPTS {
             keys.iter().for_each(|key| self.send(cx, *key, shut_out.contains(key)));
         }
-        if self.count(&keys, |holder| holder.direct == Stage::Failed) > HOLDERS - RECEIPTS {
+        let failed = self.count(&keys, |holder| holder.direct == Stage::Failed && !holder.was_busy);
+        if failed > HOLDERS - RECEIPTS {
             self.refresh(cx);
         }
         let signed = self.signed(&holders);

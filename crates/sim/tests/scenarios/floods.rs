@@ -78,7 +78,8 @@ fn a_stranger_gets_little_passed_on_and_leaves_room_for_others() {
     assert_eq!(passed_on.count(), 0);
 
     world.slow_disk(holder, Some(secs(4)));
-    let other = world.add_client();
+    // All clients are one source, and so is the first node.
+    let other = world.nodes().into_iter().rfind(|other| *other != node).unwrap();
     assert_served(&mut world, [node, stranger, other], &write(to_holder, None));
     assert_eq!(passed_on.count(), 1, "a holder gets one write at a time");
 }
