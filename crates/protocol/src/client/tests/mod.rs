@@ -1,5 +1,6 @@
 //! What a write refuses to call saved. Times here are simulated.
 
+mod detours;
 mod world;
 
 use std::collections::BTreeMap;
@@ -220,6 +221,30 @@ fn receipts_do_not_count_if_their_signers_hold_no_more_in_the_confirmed_generati
             if successors_store { Ok(world.section) } else { Err(WriteError::TooFewReceipts(3)) };
         assert_eq!(result.map(|proof| proof.confirmed.section.clone()), expected, "{what}");
     }
+}
+
+#[test]
+fn three_receipts_that_are_left_in_the_confirmed_generation_are_not_enough() {
+    let mut world = World::new(8);
+    let first = world.holders();
+    let mut answer = before_confirming(|world| world.remove(&first[..1]));
+    let result = world.write(|world, node, request| {
+        let stores = first[..4].iter().any(|(_, key)| *key == node);
+        let is_write = matches!(request, Request::Write { .. });
+        answer(world, node, request).filter(|_| stores || !is_write)
+    });
+    assert_eq!(result, Err(WriteError::TooFewReceipts(3)));
+}
+
+#[test]
+fn holders_that_are_busy_at_first_are_asked_again() {
+    let result = World::new(8).write(|world, node, request| match request {
+        Request::Write { .. } if world.now.0.as_secs() < 2 => {
+            world.reply(Response::Refused(Refusal::Busy))
+        }
+        request => world.honest(node, request),
+    });
+    assert!(result.is_ok());
 }
 
 #[test]
