@@ -287,6 +287,29 @@ fn a_handover_or_split_is_refused_if_a_ready_is_altered_missing_or_one_too_many(
 }
 
 #[test]
+fn no_set_of_7_or_13_elders_is_seated_with_more_than_f_of_them_not_ready() {
+    for (elders, f, adults) in [(7, 2, 14), (13, 4, 14), (7, 2, 50), (13, 4, 50)] {
+        let params = Params { elders, split_at: 13, merge_at: 13, ..SMALL };
+        let mut cast = Cast::new(params);
+        let section = cast.grow(&Section::genesis(&cast.network), 1..adults).1;
+        let sets = match section.due_split(&params) {
+            Some(halves) => halves.map(|(_, seats)| seats).to_vec(),
+            None => vec![section.due_handover(&params).unwrap()],
+        };
+        assert_eq!(sets.len() == 2, adults == 50);
+        for (set, silent) in sets.iter().flat_map(|set| [(set, f), (set, f + 1)]) {
+            let mut change = cast.succession(&section).unwrap();
+            let (Change::Handover { ready } | Change::Split { ready }) = &mut change else {
+                unreachable!()
+            };
+            ready.extend(set[..silent].iter().map(|seat| (seat.address, None)));
+            let expected = if silent == f { Ok(()) } else { Err(Invalid::NotReady) };
+            assert_eq!(judge(&cast, &section, change), expected, "{silent} of {elders}");
+        }
+    }
+}
+
+#[test]
 fn a_split_leaves_each_child_only_its_own_and_a_merge_loses_none_of_it() {
     let (cast, root) = grown(SMALL, 30);
     let mut changes = Vec::new();

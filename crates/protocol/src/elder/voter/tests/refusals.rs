@@ -8,6 +8,7 @@ use crate::elder::voter::inbox::Inbox;
 use crate::elder::voter::{EARLY_PER_ELDER, Voter};
 use crate::history::VoteKind::{Precommit, Prevote};
 use crate::history::{Change, Draft, Mark, SignedVote, Slot, Vote};
+use crate::io::{CallId, DiskId};
 use crate::testing::assert_tamper_proof;
 use crate::wire::{Refusal, Request, Response};
 
@@ -262,6 +263,18 @@ fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
     assert!(steps >= 2 && solo.has_decided() && solo.voted(0, Precommit).is_some());
 }
 
+/// The node gives each result to the part that claims it, and a later append vouches for all before it.
+#[test]
+fn the_voter_claims_no_result_of_other_work() {
+    let mut solo = recalled(6);
+    let (draft, mark) = (solo.draft(0), solo.section.mark());
+    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    solo.deliver(0, mark, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
+    let voter = solo.voter.as_ref().unwrap();
+    assert!(solo.appends.iter().all(|(id, _)| voter.awaits_disk(*id)));
+    assert!(!voter.awaits_disk(DiskId(u64::MAX)) && !voter.awaits(CallId(u64::MAX)));
+}
+
 #[test]
 #[should_panic = "an append never fails"]
 fn a_failed_append_is_not_taken_for_a_durable_one() {
@@ -412,6 +425,15 @@ fn a_recall_waits_for_each_elder_that_is_not_absent() {
             assert_eq!(solo.confirms(), signs);
         }
     }
+}
+
+#[test]
+fn a_forgotten_vote_at_the_end_of_the_longest_honest_answer_is_not_overlooked() {
+    let mut solo = recalled(5);
+    let mut messages = vec![Message::Votes(Vec::new()); EARLY_PER_ELDER];
+    messages.push(Message::Votes(solo.votes([OWN], 0, Prevote, None)));
+    solo.answer(5, solo.section.mark(), Response::Recalled(messages));
+    assert!(!solo.confirms());
 }
 
 #[test]
