@@ -3,7 +3,8 @@
 A publisher sends no bytes until four holders have room, and asks the holders once more if its write was slow. What it cannot reach or what refuses it,
 it asks through another member, as the answers are signed. `put` keeps trying, and goes on with other chunks while a section takes none.
 
-Trials of 0.2.0 from outside found each of these problems. Every test below failed before its fix, unless it only guards against a cost of the fix.
+Trials of 0.2.0 from outside found each of these problems. Each was reproduced before its fix: overload by the runs below, deleted files on real processes,
+and the others in the simulator. The remaining tests were written with the fixes.
 
 ## Acknowledged with no copy
 
@@ -30,7 +31,8 @@ four have enough. That holds for holders that are dead or busy too, so there is 
 with 1 GiB free, 200 writes asked no question, and near the limit each asks. A holder that is about to make room says so, and is waited for. The first write to a holder costs one more round trip than before. `put PATH` always asked.
 Tests: `a_write_that_lacks_room`, `a_publisher_that_fills_disks`, `a_section_that_fills_up_keeps_no_copy`, `holders_with_plenty_of_room`.
 
-*Sending unasked until a holder refuses* would spare that round trip, but every new client would leave its first chunks behind.
+*Sending unasked until a holder refuses* would spare that round trip, but every new client would leave its first chunks behind. What the round trip costs a gateway's
+uploads has not been measured.
 
 ## A way round
 
@@ -68,6 +70,8 @@ Tests: `many_puts_at_once_on_slow_nodes_all_finish`, `a_patient_write_gets_throu
 `a_put_says_what_it_waits_for`.
 
 To go on while half of the sections are stalled, `put` cannot keep their chunks. It keeps 64 MiB, notes the addresses of the rest, and reads its path again later.
+With one of two sections of real processes stopped for 70 s, a `put` of 64 MiB in 16 KiB chunks saved the other half meanwhile, ended 3 s after the section
+was back, and sent 320 MiB.
 A pipe cannot be read again, so there it waits once the 64 MiB are full. A gateway's uploads still fail after a minute, as their memory is budgeted and
 their client can try again.
 
