@@ -2,10 +2,11 @@
 # Measures reads from a network of real processes behind home links: see docs/performance.md.
 #
 #     crates/lab/home-links.sh calm ranges slow crowd faults storm
+#     LINKS=--mixed crates/lab/home-links.sh calm faults
 #
 # Needs Linux with /dev/net/tun, iproute2, curl and jq, and 15 GB in $TMPDIR for the storm.
 set -eu
-: "${BIN:=$PWD/target/release}" "${READER:=$BIN/sectionstore}" "${NODES:=60}" "${DEV:=}"
+: "${BIN:=$PWD/target/release}" "${READER:=$BIN/sectionstore}" "${NODES:=60}" "${DEV:=}" "${LINKS:=}"
 : "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=310}" "${GATEWAYS:=1}" "${STORM_MB:=1500}"
 PATH=$BIN:$PATH
 
@@ -70,8 +71,9 @@ case $1 in
         fi
         sleep 15 # for the spares to get their copies
         echo "== $figure"
-        fifth=20 && [ "$figure" = slow ] && fifth=5
-        lab homes --dir "$DIR/net" --fifth-up $fifth -- "$0" --measure "$figure"
+        links=$LINKS && [ "$figure" = slow ] && links="--fifth-up 5"
+        # shellcheck disable=SC2086
+        lab homes --dir "$DIR/net" $links -- "$0" --measure "$figure"
     done
     ;;
 *) exec unshare --net --map-root-user "$0" --inside "$@" ;;

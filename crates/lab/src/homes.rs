@@ -30,6 +30,8 @@ const LATE: Duration = Duration::from_millis(10);
 /// Packets that wait for this process. Beyond them the kernel holds some, and then drops.
 const BACKLOG: usize = 65_536;
 const MTU: u16 = 1500;
+/// The uplinks of each ten mixed homes, in Mbit/s.
+const MIXED_UP: [f64; 10] = [2.0, 5.0, 5.0, 10.0, 10.0, 20.0, 20.0, 20.0, 50.0, 100.0];
 /// Sends local UDP to the device, for as long as that exists.
 const DETOUR: &str = "set -e
     ip link set homes txqueuelen 10000 up
@@ -54,6 +56,10 @@ pub struct Homes {
     /// The uplink of every fifth node [default: the same]
     #[arg(long)]
     fifth_up: Option<f64>,
+    /// Mixed homes, in place of --up and --down: uplinks from 2 to 100 Mbit/s. A tenth are 50 ms
+    /// further, a tenth 140 ms, and a tenth have 30 ms of jitter and 2% more loss
+    #[arg(long, conflicts_with_all = ["up", "down", "fifth_up"])]
+    mixed: bool,
     /// A node's downlink, in Mbit/s
     #[arg(long, default_value_t = 100.0)]
     down: f64,
@@ -82,7 +88,11 @@ pub struct Carried {
 /// One direction of one node's link.
 struct Wire {
     mbit: f64,
+    /// What it adds to the delay, the most that it adds at random, and what it adds to the loss.
+    extra: (Duration, Duration, f64),
     free: Instant,
+    /// When the last packet was through. None overtakes another.
+    last: Instant,
 }
 
 impl Wire {
@@ -91,7 +101,9 @@ impl Wire {
         (self.free <= now + QUEUE).then(|| {
             self.free =
                 self.free.max(now) + Duration::from_secs_f64(bytes as f64 * 8e-6 / self.mbit);
-            self.free
+            self.last =
+                self.last.max(self.free + self.extra.0 + self.extra.1.mul_f64(fastrand::f64()));
+            self.last
         })
     }
 }
@@ -150,13 +162,16 @@ impl Links<'_> {
         struct Status {
             sockets: Vec<SocketAddr>,
         }
-        let Homes { up, fifth_up, down, .. } = *self.homes;
+        let Homes { up, fifth_up, down, mixed, .. } = *self.homes;
         for node in network.dev()?.nodes {
             // A node that is only starting has no status yet.
             let Ok(status) = fs::read(node.dir.join("status.json")) else { continue };
             let up = fifth_up.filter(|_| node.index % 5 == 0).unwrap_or(up);
+            let (mbits, extra) =
+                if mixed { mixed_home(node.index) } else { ([up, down], Default::default()) };
             for socket in serde_json::from_slice::<Status>(&status)?.sockets {
-                let wires = [up, down].map(|mbit| Wire { mbit, free: Instant::now() });
+                let now = Instant::now();
+                let wires = mbits.map(|mbit| Wire { mbit, extra, free: now, last: now });
                 self.wires.entry(socket.port()).or_insert(wires);
             }
         }
@@ -177,7 +192,8 @@ impl Links<'_> {
                 &mut self.carried.bytes_to_clients
             } += packet.len() as u64;
         }
-        if fastrand::f64() >= self.homes.loss {
+        let extra_loss = |port| self.wires.get(&port).map_or(0.0, |[up, _]| up.extra.2);
+        if fastrand::f64() >= self.homes.loss + extra_loss(from) + extra_loss(to) {
             let at = at + Duration::from_millis(self.homes.round_trip) / 2;
             self.under_way.push(Reverse((at, self.carried.packets, Next::Downlink, packet)));
         }
@@ -202,6 +218,19 @@ impl Links<'_> {
         }
         Ok(self.under_way.peek().map(|first| first.0.0))
     }
+}
+
+/// The uplink and downlink of the mixed home with this number, and what it adds each way.
+fn mixed_home(index: usize) -> ([f64; 2], (Duration, Duration, f64)) {
+    let (up, millis) = (MIXED_UP[index % 10], Duration::from_millis);
+    // Each ten homes give these to other uplinks.
+    let extra = match (index + index / 10 * 3) % 10 {
+        1 => (millis(25), millis(0), 0.0),
+        4 => (millis(70), millis(0), 0.0),
+        7 => (millis(0), millis(15), 0.02),
+        _ => Default::default(),
+    };
+    ([up, (5.0 * up).clamp(20.0, 200.0)], extra)
 }
 
 /// The packets that are routed to `device`, each with when it came.
