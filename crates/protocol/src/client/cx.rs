@@ -13,7 +13,7 @@ use super::round::Line;
 use super::speeds::{Load, Speeds};
 use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
-use crate::history::{Mark, Section};
+use crate::history::{Mark, Member, Role, Section};
 use crate::io::{CallId, CallResult, Outbox, back_off};
 use crate::lookup::{LookupError, Navigator};
 use crate::map::Map;
@@ -171,6 +171,21 @@ impl Cx<'_> {
     pub fn copies(&self, section: &Section) -> Vec<PublicKey> {
         let copies = section.closest(&self.op.address, self.shared.network.params().copies());
         copies.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// How many holders and spares the chunk has, and all members: those first, and then the others as
+    /// they would stand in its order. A newcomer may have a copy, as one that returns has its disk.
+    pub fn members_in_order<'a>(&self, section: &'a Section) -> (usize, Vec<&'a Member>) {
+        let (chunk, mut members) = (&self.op.address, Vec::from_iter(&section.members));
+        members.sort_by_cached_key(|(at, m)| (!m.radius.covers(at, chunk), at.distance(chunk)));
+        let (mut keepers, mut others) = (Vec::new(), Vec::new());
+        for (_, member) in members {
+            let has_place = keepers.len() < self.shared.network.params().copies();
+            let list =
+                if has_place && member.role == Role::Adult { &mut keepers } else { &mut others };
+            list.push(member);
+        }
+        (keepers.len(), [keepers, others].concat())
     }
 
     /// The time since the operation was asked for.

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use super::cx::{Cx, Input};
 use super::outcome::ReadError;
 use super::speeds::UNPAID_DELAY;
-use super::stripes::Stripes;
+use super::stripes::{BEYOND, Stripes};
 use crate::PublicKey;
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
@@ -40,10 +40,10 @@ const SPARE_HANDICAP: u32 = 3;
 const SUSPICIOUS: usize = 2;
 /// Members asked at once on the walk outward. Most have nothing to send.
 const OUTWARD_WIDTH: usize = 4;
-/// If nobody has failed to answer, it asks so many members beyond the holders and spares, and then
-/// so many former holders. That keeps a made-up link under 20 calls. A node that is missed even so
-/// hands its copy to the holders within seconds.
-const OUTWARD: (usize, usize) = (4, 5);
+/// If nobody has failed to answer, it asks a few members beyond the spares, and then so many former
+/// holders. That keeps a made-up link within 20 calls. A node that is missed even so hands its copy
+/// to the holders within seconds.
+const FORMER_HOLDERS: usize = 4;
 
 /// Shared work that a pass asks for at most once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -119,9 +119,13 @@ impl Read {
         outcome.or((cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable)))
     }
 
-    /// Starts afresh, without stripes.
+    /// Goes on without stripes. Those who have said "not here" are not asked again in this pass.
     fn begin_plain(&mut self, cx: &mut Cx) -> Option<Result<Bytes, ReadError>> {
-        (self.stripes, cx.op.due) = (None, None);
+        let lacking = self.stripes.take().map(|stripes| stripes.lacking).unwrap_or_default();
+        self.stood_in_for = lacking.values().filter(|takes_no_copies| **takes_no_copies).count();
+        self.lacking = lacking.into_keys().collect();
+        (self.pass.asked, self.pass.misses) = (self.lacking.clone(), self.lacking.len());
+        cx.op.due = None;
         while let Some(&id) = cx.op.calls.keys().next() {
             cx.cancel(id);
         }
@@ -248,7 +252,7 @@ impl Read {
         }
         let is_fresh = !self.pass.was_busy && self.pass.refresh == Errand::Done;
         if next.is_empty() && (is_fresh || !self.pass.failed.is_empty()) {
-            next = self.outward(cx, &section, &copies);
+            next = self.outward(cx, &section);
         }
         for key in &next {
             self.pass.asked.insert(*key);
@@ -282,25 +286,21 @@ impl Read {
 
     /// The next members in the chunk's order that may yet have a copy. A newcomer may, as one that
     /// returns has its disk.
-    fn outward(&self, cx: &Cx, section: &Section, keepers: &[PublicKey]) -> Vec<PublicKey> {
-        let chunk = &cx.op.address;
-        let mut members = Vec::from_iter(&section.members);
-        members.sort_by_cached_key(|(address, m)| {
-            (!keepers.contains(&m.key), !m.radius.covers(address, chunk), address.distance(chunk))
-        });
+    fn outward(&self, cx: &Cx, section: &Section) -> Vec<PublicKey> {
+        let (keepers, mut members) = cx.members_in_order(section);
         if self.pass.refresh != Errand::Done || !self.has_failed(cx) {
-            let near = members.len().min(keepers.len() + self.stood_in_for + OUTWARD.0);
+            let near = members.len().min(keepers + self.stood_in_for + BEYOND);
             // One that is older than all but one of those ahead of it was a holder before they came.
             let mut oldest = [Generation::MAX; 3];
-            let former = members.iter().enumerate().filter(|(rank, (_, member))| {
+            let former = members.iter().enumerate().filter(|(rank, member)| {
                 let was_holder = member.since < oldest[1];
                 oldest[2] = member.since;
                 oldest.sort_unstable();
                 *rank < near || was_holder
             });
-            members = former.take(near + OUTWARD.1).map(|(_, member)| *member).collect();
+            members = former.take(near + FORMER_HOLDERS).map(|(_, member)| *member).collect();
         }
-        let keys = members.into_iter().map(|(_, member)| member.key);
+        let keys = members.into_iter().map(|member| member.key);
         let width = OUTWARD_WIDTH.saturating_sub(cx.op.calls.len()).max(1);
         keys.filter(|key| self.can_ask(cx, key) && !self.lacking.contains(key))
             .take(width)

@@ -2,8 +2,8 @@
 //!
 //! One number describes a node: its time for each KiB of a [`Load`]. That is no true model of a
 //! link, but it corrects itself. A node that is given too much looks slower and is given less, until
-//! all finish together. The number fades into the mean of all nodes, so a node that has been left
-//! out is tried again, and with little at first.
+//! all finish together. A node that has been left out is probed now and then, and the older
+//! its number is, the less that counts against a new sample.
 //!
 //! A node that has fallen silent is *suspected* until it answers, and one that has sent wrong bytes
 //! is *banned*. Reads turn to those last. Both expire, so the table stays small.
@@ -15,18 +15,26 @@ use crate::{PublicKey, Time};
 
 /// A round trip counts as this much of a load. It is what a home link could send meanwhile.
 const ROUND_TRIP_KIB: u32 = 150;
-/// And the time to notice a lost packet and send it again, this much.
-const RESEND_KIB: u32 = 200;
 /// A KiB before anything is measured: a stripe over a new connection on a home link takes 300 ms.
 const FIRST_PER_KIB: Duration = Duration::from_millis(1);
 /// The same for a read from one node: a new connection and a few hundred KiB.
 const FIRST_LATENCY: Duration = Duration::from_millis(250);
 /// 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
 const FAST: Duration = Duration::from_micros(80);
-/// Averages are of about this many samples: two striped reads, so one lost packet counts little.
+/// Averages are of about this many samples, so that one lost packet counts little.
 const SAMPLES: u32 = 8;
-/// Longer than a section takes to remove a dead member.
+/// Older samples count for nothing against a new one.
 const FADE: Duration = Duration::from_secs(60);
+/// Without a new sample, a node's speed is forgotten after this. Its connection is closed by then.
+const MEMORY: Duration = Duration::from_secs(300);
+/// The least time between two calls to a node of which the second is a probe, and the same if it is
+/// suspected. A probe is a leaf, so this bounds what a slow home's link pays for them.
+const PROBE_EVERY: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(1));
+/// A stripe is late when it has taken this many times what was expected: at least, and at most.
+const LATENESS: (f64, f64) = (1.25, 2.0);
+/// That factor rises by this much with each hedge that loses its race, and falls by that much with each
+/// stripe that needs none. So about one stripe in twenty-five is fetched twice for nothing.
+const LATENESS_STEPS: (f64, f64) = (0.025, 0.001);
 /// By then a dead member is usually removed. One that is only far away goes by its speed again.
 const SUSPICION: Duration = Duration::from_secs(15);
 /// Each further chance for a liar costs a wasted chunk.
@@ -52,39 +60,14 @@ pub(super) struct Load {
     total_kib: u32,
 }
 
-/// The stripes that one read has had so far, added up.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Deliveries {
-    took: Duration,
-    total_kib: u32,
-    quickest: Option<Duration>,
-}
-
-impl Deliveries {
-    pub fn add(&mut self, load: Load, took: Duration) {
-        self.took += took;
-        self.total_kib += load.total_kib;
-        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
-    }
-
-    /// When a call that should take `expected` is late. Every few stripes lose a packet, which is
-    /// made good in a little over a round trip. Asking elsewhere would take longer.
-    pub fn patience(&self, load: Load, expected: Duration) -> Duration {
-        self.per_kib(load, expected) * (load.total_kib + RESEND_KIB)
-    }
-
-    /// For how long its node may owe several such calls and deliver none. One lost packet does
-    /// not explain that.
-    pub fn patience_with_silence(&self, load: Load, expected: Duration) -> Duration {
-        let three = self.per_kib(load, expected) * (ROUND_TRIP_KIB + 3 * load.kib);
-        three.max(self.quickest.unwrap_or_default() * 3 / 2)
-    }
-
-    /// The read's own deliveries are the best guide. They may show that everything is slower than
-    /// expected; and what is expected of a node that has often been late is no reason to wait longer.
-    fn per_kib(&self, load: Load, expected: Duration) -> Duration {
-        self.took.checked_div(self.total_kib).unwrap_or(expected / load.total_kib)
-    }
+/// Where a node stands in a chunk's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Place {
+    Holder,
+    /// It has the chunk, unless it is still fetching its spares.
+    Spare,
+    /// It may have an extra copy.
+    Beyond,
 }
 
 #[derive(Debug, Default)]
@@ -96,7 +79,11 @@ struct Node {
     measured: Time,
     /// How many samples `per_kib` stands for, up to [`SAMPLES`].
     samples: u32,
-    lacking_until: Time,
+    /// When it will have sent all that it owes, and when it was last asked.
+    free_at: Time,
+    asked_at: Option<Time>,
+    /// Its recent copies less its recent misses, as a spare and beyond.
+    hits: [i8; 2],
     suspected_until: Time,
     banned_until: Time,
 }
@@ -114,10 +101,13 @@ pub(super) struct Speeds {
     nodes: BTreeMap<PublicKey, Node>,
     sweep_at: usize,
     mean_per_kib: Duration,
+    /// How many samples that stands for, up to [`SAMPLES`].
+    mean_samples: u32,
     /// Moving averages over the reads from one node, as TCP keeps them for round trips.
     latency: Duration,
     deviation: Duration,
     credit: u32,
+    lateness: f64,
 }
 
 impl Default for Speeds {
@@ -126,9 +116,11 @@ impl Default for Speeds {
             nodes: BTreeMap::new(),
             sweep_at: SLACK,
             mean_per_kib: FIRST_PER_KIB,
+            mean_samples: 0,
             latency: FIRST_LATENCY,
             deviation: FIRST_LATENCY / 4,
             credit: MAX_CREDIT,
+            lateness: LATENESS.0,
         }
     }
 }
@@ -141,8 +133,9 @@ impl Speeds {
 
     /// How long `key` would take over `bytes` more. One that is overdue is taken to be far off.
     pub fn expect(&self, now: Time, key: &PublicKey, bytes: u32) -> Duration {
-        let (per_kib, load) = (self.per_kib(now, key), self.load(key, bytes));
-        let overdue = self.silence(now, key).saturating_sub(per_kib * (load.total_kib - load.kib));
+        let (per_kib, load) = (self.per_kib(now, key), self.load(now, key, bytes));
+        let owed_kib = self.nodes.get(key).map_or(0, |node| node.owed_kib);
+        let overdue = self.silence(now, key).saturating_sub(per_kib * (ROUND_TRIP_KIB + owed_kib));
         per_kib * load.total_kib + 2 * overdue
     }
 
@@ -163,8 +156,40 @@ impl Speeds {
         self.silence(now, key) >= self.hedge_after()
     }
 
-    pub fn is_lacking(&self, now: Time, key: &PublicKey) -> bool {
-        self.nodes.get(key).is_some_and(|node| now < node.lacking_until)
+    /// How many times what was expected a stripe may take before it is hedged.
+    pub fn lateness(&self) -> f64 {
+        self.lateness
+    }
+
+    /// A stripe has been delivered, which had been hedged in vain or not at all.
+    pub fn note_hedge_lost(&mut self, has_lost: bool) {
+        let step = if has_lost { LATENESS_STEPS.0 } else { -LATENESS_STEPS.1 };
+        self.lateness = (self.lateness + step).clamp(LATENESS.0, LATENESS.1);
+    }
+
+    /// Whether a read may count on `key` for a chunk in whose order it has this `place`.
+    pub fn is_likely_to_have(&self, key: &PublicKey, place: Place) -> bool {
+        let hits = self.nodes.get(key).map(|node| node.hits).unwrap_or_default();
+        match place {
+            Place::Holder => true,
+            Place::Spare => hits[0] >= 0,
+            Place::Beyond => hits[1] > 0,
+        }
+    }
+
+    /// `key` has had a chunk in whose order it has this `place`, or has not. A miss counts double, so
+    /// it is relied on while it has two in three.
+    pub fn note_copy(&mut self, key: PublicKey, place: Place, has: bool) {
+        if place != Place::Holder {
+            let hits = &mut self.node(key).hits[usize::from(place == Place::Beyond)];
+            *hits = (*hits + if has { 1 } else { -2 }).clamp(-2, 4);
+        }
+    }
+
+    pub fn is_due_a_probe(&self, now: Time, key: &PublicKey) -> bool {
+        let every = if self.is_suspected(now, key) { PROBE_EVERY.1 } else { PROBE_EVERY.0 };
+        let asked_at = self.nodes.get(key).and_then(|node| node.asked_at);
+        asked_at.is_none_or(|at| now - at >= every)
     }
 
     pub fn is_suspected(&self, now: Time, key: &PublicKey) -> bool {
@@ -184,16 +209,18 @@ impl Speeds {
     pub fn begin(&mut self, now: Time, key: PublicKey, bytes: u32) -> Load {
         if self.nodes.len() > self.sweep_at {
             self.nodes.retain(|_, node| {
-                let until = node.lacking_until.max(node.suspected_until).max(node.banned_until);
-                node.owed_kib > 0 || node.freshness(now) > 0.0 || now < until
+                let is_recent = node.asked_at.is_some_and(|at| now - at < MEMORY);
+                node.owed_kib > 0 || is_recent || now < node.suspected_until.max(node.banned_until)
             });
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }
-        let (load, node) = (self.load(&key, bytes), self.node(key));
+        let (load, per_kib) = (self.load(now, &key, bytes), self.per_kib(now, &key));
+        let node = self.node(key);
         if node.owed_kib == 0 {
-            node.moved = now;
+            (node.moved, node.free_at) = (now, now);
         }
         node.owed_kib += load.kib;
+        (node.free_at, node.asked_at) = (node.free_at.max(now) + per_kib * load.kib, Some(now));
         load
     }
 
@@ -213,7 +240,9 @@ impl Speeds {
         self.learn(now, key, per_kib);
         // One node that has been frozen for seconds says little about the rest.
         let capped = per_kib.min(4 * self.mean_per_kib.max(FAST));
-        self.mean_per_kib = average(self.mean_per_kib, capped);
+        let old = self.mean_samples;
+        self.mean_per_kib = (self.mean_per_kib * old + capped) / (old + 1);
+        self.mean_samples = SAMPLES.min(old + 1);
         self.credit = (self.credit + 1).min(MAX_CREDIT);
     }
 
@@ -234,11 +263,6 @@ impl Speeds {
     /// `key` has refused to read, which counts as a slow delivery.
     pub fn refused(&mut self, now: Time, key: PublicKey) {
         self.learn(now, key, SAMPLES * self.mean_per_kib);
-    }
-
-    /// `key` has no copy of a chunk that it should have.
-    pub fn lacked(&mut self, now: Time, key: PublicKey) {
-        self.node(key).lacking_until = now + FADE;
     }
 
     /// `key` has not answered.
@@ -263,14 +287,16 @@ impl Speeds {
     }
 
     fn per_kib(&self, now: Time, key: &PublicKey) -> Duration {
-        let Some(node) = self.nodes.get(key) else { return self.mean_per_kib };
-        let freshness = node.freshness(now);
-        node.per_kib.mul_f64(freshness) + self.mean_per_kib.mul_f64(1.0 - freshness)
+        let known = self.nodes.get(key).filter(|n| n.samples > 0 && now - n.measured < MEMORY);
+        known.map_or(self.mean_per_kib, |node| node.per_kib)
     }
 
-    fn load(&self, key: &PublicKey, bytes: u32) -> Load {
-        let (kib, owed_kib) = (bytes.div_ceil(1024), self.nodes.get(key).map_or(0, |n| n.owed_kib));
-        Load { kib, total_kib: ROUND_TRIP_KIB + owed_kib + kib }
+    /// What a node owes is partly on its way already, and only the rest holds a new call up.
+    fn load(&self, now: Time, key: &PublicKey, bytes: u32) -> Load {
+        let (kib, per_kib) = (bytes.div_ceil(1024), self.per_kib(now, key));
+        let queued =
+            |node: &Node| node.owed_kib.min((node.free_at - now).div_duration_f64(per_kib) as u32);
+        Load { kib, total_kib: ROUND_TRIP_KIB + self.nodes.get(key).map_or(0, queued) + kib }
     }
 }
 

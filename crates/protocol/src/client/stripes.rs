@@ -1,231 +1,333 @@
-//! Reading one chunk, or a range of it, from all of its copies at once.
+//! Reading one chunk, or a range of it, from many of its copies at once.
 //!
-//! The bytes are cut into *stripes*, each of which is verified alone. All are asked for at once,
-//! each from the copy that is expected to deliver it first, behind what that copy owes this read
-//! and all others. So a fast copy gets many stripes, and a slow one few or none. A spare
-//! that is waiting for its copies looks idle, so it gets only an even share until it delivers. A copy
-//! that may be dead is asked only for a stripe that another is asked for too.
+//! Each source is asked for one *stripe*, which is verified alone. The stripes are cut so that all are
+//! expected to arrive together, behind what each source owes other reads. So a fast source gets a long
+//! stripe, and a slow or far one gets none. The sources are the holders, and those spares and further
+//! members that have lately had what they were asked for.
 //!
-//! A stripe that is refused goes to another copy. A late one is asked for a second time, and the
-//! loser is cancelled; but only from a copy that owes this read nothing. So when all copies are
-//! slow together, or the reader's own link is full, nothing is fetched twice. A stripe is late once a
-//! lost packet could have been sent again, or as soon as its copy seems to have stopped altogether.
+//! A stripe that is refused is shared out among the others. So is a late one, as a *hedged request*,
+//! and the loser is cancelled; but only among sources that owe this read nothing. So when all are slow
+//! together, or the reader's own link is full, nothing is fetched twice.
+//!
+//! A read relies on no source that it has reason to doubt. To find out when that has changed, it asks
+//! one of them for a few bytes that another is asked for too. Nothing waits for that *probe*.
 //!
 //! Striping gives bytes or gives up. Looking further is left to the plain
 //! [`Read`](super::read::Read) that then takes over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::cx::{Cx, Input};
-use super::speeds::{Deliveries, MIN_HEDGE, UNPAID_DELAY};
+use super::speeds::{MIN_HEDGE, Place, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
-use crate::wire::Response;
+use crate::wire::{Refusal, Response};
 use crate::{PublicKey, Time};
 
-/// Four or five for each copy. More would share the work more evenly, but each costs a call.
-const STRIPES: u32 = 32;
-/// A stripe is a multiple of this: 13 ms of a home link.
-const UNIT_BYTES: u32 = 2 * LEAF_BYTES;
-/// If no copy sends anything for this long, they are taken to be gone. It is a stripe at 16 KB/s.
+/// Stripes are cut at leaves, as a cut inside one would cost both stripes more bytes and hashes. A read
+/// of no more than this many goes to one source.
+const UNSTRIPED_LEAVES: u32 = 2;
+/// The members beyond the spares that may be sources. They often have extra copies.
+pub(super) const BEYOND: usize = 3;
+/// A further source must save more time than this many leaves take, as it costs a call.
+const LEAVES_FOR_A_CALL: u32 = 1;
+/// A read of fewer leaves sends no probe, which would be a large part of its bytes.
+const PROBING_LEAVES: usize = 16;
+/// Until some source has sent bytes, the chunk may not exist. So many calls may repeat a source's
+/// refused stripe before that, which keeps a made-up link cheap.
+const BLIND_CALLS: usize = 3;
+/// If no source sends anything for this long beyond what was expected, they are taken to be gone.
 const GIVE_UP: Duration = Duration::from_secs(4);
 
+/// A member that may have the chunk, and where it stands in its order.
+type Source = (PublicKey, Place);
+
+/// A call for a stripe.
 #[derive(Debug)]
-struct Stripe {
-    range: Range<u32>,
-    expected_bytes: u32,
-    bytes: Option<Bytes>,
-    /// The calls for it, the latest last, each with how long it was expected to take.
-    calls: Vec<(CallId, Duration)>,
+struct Ask {
+    leaves: Range<usize>,
+    place: Place,
+    expected: Duration,
+    /// Whether the read counts on it: it is no probe, and has not been hedged.
+    is_relied_on: bool,
+    is_probe: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct Stripes {
-    stripes: Vec<Stripe>,
-    /// The copies that have not let this read down.
-    copies: Vec<PublicKey>,
-    /// The spares that have lately lacked a chunk, and have yet to show that they have this one.
-    unproved: Vec<PublicKey>,
-    delivered: Deliveries,
+    range: Range<u32>,
+    /// The bytes of each leaf that have come. The last runs on to the end of the range or the chunk,
+    /// so a wrong guess at the length changes nothing but the speed.
+    leaves: Vec<Option<Bytes>>,
+    asks: BTreeMap<CallId, Ask>,
+    /// Those that have let this read down.
+    dropped: BTreeSet<PublicKey>,
+    /// Those of them that have said that they have no copy, each with whether it takes no copies.
+    pub lacking: BTreeMap<PublicKey, bool>,
+    /// What this read's deliveries have taken, and what they were expected to take.
+    delivered: (Duration, Duration),
+    blind_calls: Option<usize>,
+    gives_up_at: Time,
 }
 
 /// `Break(None)` gives up.
 type Step = ControlFlow<Option<Bytes>>;
 
 impl Stripes {
-    /// Cuts up a read of about `len` bytes, if that pays. The last stripe runs to the end of the
-    /// range or of the chunk, so a wrong `len` changes nothing but the speed.
+    /// Prepares a read of about `len` bytes, if stripes pay.
     pub fn plan(cx: &mut Cx, range: Option<Range<u32>>, len: u32) -> Option<Self> {
-        let Range { start, end } = range.unwrap_or(0..u32::MAX);
-        let len = len.min(end.saturating_sub(start));
-        if len <= UNIT_BYTES || cx.shared.speeds.are_fast() {
+        let range = range.unwrap_or(0..u32::MAX);
+        let most = cx.shared.network.params().chunk_bytes() as u32;
+        let len = len.min(range.end.min(most).saturating_sub(range.start));
+        if len <= UNSTRIPED_LEAVES * LEAF_BYTES || cx.shared.speeds.are_fast() {
             return None;
-        }
-        let size = len.div_ceil(STRIPES).next_multiple_of(UNIT_BYTES);
-        // A cut inside a leaf would cost both stripes more bytes and hashes.
-        let first = start - start % LEAF_BYTES;
-        let stripes = (0..len).step_by(size as usize).map(|at| Stripe {
-            range: start.max(first + at)..if len - at > size { first + at + size } else { end },
-            expected_bytes: size.min(len - at),
-            bytes: None,
-            calls: Vec::new(),
-        });
-        let anchor = cx.map().anchor(&cx.op.address).1;
-        let current = anchor.section().is_some();
-        let mut copies = cx.copies(anchor.last_seen.as_ref()?);
-        if !current {
+        } else if cx.map().anchor(&cx.op.address).1.section().is_none() {
             cx.nudge();
         }
-        let shared = &mut *cx.shared;
-        let spares = copies.iter().skip(HOLDERS).copied();
-        let unproved = spares.filter(|key| shared.speeds.is_lacking(shared.now, key)).collect();
-        copies.retain(|key| {
-            !shared.speeds.is_banned(shared.now, key) && shared.navigator.book().get(key).is_some()
-        });
-        // Or all new clients would give the same copies the most.
-        shared.rng.shuffle(&mut copies);
         Some(Self {
-            stripes: stripes.collect(),
-            copies,
-            unproved,
-            delivered: Deliveries::default(),
+            leaves: vec![None; (range.start % LEAF_BYTES + len).div_ceil(LEAF_BYTES) as usize],
+            range,
+            asks: BTreeMap::new(),
+            dropped: BTreeSet::new(),
+            lacking: BTreeMap::new(),
+            delivered: Default::default(),
+            blind_calls: None,
+            gives_up_at: cx.shared.now,
         })
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Step {
-        let starts = matches!(input, Input::Start);
         if let Input::Reply(id, result) = input {
             self.handle_reply(cx, id, result);
         }
-        let all: Option<Vec<_>> = self.stripes.iter().map(|s| s.bytes.as_deref()).collect();
-        if let Some(all) = all {
+        if let Some(all) = self.leaves.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() {
             return ControlFlow::Break(Some(all.concat().into()));
         }
-        if self.copies.len() < 2 {
+        let (trusted, doubted) = self.sources(cx);
+        // With nobody else left, it relies on whoever may have the chunk.
+        let is_idle = self.asks.values().all(|ask| ask.is_probe);
+        let sources = if trusted.is_empty() && is_idle { &doubted } else { &trusted };
+        for leaves in self.unasked() {
+            let calls = self.blind_calls.filter(|_| self.delivered.0.is_zero());
+            let asked = self.share_out(cx, leaves, sources, calls.map_or(usize::MAX, |n| n.min(2)));
+            self.blind_calls = self.blind_calls.map(|left| left.saturating_sub(asked));
+        }
+        if self.blind_calls.is_none() {
+            self.blind_calls = Some(BLIND_CALLS);
+            self.probe(cx, &doubted);
+        }
+        if self.asks.values().all(|ask| ask.is_probe) || self.gives_up_at <= cx.shared.now {
             return ControlFlow::Break(None);
         }
-        self.hand_out(cx);
-        if starts {
-            self.try_suspects(cx);
-        }
-        let busy: BTreeSet<_> = cx.op.calls.values().map(|sent| sent.to).collect();
-        let silence = busy.iter().map(|key| cx.shared.speeds.silence(cx.shared.now, key)).min();
-        if silence.is_some_and(|silence| silence >= GIVE_UP) {
-            return ControlFlow::Break(None);
-        }
-        let mut free = self.copies.clone();
-        free.retain(|key| {
-            !busy.contains(key) && !cx.shared.speeds.is_suspected(cx.shared.now, key)
-        });
-        cx.op.due = self
-            .stripes
-            .iter_mut()
-            .filter_map(|stripe| stripe.hedge(cx, &free, self.delivered))
-            .min();
+        cx.op.due = self.hedge(cx, &trusted).into_iter().chain([self.gives_up_at]).min();
         ControlFlow::Continue(())
     }
 
-    /// Asks for the stripes that nobody owes.
-    fn hand_out(&mut self, cx: &mut Cx) {
-        let share = self.stripes.len() / self.copies.len();
-        for stripe in self.stripes.iter_mut().filter(|s| s.bytes.is_none() && s.calls.is_empty()) {
-            let mut open = self.copies.clone();
-            open.retain(|key| !cx.shared.speeds.is_suspected(cx.shared.now, key));
-            open.retain(|key| !self.unproved.contains(key) || owed(cx, key) < share);
-            if let Some(best) = stripe.best(cx, &open).or_else(|| stripe.best(cx, &self.copies)) {
-                stripe.ask(cx, best);
-            }
+    /// Those that may have the chunk, by the map as it is now: first those to rely on, and then the
+    /// others. Each list is shuffled, or all new clients would give the same sources the most.
+    fn sources(&self, cx: &mut Cx) -> (Vec<Source>, Vec<Source>) {
+        let Some(section) = &cx.map().anchor(&cx.op.address).1.last_seen else {
+            return Default::default();
+        };
+        let (keepers, members) = cx.members_in_order(section);
+        let place = |rank| match rank {
+            _ if rank >= keepers => Place::Beyond,
+            0..HOLDERS => Place::Holder,
+            _ => Place::Spare,
+        };
+        let near = members.iter().take(keepers + BEYOND).enumerate();
+        let mut sources = Vec::from_iter(near.map(|(rank, member)| (member.key, place(rank))));
+        let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
+        sources.retain(|(key, _)| {
+            let is_known = cx.shared.navigator.book().get(key).is_some();
+            is_known && !self.dropped.contains(key) && !speeds.is_banned(now, key)
+        });
+        cx.shared.rng.shuffle(&mut sources);
+        sources.into_iter().partition(|(key, place)| {
+            !speeds.is_suspected(now, key) && speeds.is_likely_to_have(key, *place)
+        })
+    }
+
+    /// The runs of leaves that have not come, and that nobody is counted on for.
+    fn unasked(&self) -> Vec<Range<usize>> {
+        let is_asked =
+            |leaf| self.asks.values().any(|a| a.is_relied_on && a.leaves.contains(&leaf));
+        runs((0..self.leaves.len()).filter(|leaf| self.leaves[*leaf].is_none() && !is_asked(*leaf)))
+    }
+
+    /// Asks at most `calls` of `sources` for the `leaves`, so that they come as soon as can be. Says how many.
+    fn share_out(
+        &mut self,
+        cx: &mut Cx,
+        leaves: Range<usize>,
+        sources: &[Source],
+        calls: usize,
+    ) -> usize {
+        let shares = cut(cx, leaves.len(), sources, calls);
+        let mut next = leaves.start;
+        for (source, count) in &shares {
+            self.ask(cx, *source, next..next + count, false);
+            next += count;
+        }
+        shares.len()
+    }
+
+    fn ask(&mut self, cx: &mut Cx, (key, place): Source, leaves: Range<usize>, is_probe: bool) {
+        let bytes = leaves.len() as u32 * LEAF_BYTES;
+        let expected = cx.shared.speeds.expect(cx.shared.now, &key, bytes);
+        let id = cx.read(key, Some(self.bytes_of(&leaves)), bytes);
+        self.asks.insert(id, Ask { leaves, place, expected, is_relied_on: !is_probe, is_probe });
+        if !is_probe {
+            self.gives_up_at = self.gives_up_at.max(cx.shared.now + 2 * expected + GIVE_UP);
         }
     }
 
-    /// Asks each suspected copy for one of the last stripes too. Nothing waits for that call. A short
-    /// read asks none, as the bytes would be a large part of it.
-    fn try_suspects(&mut self, cx: &mut Cx) {
-        let mut suspects = self.copies.clone();
-        suspects
-            .retain(|key| cx.shared.speeds.is_suspected(cx.shared.now, key) && owed(cx, key) == 0);
-        for (stripe, key) in self.stripes.iter_mut().skip(self.copies.len()).rev().zip(suspects) {
-            let id = cx.read(key, Some(stripe.range.clone()), stripe.expected_bytes);
-            stripe.calls.insert(0, (id, Duration::ZERO));
+    fn bytes_of(&self, leaves: &Range<usize>) -> Range<u32> {
+        let first = self.range.start - self.range.start % LEAF_BYTES;
+        let edge = |leaf: usize| first + leaf as u32 * LEAF_BYTES;
+        let end = if leaves.end == self.leaves.len() { self.range.end } else { edge(leaves.end) };
+        self.range.start.max(edge(leaves.start))..end
+    }
+
+    /// Probes one of the `doubted`, or else one that has been too slow to be given a stripe.
+    fn probe(&mut self, cx: &mut Cx, doubted: &[Source]) {
+        if self.leaves.len() < PROBING_LEAVES {
+            return;
+        }
+        let (trusted, _) = self.sources(cx);
+        let mut unused = doubted.iter().chain(&trusted).filter(|(key, _)| !owes(cx, key));
+        if let Some(&source) =
+            unused.find(|(key, _)| cx.shared.speeds.is_due_a_probe(cx.shared.now, key))
+        {
+            self.ask(cx, source, 0..1, true);
         }
     }
 
     fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) {
         let (sent, now) = (cx.receive(id, &result), cx.shared.now);
-        let stripe = (self.stripes.iter_mut())
-            .find(|stripe| stripe.calls.iter().any(|(call, _)| *call == id))
-            .expect("every call is for a stripe");
-        stripe.calls.retain(|(call, _)| *call != id);
+        let ask = self.asks.remove(&id).expect("every call is for a stripe");
+        let (range, speeds) = (self.bytes_of(&ask.leaves), &mut cx.shared.speeds);
         match result.map(|reply| reply.response) {
-            Err(_) => cx.shared.speeds.failed(now, sent.to),
-            Ok(Response::Refused(_)) => {}
-            Ok(Response::Absent) => cx.shared.speeds.lacked(now, sent.to),
-            Ok(response) => match response.verified(cx.op.address, Some(&stripe.range)) {
-                None => cx.shared.speeds.lied(now, sent.to),
+            Err(_) => speeds.failed(now, sent.to),
+            Ok(absent @ (Response::Absent | Response::Refused(Refusal::TakesNoCopies))) => {
+                speeds.note_copy(sent.to, ask.place, false);
+                self.lacking.insert(sent.to, absent != Response::Absent);
+            }
+            Ok(Response::Refused(_)) => speeds.refused(now, sent.to),
+            Ok(response) => match response.verified(cx.op.address, Some(&range)) {
+                None => speeds.lied(now, sent.to),
                 Some(bytes) => {
-                    cx.shared.speeds.delivered(now, sent.to, sent.load, now - sent.at);
-                    self.delivered.add(sent.load, now - sent.at);
-                    self.unproved.retain(|key| *key != sent.to);
-                    return stripe.finish(cx, bytes, sent.at);
+                    speeds.note_copy(sent.to, ask.place, true);
+                    speeds.delivered(now, sent.to, sent.load, now - sent.at);
+                    if !ask.is_probe {
+                        speeds.note_hedge_lost(!ask.is_relied_on);
+                        self.delivered.0 += now - sent.at;
+                        self.delivered.1 += ask.expected;
+                    }
+                    self.gives_up_at = self.gives_up_at.max(now + GIVE_UP);
+                    return self.take(cx, ask.leaves, bytes, sent.at);
                 }
             },
         }
-        self.copies.retain(|key| *key != sent.to);
-    }
-}
-
-impl Stripe {
-    /// Which of `copies` would deliver it first, and how soon.
-    fn best(&self, cx: &Cx, copies: &[PublicKey]) -> Option<(PublicKey, Duration)> {
-        let expect = |key| cx.shared.speeds.expect(cx.shared.now, key, self.expected_bytes);
-        copies.iter().map(|key| (*key, expect(key))).min_by_key(|(_, time)| *time)
+        self.dropped.insert(sent.to);
     }
 
-    fn ask(&mut self, cx: &mut Cx, (key, expected): (PublicKey, Duration)) {
-        let id = cx.read(key, Some(self.range.clone()), self.expected_bytes);
-        self.calls.push((id, expected));
-    }
-
-    /// Asks one of `free` too, if that is due and may help. Says when to look again.
-    fn hedge(&mut self, cx: &mut Cx, free: &[PublicKey], delivered: Deliveries) -> Option<Time> {
-        let (id, expected) = *self.calls.last()?;
-        let (sent, now) = (cx.op.calls[&id], cx.shared.now);
-        let (waited, mut patience) = (now - sent.at, delivered.patience(sent.load, expected));
-        if owed(cx, &sent.to) > 1 {
-            let heard = waited.saturating_sub(cx.shared.speeds.silence(now, &sent.to));
-            patience = patience.min(heard + delivered.patience_with_silence(sent.load, expected));
+    /// Takes the bytes of a call that was made `at`, and cancels the calls that are no longer needed.
+    fn take(&mut self, cx: &mut Cx, leaves: Range<usize>, mut bytes: Bytes, at: Time) {
+        for leaf in leaves {
+            let len = self.bytes_of(&(leaf..leaf + 1)).len();
+            self.leaves[leaf] = Some(bytes.split_to(len.min(bytes.len())));
         }
-        let patience = patience.max(MIN_HEDGE);
-        if waited < patience {
-            return Some(sent.at + patience.min(waited + GIVE_UP));
-        }
-        if let Some(best) = self.best(cx, free).filter(|(_, expected)| *expected <= waited)
-            && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
+        let is_done = |ask: &Ask| self.leaves[ask.leaves.clone()].iter().all(Option::is_some);
+        let is_over = self.leaves.iter().all(Option::is_some);
+        for (id, ask) in self.asks.extract_if(.., |_, ask| is_over || !ask.is_probe && is_done(ask))
         {
-            cx.shared.stats.hedges += 1;
-            self.ask(cx, best);
-        }
-        Some(now + patience / 4)
-    }
-
-    /// Takes the bytes of a call made `at`, and cancels the others.
-    fn finish(&mut self, cx: &mut Cx, bytes: Bytes, at: Time) {
-        self.bytes = Some(bytes);
-        for (id, _) in self.calls.drain(..) {
             let (loser, now) = (cx.cancel(id), cx.shared.now);
-            if loser.at < at {
+            if loser.at < at && !ask.is_probe && !ask.is_relied_on {
                 cx.shared.speeds.overtaken(now, loser.to, loser.load, now - loser.at);
             }
         }
     }
+
+    /// Asks idle sources for the stripes that are late, if that may help. Says when to look again.
+    fn hedge(&mut self, cx: &mut Cx, sources: &[Source]) -> Option<Time> {
+        let (now, mut again) = (cx.shared.now, Vec::new());
+        // This read's own deliveries are the best guide. They may show that all is slower than expected.
+        let (took, expected) = self.delivered;
+        let pace = if expected.is_zero() { 1.0 } else { took.div_duration_f64(expected) };
+        let mut idle = Vec::from_iter(sources.iter().copied().filter(|(key, _)| !owes(cx, key)));
+        let relied_on = self.asks.iter().filter(|(_, ask)| ask.is_relied_on);
+        for id in Vec::from_iter(relied_on.map(|(id, _)| *id)) {
+            let (ask, sent) = (&self.asks[&id], cx.op.calls[&id]);
+            let patience = ask.expected.mul_f64(pace * cx.shared.speeds.lateness()).max(MIN_HEDGE);
+            let waited = now - sent.at;
+            if waited < patience {
+                again.push(sent.at + patience);
+                continue;
+            } else if took.is_zero() {
+                // The map may be so old that all its sources have gone.
+                cx.nudge();
+            }
+            idle.retain(|(key, _)| *key != sent.to);
+            let missing = runs(ask.leaves.clone().filter(|leaf| self.leaves[*leaf].is_none()));
+            let shares = cut(cx, ask.leaves.len(), &idle, usize::MAX);
+            let bytes = |count: &usize| *count as u32 * LEAF_BYTES;
+            let ends =
+                shares.iter().map(|((key, _), n)| cx.shared.speeds.expect(now, key, bytes(n)));
+            if ends.max().is_some_and(|end| end.mul_f64(pace) <= waited)
+                && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
+            {
+                cx.shared.stats.hedges += 1;
+                self.asks.entry(id).and_modify(|ask| ask.is_relied_on = false);
+                missing.into_iter().for_each(|run| _ = self.share_out(cx, run, &idle, usize::MAX));
+            }
+            again.push(now + patience / 8);
+        }
+        again.into_iter().min()
+    }
 }
 
-/// How many stripes `key` owes this read.
-fn owed(cx: &Cx, key: &PublicKey) -> usize {
-    cx.op.calls.values().filter(|sent| sent.to == *key).count()
+/// How many of `leaves` to ask of each of at most `calls` sources. Each leaf in turn goes to the one
+/// that would deliver it first.
+fn cut(cx: &Cx, leaves: usize, sources: &[Source], calls: usize) -> Vec<(Source, usize)> {
+    let expect = |key, leaves| cx.shared.speeds.expect(cx.shared.now, key, leaves * LEAF_BYTES);
+    let mut shares = Vec::from_iter(sources.iter().map(|source| {
+        let (start, one) = (expect(&source.0, 0), expect(&source.0, 1));
+        (*source, 0, start, one - start)
+    }));
+    if shares.len() > calls {
+        let even = leaves.div_ceil(calls.max(1)) as u32;
+        shares.sort_by_key(|(_, _, start, each)| *start + *each * even);
+        shares.truncate(calls);
+    }
+    for _ in 0..leaves {
+        let end = |&&mut (_, count, start, each): &&mut (_, u32, Duration, Duration)| {
+            start + each * (count + 1 + if count == 0 { LEAVES_FOR_A_CALL } else { 0 })
+        };
+        shares.iter_mut().min_by_key(end).into_iter().for_each(|share| share.1 += 1);
+    }
+    let used = shares.into_iter().filter(|(_, count, ..)| *count > 0);
+    used.map(|(source, count, ..)| (source, count as usize)).collect()
+}
+
+/// Joins rising numbers into runs without gaps.
+fn runs(numbers: impl Iterator<Item = usize>) -> Vec<Range<usize>> {
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    for number in numbers {
+        match runs.last_mut() {
+            Some(run) if run.end == number => run.end += 1,
+            _ => runs.push(number..number + 1),
+        }
+    }
+    runs
+}
+
+/// Whether `key` owes this read an answer.
+fn owes(cx: &Cx, key: &PublicKey) -> bool {
+    cx.op.calls.values().any(|sent| sent.to == *key)
 }

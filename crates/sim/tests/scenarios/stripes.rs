@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::client::{Outcome, ReadError};
 use sectionstore_protocol::wire::Priority;
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Corrupter, Trickler};
 use sectionstore_sim::{Bandwidth, Conditions, HostId, Kind, Setup, World, millis, secs};
 
@@ -166,4 +166,35 @@ fn fast_links_get_one_call_for_a_chunk() {
     let (mut world, client, chunk) = stocked(setup);
     let calls = Vec::from_iter((0..5).map(|_| cost(&mut world, client, chunk).1));
     assert_eq!(calls[2..], [1, 1, 1], "{calls:?}");
+}
+
+#[test]
+fn a_made_up_chunk_costs_at_most_20_calls_although_it_is_striped() {
+    let mut setup = Setup::new(12).one_section(4);
+    setup.params.spares = 3;
+    let mut world = World::grown(setup, 60);
+    let client = world.add_client();
+    for _ in 0..100 {
+        let (absent, _) = world.new_chunk(1);
+        world.locate(client, absent).expect("the network is calm");
+        let before = world.client(client).stats().messages;
+        let read = world.begin_read_expecting(client, absent, None, MIB as u32);
+        assert!(matches!(world.finish(read), Outcome::Read(Err(ReadError::Unavailable))));
+        let calls = world.client(client).stats().messages - before;
+        assert!(calls <= 20, "{calls} calls");
+    }
+}
+
+#[test]
+fn extra_copies_become_sources_and_each_source_gets_one_call() {
+    let (mut world, client, chunk) = stocked(Setup::new(13));
+    let alone = (0..5).map(|_| cost(&mut world, client, chunk)).last().expect("there are five");
+    (0..3).for_each(|_| _ = world.add_node_under(Prefix::of(&chunk, 10)));
+    world.calm_down();
+    let mut read = || {
+        world.run_for(secs(6));
+        cost(&mut world, client, chunk)
+    };
+    let helped = (0..12).map(|_| read()).last().expect("there are twelve");
+    assert!(alone.1 <= 8 && helped.1 == 10 && helped.0 < alone.0, "{alone:?}, then {helped:?}");
 }
