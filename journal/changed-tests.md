@@ -274,7 +274,8 @@ The test now also drops answers to that section which name a newcomer. Its seed,
 
 Not yet checked by a reviewer. `spares_that_wait_for_their_copies_do_not_draw_the_stripes` damaged the last two of `World::keepers`, which is not in
 the order of distance. So it mostly damaged holders, and failed in 10 seeds of 40 on 0.2.0's client; a change to the routing table moved its own seed among
-those. It now damages the two spares, and asserts that there are two. Its seed, workload and limit are the same. We first
+those. It now damages the two spares, and asserts that there are two. Its seed, workload and limit are the same. But that limit alone
+is met without the rule, so it now also bounds the calls to the spares. We first
 [changed the system instead](tables.md#speeds), which made reads slower.
 ## The simulator's checks of deletions and receipts
 

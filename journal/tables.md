@@ -38,8 +38,8 @@ weigh 1 MiB on the links, so its queues became invisible. A read of unknown leng
 | one | 1,397 | 1,412 | 1,316 | 1,280 |
 | **one, and a read is at least 32 KiB** | 1,251 | 1,245 | 1,226 | 1,221 |
 
-**A rule that stayed.** Only a *spare* that has lately lacked a chunk is held to an even share of stripes. We tried holding any copy to that, as
-a test had failed. Under faults on home links, whole chunks then had a p99 of 340 ms, against 312. By our reading, a node that lacks one chunk as a spare
+**A rule that stayed.** Only a *spare* that has lately lacked a chunk is held to an even share of stripes. We tried holding any copy to that (cfdf250), as
+a test had failed. Under faults on home links, whole chunks then had a p99 of 340 ms against 312, and on mixed ones 841 against 616. By our reading, a node that lacks one chunk as a spare
 was held back for all those of which it is a holder. So we went back, and [the test turned out to be wrong](changed-tests.md#spares-that-were-any-two-keepers).
 
 ## Routes

@@ -114,15 +114,18 @@ fn spares_that_wait_for_their_copies_do_not_draw_the_stripes() {
     let (holders, mut spares) = (world.holders(&chunk), world.keepers(&chunk));
     spares.retain(|node| !holders.contains(node));
     assert_eq!(spares.len(), 2);
-    spares.into_iter().for_each(|spare| world.damage(spare, chunk));
+    spares.iter().for_each(|spare| world.damage(*spare, chunk));
     world.drop_messages(|envelope| envelope.priority == Priority::Spare);
     cost(&mut world, client, chunk);
+    let drawn = world.record(move |e| e.kind == Kind::Read && spares.contains(&e.to));
     // The holders are busy with these, so the spares look like the better choice.
     let before = world.sent_by(client).of(Kind::Read).messages;
     let reads = Vec::from_iter((0..3).map(|_| world.begin_read(client, chunk, None)));
     reads.into_iter().for_each(|read| _ = world.finish(read));
     let calls = world.sent_by(client).of(Kind::Read).messages - before;
     assert!(calls <= 3 * 48, "{calls}");
+    // An even share of 32 stripes is four, or five once the other spare has dropped out.
+    assert!(drawn.count() <= 3 * 2 * 5, "{}", drawn.count());
 }
 
 #[test]
