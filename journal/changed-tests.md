@@ -300,3 +300,10 @@ Not yet checked by a reviewer. No seed, limit or workload has changed.
 | `s28_a_torn_file_is_never_acknowledged_or_served_and_is_replaced` | It accepts `Lacks` where it accepted `Absent`. | That is the new name of the answer to a write without bytes. |
 | The simulator's disk | Asking for the free space takes no time, even on a slow disk. | The request is new. At first it waited behind reads, on real nodes too, and scenario 28 failed because five holders no longer wrote at the same moment. Real nodes now answer it apart from all reads and writes, and the simulator follows. |
 | The simulator's check of acknowledgments | A receipt that a go-between hands the writer counts, if the holder's signature on it is good. | Before, a receipt could only come from its holder. |
+
+## A run that could decide nothing
+
+Not yet checked by a reviewer. `a_run_under_faults_keeps_the_promises_and_no_doctored_record_does` failed once in three runs with `there are no "entries under faults"`.
+Its record shows no fault of the system. The keys had made two sections. One was blacked out from 7 s into the storm to its end. The other lost its quorum
+6 s after its first death, which is less than a removal takes, and nobody joined. So the run was rightly refused as showing nothing, and whether it shows anything
+depended on the keys. It now has a second round after the same first one, with the same seed, times and checks, so that joins get their turn.

@@ -153,7 +153,9 @@ fn a_run_under_faults_keeps_the_promises_and_no_doctored_record_does() {
     let mut words = vec!["run", "--binary", env!("CARGO_BIN_EXE_sectionstore")];
     words.extend(["--out", out.path().to_str().unwrap()]);
     words.extend(["--parameters", "--elders 4 --split-at 8 --merge-at 7"]);
-    words.extend("--nodes 24 --rounds 1 --storm 30 --rate 30".split(' '));
+    // One storm can leave every section without a quorum throughout, and then decides nothing.
+    // In two, every kind of fault gets its turn, and a join always makes an entry.
+    words.extend("--nodes 24 --rounds 2 --storm 30 --rate 30".split(' '));
     eprintln!("if this fails, the record and the logs are in {:?}", out.path());
     run(&Options::parse_from(words)).unwrap();
     let events = record::read(&out.path().join("record")).unwrap();
