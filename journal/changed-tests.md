@@ -307,3 +307,6 @@ Not yet checked by a reviewer. `a_run_under_faults_keeps_the_promises_and_no_doc
 Its record shows no fault of the system. The keys had made two sections. One was blacked out from 7 s into the storm to its end. The other lost its quorum
 6 s after its first death, which is less than a removal takes, and nobody joined. So the run was rightly refused as showing nothing, and whether it shows anything
 depended on the keys. It now has a second round after the same first one, with the same seed, times and checks, so that joins get their turn.
+
+The same test doctored a handover by silencing one new successor. Since a quorum of the new set is enough ([ready.md](ready.md)), that is valid, and the
+test failed in four runs of four. It now silences two of four, which is the least that the new rule refuses.

@@ -97,8 +97,8 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         ready.insert(successor, *another.unwrap());
     }),
     (Check::Authority, "no good evidence for the readiness", |events| {
-        let (ready, successor) = readiness(events);
-        ready.insert(successor, None);
+        // One more than may be silent in a set of four. In a split, the first two are of one half.
+        readiness(events).0.values_mut().take(2).for_each(|said| *said = None);
     }),
     (Check::Placement, "copies, none on", |events| {
         // The fullest disk may be a newcomer's, which need hold nothing. A signer is an adult.
