@@ -147,7 +147,7 @@ pub enum NetOp {
 
 /// What a machine wants done. Sends never wait for the disk: a part that must write before it
 /// sends holds its message until the disk's result has come back.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Outbox {
     /// A node's own section, which goes out with its replies and notes.
     pub mark: Mark,

@@ -51,12 +51,14 @@ pub type TransferId = u64;
 /// a fifth to urgent repair.
 const WEIGHTS: [f64; 5] = [1e9, 4e6, 1e6, 1e3, 1.0];
 
+#[derive(Clone)]
 struct Flow {
     id: TransferId,
     class: usize,
     bytes_left: f64,
 }
 
+#[derive(Clone)]
 pub struct Link {
     rate: u64,
     flows: Vec<Flow>,

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use sectionstore_sim::{Batch, Detail, Outage, Scale, Storm, Tally, chaos, exodus, secs};
+use sectionstore_sim::{Batch, Detail, Fill, Outage, Scale, Storm, Tally, chaos, exodus, secs};
 
 /// A large run spends a fifth of its time in the system's allocator.
 #[global_allocator]
@@ -39,6 +39,8 @@ enum Command {
     Run(Run),
     /// Adds up the output of several runs, which it reads from standard input.
     Sum,
+    /// Reads the output of `outage` in the same way, and gives the chances for the whole network.
+    Chances,
 }
 
 #[derive(Clone, Copy, Subcommand)]
@@ -54,8 +56,10 @@ enum Run {
     Scale(Scale),
     /// Loaded nodes on home links drop within a minute, under reads.
     Storm(Storm),
-    /// The time back to five copies when many of 25,000 full-sized nodes drop at once.
+    /// Each seed is one full-sized section under churn, from which many drops are drawn.
     Outage(Outage),
+    /// Each seed is one section of unequal disks, which is filled until it refuses a publisher.
+    Fill(Fill),
 }
 
 impl Run {
@@ -71,6 +75,7 @@ impl Run {
             Self::Scale(scale) => scale.run(seed, detail),
             Self::Storm(storm) => storm.run(seed, detail),
             Self::Outage(outage) => outage.run(seed),
+            Self::Fill(fill) => fill.run(seed),
         }
     }
 
@@ -83,6 +88,7 @@ impl Run {
             Self::Scale(scale) => format!("scale {scale}"),
             Self::Storm(storm) => format!("storm {storm}"),
             Self::Outage(outage) => format!("outage {outage}"),
+            Self::Fill(fill) => format!("fill {fill}"),
         }
     }
 
@@ -104,6 +110,10 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             batch.run(seed..seed.saturating_add(seeds), move |seed| run.seed(seed, trace))
         }
         Command::Sum => io::read_to_string(io::stdin())?.parse()?,
+        Command::Chances => {
+            print!("{}", Outage::chances(&io::read_to_string(io::stdin())?.parse()?));
+            return Ok(ExitCode::SUCCESS);
+        }
     };
     print!("{tally}");
     Ok(if tally.get(Batch::FAILED) == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -10,6 +10,7 @@ use sectionstore_protocol::Time;
 const STRETCH_BITS: u32 = 24;
 
 /// Events by their time, and then in the order in which they were pushed.
+#[derive(Clone)]
 pub struct Queue<E> {
     /// Those up to the end of `stretch`.
     heap: BinaryHeap<Due<E>>,
@@ -18,6 +19,7 @@ pub struct Queue<E> {
     pushed: u64,
 }
 
+#[derive(Clone)]
 struct Due<E> {
     /// Nanoseconds, and the event's number.
     order: (u64, u64),

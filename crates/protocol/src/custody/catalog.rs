@@ -31,7 +31,7 @@ pub struct Known {
 
 /// A chunk that the node has heard of stays here for as long as it lies in the node's share, even if
 /// nobody is left who claims it. That is how an operator sees that it is lost.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Catalog {
     chunks: BTreeMap<Address, Known>,
     missing: BTreeSet<Address>,

@@ -22,7 +22,7 @@ const REST: (Duration, Duration) = (Duration::from_millis(250), Duration::from_s
 /// A pass ends after this many failures in a row, as the others probably lack room too.
 const MAX_FAILURES: u32 = 64;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Evictor {
     /// What this pass may still try, the first to go last.
     todo: Vec<Address>,

@@ -37,7 +37,7 @@ const TIMEOUTS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_
 const AT_ONCE: usize = 4;
 
 /// What the adults that were asked have said of one chunk.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Answers {
     /// How many must have it: fewer than [`ENOUGH`] only if fewer are ahead of this node.
     needed: u8,
@@ -45,7 +45,7 @@ struct Answers {
     lacking: Vec<(PublicKey, Mark)>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Handoff {
     /// The section as of the last entry.
     section: Option<Section>,

@@ -18,7 +18,7 @@ const MAX_OPEN: usize = 64;
 /// How many of those one source may have.
 const MAX_OPEN_FOR_A_SOURCE: usize = 16;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Inventory {
     open: BTreeMap<DiskId, (RequestId, Origin, Vec<Address>)>,
 }

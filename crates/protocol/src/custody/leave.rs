@@ -32,7 +32,7 @@ const ASK_EVERY: Duration = Duration::from_secs(5);
 const ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 /// A leaver's chunks, on their way to the next holders.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Leave {
     is_closed: bool,
     /// The chunks that were not safe at the last look. None until it has looked at this generation.

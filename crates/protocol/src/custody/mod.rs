@@ -73,6 +73,7 @@ pub struct Limits {
 }
 
 /// A node's chunks. Until the first [`Custody::handle_section`] it only serves their bytes.
+#[derive(Clone)]
 pub struct Custody {
     limits: Limits,
     nonces: Nonces,

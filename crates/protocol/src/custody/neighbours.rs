@@ -20,7 +20,7 @@ const MAX_CLOSE: usize = 112;
 pub const MAX_DOUBTS: usize = 16;
 
 /// An adult that this node keeps in view.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Neighbour {
     peer: Peer,
     radius: Radius,
@@ -67,7 +67,7 @@ impl Neighbour {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Neighbours {
     own: Address,
     copies: usize,

@@ -14,14 +14,14 @@ use crate::{Address, Peer, PublicKey, Time};
 const MEMORY: Duration = Duration::from_secs(20);
 
 /// Another section, and how to reach its adults.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Foreign {
     section: Section,
     peers: BTreeMap<PublicKey, Peer>,
     until: Time,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Peers {
     foreign: Vec<Foreign>,
     wanted: Option<Address>,

@@ -32,7 +32,7 @@ pub fn sample(nonces: &mut Nonces, len: u32) -> Range<u32> {
 }
 
 /// One attempt to have enough copies of one chunk proved.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Attempt {
     pub chunk: Address,
     pub len: u32,
@@ -52,7 +52,7 @@ impl Attempt {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Proofs {
     attempts: BTreeMap<Address, Attempt>,
     calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>)>,

@@ -35,7 +35,7 @@ const STRIKES_FOR_REFUSAL: u32 = 3;
 /// complaints about it cost nothing.
 const VERDICT_LASTS: Duration = Duration::from_secs(60);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Stage {
     Pause(Time),
     /// Asks for a receipt, without the chunk.
@@ -44,7 +44,7 @@ enum Stage {
     Fetch(CallId),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Inquiry {
     accused: Member,
     complainant: PublicKey,
@@ -56,14 +56,14 @@ struct Inquiry {
     stage: Stage,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Verdict {
     accused: Member,
     refuses: bool,
     until: Time,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Refusers {
     open: BTreeMap<Address, Inquiry>,
     verdicts: BTreeMap<Address, Verdict>,

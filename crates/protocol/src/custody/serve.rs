@@ -25,7 +25,7 @@ const JOBS_FOR_A_SOURCE: usize = 4;
 /// Each promised chunk waits in memory, and the puller may have an idler source.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Server {
     members: Promises,
     /// Kept apart, as a stranger can plead any need, and need not take what it is promised.

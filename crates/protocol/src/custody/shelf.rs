@@ -25,7 +25,7 @@ use crate::{Address, Hash, Time};
 const SALVAGE_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
 /// What to do with a chunk.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Work {
     /// Reads it whole.
     Load,
@@ -51,7 +51,7 @@ impl Work {
 }
 
 /// Who waits for the result.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Purpose {
     Answer(Question),
     Fetch,
@@ -61,7 +61,7 @@ pub enum Purpose {
 }
 
 /// A request that waits for the disk.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Question {
     pub id: RequestId,
     pub from: Origin,
@@ -69,7 +69,7 @@ pub struct Question {
     pub asks: Ask,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Ask {
     Read(Option<Range<u32>>),
     Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
@@ -79,7 +79,7 @@ pub enum Ask {
 }
 
 /// Work that has not ended.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Job {
     pub address: Address,
     pub work: Work,
@@ -87,7 +87,7 @@ pub struct Job {
 }
 
 /// The copies that are set aside, which are read again in passes, one at a time.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct SetAside {
     lens: BTreeMap<Address, u32>,
     /// The room that they take up.
@@ -116,7 +116,7 @@ impl SetAside {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Shelf {
     /// What is on the shelf, and what should be. Only the shelf changes what is *held*.
     pub catalog: Catalog,

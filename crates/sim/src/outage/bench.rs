@@ -1,75 +1,133 @@
 //! One section's custody, on home links, with the history decided by fiat.
 //!
-//! Only chunks take time on a link. A node that wants nothing is woken late for its routine,
-//! which saves most of the work and only delays its deletions.
+//! A chunk here is a few bytes, which *weigh* many MiB on a link and on a disk. Only chunks take
+//! time on a link. A node with nothing to do *dozes*: its clock runs slowly, so that it makes few
+//! routine visits. It answers requests and hears of entries as promptly as ever.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sectionstore_protocol::chunk::Chunk;
+use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::crypto::Nonces;
 use sectionstore_protocol::custody::{Custody, Limits};
 use sectionstore_protocol::disk::{DiskOp, Identity};
-use sectionstore_protocol::history::{Member, Role, Section, State};
+use sectionstore_protocol::history::{Generation, Member, Role, Section, State};
 use sectionstore_protocol::io::{
     CallError, CallId, CallResult, Context, NetOp, Origin, Outbox, RequestId,
 };
-use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::wire::{Priority, Reply, Request, Response};
-use sectionstore_protocol::{Address, Params, PublicKey, Time, Zone};
+use sectionstore_protocol::wire::{Priority, Request, Response, custody};
+use sectionstore_protocol::{Address, Grant, Hash, Params, PublicKey, Radius, Time, Zone};
 
+use super::census::Census;
 use crate::link::{Link, TransferId};
 use crate::queue::Queue;
 use crate::scheme::Transparent;
-use crate::{Bandwidth, Disk, Message, millis, secs};
+use crate::{Bandwidth, Disk, millis, secs};
 
-const CHUNK_BYTES: usize = 1024;
+const CHUNK_BYTES: usize = 16;
+/// What is left of a home link for chunks, after headers, acknowledgments and lost packets.
+pub const LINK: Bandwidth =
+    Bandwidth { up: Bandwidth::HOME.up * 92 / 100, down: Bandwidth::HOME.down * 92 / 100 };
 const DELAY: Duration = millis(30);
-/// From a node's death to its removal, as measured on whole nodes.
-const DETECTION: Duration = secs(12);
-/// A wake-up further off than the first is routine, and is put off until the second.
-const DOZE: (Duration, Duration) = (secs(5), secs(300));
+/// From a node's petition to the entry that grants it.
+const AGREEMENT: Duration = secs(2);
+/// A node does not doze if it has something due this soon.
+const SOON: Duration = secs(5);
+/// Nor for this long after its start or a change of its role, when it has slower timers running.
+const WAKEFUL: Duration = secs(30);
+
+/// What all runs on the bench can choose.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Settings {
+    /// Spares for each chunk.
+    #[arg(long, default_value_t = Params::default().spares)]
+    pub spares: u8,
+    /// What one chunk weighs, in MiB. Lighter ones are truer, and slower to run.
+    #[arg(long, default_value_t = 64)]
+    pub chunk_mib: u64,
+    /// Seconds from a node's death to its removal. Whole nodes take about 12.
+    #[arg(long, default_value_t = 15)]
+    pub detection: u64,
+    /// How many times slower an idle node's clock runs. With 1, no node dozes.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    pub doze: u32,
+}
+
+impl Settings {
+    pub(super) fn weight(&self) -> u64 {
+        self.chunk_mib << 20
+    }
+}
+
+/// As options on the command line.
+impl std::fmt::Display for Settings {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { spares, chunk_mib, detection, doze } = self;
+        write!(f, "--spares {spares} --chunk-mib {chunk_mib} --detection {detection} --doze {doze}")
+    }
+}
 
 /// The caller and its number for the call.
 type Call = (usize, CallId);
 
+#[derive(Clone)]
 enum Event {
     Request(usize, Call, Box<Request>),
     End(Call, Box<CallResult>),
     Wake(usize),
     Carried(usize),
-    Remove(Address),
+    Remove(usize),
+    /// With the generation of the member's last change, as in a petition.
+    Grant(usize, Generation, Radius),
 }
 
+#[derive(Clone)]
 struct Node {
     address: Address,
-    alive: bool,
-    custody: Custody,
+    /// In chunks.
+    capacity: u64,
     disk: Disk,
+    /// It outlasts a restart, so that no two calls have the same number.
     out: Outbox,
     /// Up, then down.
     links: [Link; 2],
-    wake: Option<Time>,
+    process: Option<Process>,
 }
 
-/// A reply that carries a chunk.
+#[derive(Clone)]
+struct Process {
+    custody: Custody,
+    /// The node's own time, as of the second, which is the bench's.
+    clock: (Time, Time),
+    /// How many times slower it has run since.
+    slowness: u32,
+    wakeful_until: Time,
+    wake: Option<Time>,
+    is_petitioning: bool,
+}
+
+/// A message that carries a chunk.
+#[derive(Clone)]
 struct Transfer {
     from: usize,
-    call: Call,
-    reply: Reply,
+    to: usize,
+    arrival: Event,
     links_left: u8,
 }
 
+/// A clone goes on from the same moment, with all that is under way.
+#[derive(Clone)]
 pub struct Bench {
+    pub settings: Settings,
     now: Time,
     dice: Rng,
     cast: Cast,
+    grant: Arc<Grant>,
     section: Section,
-    weight: u64,
     chunks: Vec<Address>,
     nodes: Vec<Node>,
     by_key: BTreeMap<PublicKey, usize>,
@@ -78,143 +136,162 @@ pub struct Bench {
     calls: BTreeMap<Call, Option<TransferId>>,
     asked: BTreeMap<RequestId, (Call, Priority)>,
     transfers: BTreeMap<TransferId, Transfer>,
+    /// The last answer to the publisher.
+    answer: Option<Response>,
     issued: u64,
+    /// The chunks that nodes have begun to send.
+    pub sent: u64,
 }
 
 impl Bench {
-    /// So many adults, with so many chunks in place that each weigh `weight` bytes.
-    pub fn new(dice: Rng, spares: u8, adults: usize, chunks: usize, weight: u64) -> Self {
-        let params = Params { spares, chunk_kib: 1, ..Params::default() };
+    pub fn new(dice: Rng, settings: Settings) -> Self {
+        let params = Params { spares: settings.spares, ..Params::default() };
         let cast = Cast::with_scheme(params, 0, &Transparent);
-        let (section, grant) = (Section::genesis(&cast.network), cast.grant());
-        let (now, nodes, by_key, calls, asked, transfers, issued) = Default::default();
-        let (chunk_count, chunks, queue) = (chunks, Vec::new(), Queue::new());
-        let mut bench = Self {
-            now,
+        let mut section = Section::genesis(&cast.network);
+        Arc::make_mut(&mut section.state).members.clear();
+        Self {
+            settings,
+            now: Time::default(),
             dice,
+            grant: cast.grant().into(),
             cast,
             section,
-            weight,
-            chunks,
-            nodes,
-            by_key,
-            queue,
-            calls,
-            asked,
-            transfers,
-            issued,
-        };
-        Arc::make_mut(&mut bench.section.state).members.clear();
-        let mut disks: BTreeMap<_, _> = (0..adults).map(|_| bench.admit(Role::Adult)).collect();
-        for _ in 0..chunk_count {
-            let mut bytes = vec![0; CHUNK_BYTES];
-            bench.dice.fill(&mut bytes);
-            let address = Address::of_chunk(&bytes);
-            let chunk =
-                Chunk { stamp: grant.stamp(&bench.cast.network, address), bytes: bytes.into() };
-            for (keeper, _) in bench.section.closest(&address, params.copies()) {
-                let disk = disks.get_mut(&keeper).expect("every adult has one");
-                disk.execute(DiskOp::Put { address, chunk: chunk.clone() }).expect("there is room");
-            }
-            bench.chunks.push(address);
+            chunks: Vec::new(),
+            nodes: Vec::new(),
+            by_key: BTreeMap::new(),
+            queue: Queue::new(),
+            calls: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            answer: None,
+            issued: 0,
+            sent: 0,
         }
-        disks.into_iter().for_each(|(address, disk)| bench.start(address, disk));
-        bench.decide(|_| {});
-        bench
     }
 
-    fn admit(&mut self, role: Role) -> (Address, Disk) {
-        let address = Address(std::array::from_fn(|_| self.dice.u8(..)));
-        let identity =
-            Identity { key: key("node", self.dice.u32(..)), invite: self.cast.invite(0, None) };
-        let (key, since) = (identity.key.public(), self.section.generation);
-        let members = &mut Arc::make_mut(&mut self.section.state).members;
-        members.insert(address, Member::new(key, role, since, Zone::Unknown));
-        (address, Disk::new(identity))
+    pub fn now(&self) -> Time {
+        self.now
     }
 
-    fn start(&mut self, address: Address, disk: Disk) {
-        let Bandwidth { up, down } = Bandwidth::HOME;
-        let scaled = |rate| Some(rate * CHUNK_BYTES as u64 / self.weight);
-        let limits = Limits { capacity: None, upload: scaled(up), download: scaled(down) };
-        let custody = Custody::new(limits, disk.files().collect(), Nonces::new(address.0));
-        self.by_key.insert(disk.identity.key.public(), self.nodes.len());
-        let (out, links) = (Outbox::default(), [up, down].map(Link::new));
-        self.nodes.push(Node { address, alive: true, custody, disk, out, links, wake: None });
+    /// A machine that is switched off, with an empty disk of so many bytes.
+    pub fn add(&mut self, bytes: f64) -> usize {
+        let at = self.nodes.len();
+        let key = key("node", at as u32 + 1);
+        self.by_key.insert(key.public(), at);
+        self.nodes.push(Node {
+            address: Address(std::array::from_fn(|_| self.dice.u8(..))),
+            capacity: bytes as u64 / self.settings.weight(),
+            disk: Disk::new(Identity { key, invite: self.cast.invite(0, None) }),
+            out: Outbox::default(),
+            links: [LINK.up, LINK.down].map(Link::new),
+            process: None,
+        });
+        at
     }
 
-    pub fn join(&mut self) {
-        let (address, disk) = self.admit(Role::Newcomer);
-        self.start(address, disk);
+    /// Starts the section with these adults, and so many chunks on their holders and spares. A
+    /// machine that is off has those for which it would be ahead of the last spare.
+    pub fn found(&mut self, adults: &[usize], chunks: usize) {
+        let copies = self.cast.network.params().copies();
+        for _ in 0..chunks {
+            let (address, chunk) = self.new_chunk();
+            let mut order = Vec::from_iter(0..self.nodes.len());
+            order.sort_by_cached_key(|at| self.nodes[*at].address.distance(&address));
+            let mut left = copies;
+            for at in order {
+                let put = DiskOp::Put { address, chunk: chunk.clone() };
+                self.nodes[at].disk.execute(put).expect("the disk itself has no limit");
+                left -= usize::from(adults.contains(&at));
+                if left == 0 {
+                    break;
+                }
+            }
+            self.chunks.push(address);
+        }
+        self.chunks.sort_unstable();
+        adults.iter().for_each(|at| self.launch(*at, Role::Adult));
         self.decide(|_| {});
     }
 
-    /// Kills so many nodes at random, for good.
-    pub fn kill(&mut self, count: usize) {
-        let living = (0..self.nodes.len()).filter(|at| self.nodes[*at].alive);
-        for at in self.dice.choose_multiple(living, count) {
-            self.nodes[at].alive = false;
-            self.queue.push(self.now + DETECTION, Event::Remove(self.nodes[at].address));
-            let cut: Vec<_> = self.nodes[at].links.iter().flat_map(Link::transfers).collect();
-            cut.into_iter().for_each(|transfer| self.abort(transfer));
+    pub fn new_chunk(&mut self) -> (Address, Chunk) {
+        let bytes = Vec::from_iter(std::iter::repeat_with(|| self.dice.u8(..)).take(CHUNK_BYTES));
+        let address = Address::of_chunk(&bytes);
+        let stamp = self.grant.stamp(&self.cast.network, address);
+        (address, Chunk { stamp, bytes: bytes.into() })
+    }
+
+    /// Starts a machine that is no member, which joins with what is on its disk.
+    pub fn start(&mut self, at: usize) {
+        self.launch(at, Role::Newcomer);
+        self.decide(|_| {});
+    }
+
+    fn launch(&mut self, at: usize, role: Role) {
+        let node = &mut self.nodes[at];
+        // Like most owners, this one sets no limit on uploads. The other limit only gives the
+        // node its first guess of how long a chunk takes.
+        let real_chunk = self.cast.network.params().chunk_bytes() as u64;
+        let limits = Limits {
+            capacity: Some(node.capacity * footprint(CHUNK_BYTES as u32)),
+            upload: None,
+            download: Some(LINK.up * real_chunk / self.settings.weight()),
+        };
+        let nonces = Nonces::new(std::array::from_fn(|_| self.dice.u8(..)));
+        node.process = Some(Process {
+            custody: Custody::new(limits, node.disk.files().collect(), nonces),
+            clock: (self.now, self.now),
+            slowness: 1,
+            wakeful_until: self.now + WAKEFUL,
+            wake: None,
+            is_petitioning: false,
+        });
+        let (key, since) = (node.disk.identity.key.public(), self.section.generation);
+        let members = &mut Arc::make_mut(&mut self.section.state).members;
+        let before = members.insert(node.address, Member::new(key, role, since, Zone::Unknown));
+        assert!(before.is_none(), "a node returns only after its removal");
+    }
+
+    /// Ends a node without warning.
+    pub fn kill(&mut self, at: usize) {
+        self.nodes[at].process = None;
+        self.queue.push(self.now + secs(self.settings.detection), Event::Remove(at));
+        let cut = Vec::from_iter(self.nodes[at].links.iter().flat_map(Link::transfers));
+        cut.into_iter().for_each(|transfer| self.abort(transfer));
+        self.calls.retain(|(caller, _), _| *caller != at);
+    }
+
+    /// Frees the memory of a machine that will never return.
+    pub fn scrap(&mut self, at: usize) {
+        self.nodes[at].disk = Disk::new(self.nodes[at].disk.identity.clone());
+    }
+
+    /// Sends a publisher's chunk to each of its holders, and gives their answers.
+    pub fn write(&mut self, address: Address, chunk: &Chunk) -> Vec<Response> {
+        let from = Origin { key: self.cast.network.genesis().steward, ip: None };
+        let holders = self.section.holders(&address);
+        let ask = |(_, holder): (Address, PublicKey)| {
+            let (nonce, chunk) = (Hash(address.0), Some(chunk.clone()));
+            let write = Request::Write { address, nonce, chunk };
+            self.act(self.by_key[&holder], |custody, cx| {
+                custody.handle_request(cx, RequestId(0), from, write);
+            });
+            self.answer.take().expect("the disk works at once")
+        };
+        holders.into_iter().map(ask).collect()
+    }
+
+    /// Changes how slowly idle nodes' clocks run.
+    pub fn set_doze(&mut self, doze: u32) {
+        if std::mem::replace(&mut self.settings.doze, doze) != doze {
+            (0..self.nodes.len()).for_each(|node| self.act(node, |_, _| {}));
         }
     }
 
-    /// Runs until the five closest living adults have each chunk that is not lost.
-    pub fn await_five_copies(&mut self) -> Duration {
-        let start = self.now;
-        // Promotions change the holders, so what is missing is worked out again at the end.
-        while let mut missing @ [_, ..] = &self.missing()[..] {
-            while let [(chunk, holder), rest @ ..] = missing {
-                if self.nodes[*holder].disk.has(chunk) || !self.holders(chunk).contains(holder) {
-                    missing = rest;
-                } else {
-                    assert!(self.now - start < secs(36_000), "{chunk:?} is never repaired");
-                    self.run_for(secs(1));
-                }
-            }
-        }
-        self.now - start
-    }
-
-    /// How long the links alone would need for that. Who has got a chunk may pass it on.
-    pub fn links_allow(&self) -> Duration {
-        let mut copies = Vec::new();
-        for lacking in self.missing().chunk_by(|a, b| a.0 == b.0) {
-            let mut sources: Vec<_> = self.keepers(&lacking[0].0).collect();
-            for (_, holder) in lacking {
-                copies.push((sources.clone(), *holder));
-                sources.push(*holder);
-            }
-        }
-        Bandwidth::HOME.least_time(&copies, self.weight)
-    }
-
-    fn missing(&self) -> Vec<(Address, usize)> {
-        let kept = self.chunks.iter().filter(|chunk| self.is_kept(chunk));
-        let copies = kept.flat_map(|chunk| self.holders(chunk).into_iter().map(|at| (*chunk, at)));
-        copies.filter(|(chunk, holder)| !self.nodes[*holder].disk.has(chunk)).collect()
-    }
-
-    fn holders(&self, chunk: &Address) -> Vec<usize> {
-        let adults = self.section.closest(chunk, usize::MAX).into_iter();
-        adults
-            .map(|(_, key)| self.by_key[&key])
-            .filter(|at| self.nodes[*at].alive)
-            .take(HOLDERS)
-            .collect()
-    }
-
-    fn is_kept(&self, chunk: &Address) -> bool {
-        self.keepers(chunk).next().is_some()
-    }
-
-    fn keepers(&self, chunk: &Address) -> impl Iterator<Item = usize> {
-        (0..self.nodes.len()).filter(|at| self.nodes[*at].alive && self.nodes[*at].disk.has(chunk))
-    }
-
-    pub fn lost(&self) -> usize {
-        self.chunks.iter().filter(|chunk| !self.is_kept(chunk)).count()
+    /// What is on the disks of the living members.
+    pub fn census(&self) -> Census {
+        let living = self.nodes.iter().enumerate().filter(|(_, node)| node.process.is_some());
+        let living = living.map(|(at, node)| (at, node.address, &node.disk));
+        Census::take(&self.section, living.collect(), &self.chunks)
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -226,17 +303,34 @@ impl Bench {
                 Event::End(call, result) if self.forget(call) => {
                     self.act(call.0, |custody, cx| custody.handle_reply(cx, call.1, *result));
                 }
-                Event::Wake(node)
-                    if self.nodes[node].wake.take_if(|wake| *wake == at).is_some() =>
-                {
-                    self.act(node, Custody::handle_timeout);
+                Event::End(..) => {}
+                Event::Wake(node) => {
+                    let process = self.nodes[node].process.as_mut();
+                    if process.and_then(|p| p.wake.take_if(|wake| *wake == at)).is_some() {
+                        self.act(node, Custody::handle_timeout);
+                    }
                 }
                 Event::Carried(node) => self.finish_transfers(node),
-                Event::Remove(address) => self.decide(|state| _ = state.members.remove(&address)),
-                Event::End(..) | Event::Wake(_) => {}
+                Event::Remove(node) => {
+                    let address = self.nodes[node].address;
+                    self.decide(|state| _ = state.members.remove(&address));
+                }
+                Event::Grant(node, since, radius) => self.grant(node, since, radius),
             }
         }
         self.now = until;
+    }
+
+    fn grant(&mut self, at: usize, since: Generation, radius: Radius) {
+        let Node { address, process: Some(process), .. } = &mut self.nodes[at] else { return };
+        let (address, member) = (*address, self.section.members[address]);
+        if member.since == since {
+            (process.is_petitioning, process.wakeful_until) = (false, self.now + WAKEFUL);
+            self.decide(|state| {
+                let (role, since) = (Role::Adult, state.generation);
+                state.members.insert(address, Member { role, radius, since, ..member });
+            });
+        }
     }
 
     /// Makes an entry, of which every node hears at once.
@@ -248,6 +342,9 @@ impl Bench {
     }
 
     fn deliver(&mut self, to: usize, call: Call, request: Request) {
+        if self.nodes[to].process.is_none() {
+            return;
+        }
         self.issued += 1;
         let (id, from) = (RequestId(self.issued), self.nodes[call.0].disk.identity.key.public());
         self.asked.insert(id, (call, request.priority()));
@@ -260,65 +357,88 @@ impl Bench {
     /// Lets a living node handle something, and carries out what it wants done.
     fn act(&mut self, at: usize, handle: impl FnOnce(&mut Custody, &mut Context)) {
         let Self { now, cast, section, nodes, .. } = self;
-        let Node { address, alive: true, custody, disk, out, wake, .. } = &mut nodes[at] else {
+        let Node { address, process: Some(process), disk, out, .. } = &mut nodes[at] else {
             return;
         };
+        let Process { custody, clock, slowness, .. } = process;
+        *clock = (clock.0 + (*now - clock.1) / *slowness, *now);
         out.mark = section.mark();
         let (key, book) = (&disk.identity.key.clone(), &Book::default());
         let (network, address) = (&cast.network, *address);
-        let cx = &mut Context { now: *now, network, key, address, section, book, out };
+        let cx = &mut Context { now: clock.0, network, key, address, section, book, out };
         handle(custody, cx);
         while let Some((id, op)) = cx.out.poll_disk() {
             custody.handle_disk(cx, id, disk.execute(op));
         }
-        let wish = custody.wished_radius();
-        let dozes = |due: &Time| custody.stats().wanted == 0 && *due - *now > DOZE.0;
-        let due = custody
-            .poll_timeout()
-            .map(|due| if dozes(&due) { *now + DOZE.1 } else { due.max(*now) });
-        if let Some(due) = due.filter(|due| wake.is_none_or(|queued| *due < queued)) {
-            *wake = Some(due);
-            self.queue.push(due, Event::Wake(at));
+        if let Some(radius) = custody.wished_radius().filter(|_| !process.is_petitioning) {
+            process.is_petitioning = true;
+            let grant = Event::Grant(at, section.members[&address].since, radius);
+            self.queue.push(*now + AGREEMENT, grant);
         }
         while let Some(op) = self.nodes[at].out.poll_net() {
             self.execute(at, op);
         }
-        if let Some(radius) = wish {
-            self.decide(|state| {
-                let (role, since) = (Role::Adult, state.generation);
-                state
-                    .members
-                    .entry(address)
-                    .and_modify(|m| *m = Member { role, radius, since, ..*m });
-            });
+        self.set_timer(at);
+    }
+
+    fn set_timer(&mut self, at: usize) {
+        let Some(process) = &mut self.nodes[at].process else { return };
+        let Some(wait) = process.custody.poll_timeout().map(|due| due - process.clock.0) else {
+            return;
+        };
+        let is_idle = wait > SOON
+            && process.wakeful_until <= self.now
+            && self.calls.range((at, CallId(0))..(at + 1, CallId(0))).next().is_none()
+            && process.custody.stats().wanted == 0;
+        process.slowness = if is_idle { self.settings.doze } else { 1 };
+        let due = self.now + wait * process.slowness;
+        if process.wake.is_none_or(|queued| due < queued) {
+            process.wake = Some(due);
+            self.queue.push(due, Event::Wake(at));
         }
     }
 
     fn execute(&mut self, from: usize, op: NetOp) {
         match op {
             NetOp::Call { id, to, call, timeout } => {
-                self.calls.insert((from, id), None);
-                let timed_out = Event::End((from, id), Err(CallError::TimedOut).into());
+                let (request, call, to) = (call.request, (from, id), self.by_key.get(&to.key));
+                self.calls.insert(call, None);
+                let timed_out = Event::End(call, Err(CallError::TimedOut).into());
                 self.queue.push(self.now + timeout, timed_out);
-                let request = Event::Request(self.by_key[&to.key], (from, id), call.request.into());
-                self.queue.push(self.now + DELAY, request);
+                // The elders are no nodes of the bench.
+                let Some(&to) = to else { return };
+                let is_copy = matches!(request, Request::Custody(custody::Request::Store { .. }));
+                let priority = is_copy.then(|| request.priority());
+                self.send((from, to), call, priority, Event::Request(to, call, request.into()));
             }
             NetOp::Cancel(id) => _ = self.forget((from, id)),
+            NetOp::Reply { id: RequestId(0), reply } => self.answer = Some(reply.response),
             NetOp::Reply { id, reply } => {
                 let (call, priority) = self.asked.remove(&id).expect("a request is answered once");
-                let is_copy = matches!(reply.response, Response::Custody(_))
-                    && Message::Reply(reply.clone()).chunk_bytes() > 0;
-                if !is_copy {
-                    self.queue.push(self.now + DELAY, Event::End(call, Ok(reply).into()));
-                } else if let Some(transfer) = self.calls.get_mut(&call) {
-                    *transfer = Some(id.0);
-                    self.transfers.insert(id.0, Transfer { from, call, reply, links_left: 2 });
-                    let (now, weight) = (self.now, self.weight);
-                    self.on_links(from, call.0, |link| link.start(now, id.0, priority, weight));
-                }
+                let is_copy =
+                    matches!(reply.response, Response::Custody(custody::Response::Chunk(_)));
+                let arrival = Event::End(call, Ok(reply).into());
+                self.send((from, call.0), call, is_copy.then_some(priority), arrival);
             }
-            NetOp::Notify { .. } => unreachable!("custody only makes calls"),
+            NetOp::Notify { .. } => {}
         }
+    }
+
+    /// A message has a `priority` if it carries a chunk.
+    fn send(
+        &mut self,
+        ends: (usize, usize),
+        call: Call,
+        priority: Option<Priority>,
+        arrival: Event,
+    ) {
+        let Some(priority) = priority else { return self.queue.push(self.now + DELAY, arrival) };
+        let Some(transfer) = self.calls.get_mut(&call) else { return };
+        (self.issued, self.sent) = (self.issued + 1, self.sent + 1);
+        let ((from, to), id, now, weight) = (ends, self.issued, self.now, self.settings.weight());
+        *transfer = Some(id);
+        self.transfers.insert(id, Transfer { from, to, arrival, links_left: 2 });
+        self.on_links(from, to, |link| link.start(now, id, priority, weight));
     }
 
     /// Ends a call, and says whether it had not ended before.
@@ -327,9 +447,9 @@ impl Bench {
     }
 
     fn abort(&mut self, id: TransferId) {
-        if let Some(Transfer { from, call, .. }) = self.transfers.remove(&id) {
+        if let Some(Transfer { from, to, .. }) = self.transfers.remove(&id) {
             let now = self.now;
-            self.on_links(from, call.0, |link| link.cancel(now, id));
+            self.on_links(from, to, |link| link.cancel(now, id));
         }
     }
 
@@ -355,9 +475,9 @@ impl Bench {
             let transfer = self.transfers.get_mut(&id).expect("a flow has its transfer");
             transfer.links_left -= 1;
             if transfer.links_left == 0
-                && let Some(Transfer { call, reply, .. }) = self.transfers.remove(&id)
+                && let Some(Transfer { arrival, .. }) = self.transfers.remove(&id)
             {
-                self.queue.push(self.now + DELAY, Event::End(call, Ok(reply).into()));
+                self.queue.push(self.now + DELAY, arrival);
             }
         }
     }

@@ -1,131 +1,172 @@
-//! The time back to five copies when many of 25,000 nodes with 60 TB drop at once.
+//! The chance that promise 5 holds at full size: 25,000 nodes with 60 TB, in 512 sections.
 //!
-//! Hours of so many whole nodes are too slow, so this runs only their custody. Sections share no
-//! chunks, so each one that the outage hits is run alone: first under ordinary churn, so that
-//! some spares are still being refilled, and then from the outage until its holders have every
-//! chunk. The answer is the time of the slowest. Chunks are fewer and larger, and nobody reads.
+//! Days of so many whole nodes are too slow, so this runs only their custody. Sections share no
+//! chunks, so each seed is one section. It settles under ordinary churn, and is then looked at every
+//! ten minutes: if churn stopped now and some members dropped, would each chunk be on its five
+//! holders three minutes later? Each such *trial* runs on a clone, and the section goes on unharmed.
+//!
+//! What decides the answer is the rare section that loses many members. So trials are stratified:
+//! each number of deaths is tried often, and weighted by how likely a drop of each size makes it.
 
 mod bench;
+mod census;
+mod chances;
+mod churn;
+mod fill;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bench::Bench;
+use bench::{Bench, LINK, Settings};
+use census::{Census, Members};
+use churn::{Churn, Condition, START_HOUR};
 use fastrand::Rng;
-use rayon::prelude::*;
-use sectionstore_protocol::Params;
+pub use fill::Fill;
 
 use crate::{Tally, secs};
 
-/// Of the nodes, this part leaves for good each hour, and as many join.
-const CHURN: f64 = 0.04;
-/// The last is a zone of 5%.
-const DROPS: [usize; 5] = [1, 30, 250, 500, 1250];
+const NODES: f64 = 25_000.0;
+const SECTIONS: f64 = 512.0;
+const ARCHIVE_BYTES: f64 = 60e12;
+/// How many of all nodes drop at once. The last two are 2% and 5%.
+const DROPS: [u32; 5] = [0, 30, 250, 500, 1250];
+const LOOKS_AN_HOUR: u64 = 6;
+/// Each look draws this many orders in which members die.
+const DRAWS: u32 = 8;
+/// Each death beyond this many is tried half as often as the one before, and counts double.
+const COMMON_DEATHS: usize = 4;
 
-/// The size of a run.
+/// What to run.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Outage {
-    /// Nodes, in sections of the default size.
-    #[arg(long, default_value_t = 25_000)]
-    pub nodes: usize,
-    /// The archive, in GB for each node before copies are made.
-    #[arg(long, default_value_t = 2.4)]
-    pub gigabytes: f64,
-    /// Spares for each chunk.
-    #[arg(long, default_value_t = Params::default().spares)]
-    pub spares: u8,
-    /// Leave out the outages of fewer nodes than this.
-    #[arg(long, default_value_t = 1)]
-    pub at_least: usize,
-    /// Leave out the outages of more nodes than this. The large ones take most of the time.
-    #[arg(long, default_value_t = 500)]
-    pub at_most: usize,
-    /// Hours of churn before the outage.
-    #[arg(long, default_value_t = 2)]
-    pub hours: u64,
-    /// What one chunk weighs on a link, in MiB.
-    #[arg(long, default_value_t = 64)]
-    pub chunk_mib: u64,
+    /// How volunteers come and go.
+    #[arg(long, default_value_t = Condition::Return)]
+    condition: Condition,
+    /// Hours of churn before the first look. They begin at noon, with no extra copies.
+    #[arg(long, default_value_t = 100)]
+    settle: u64,
+    /// Hours of looks.
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u64).range(1..))]
+    hours: u64,
+    /// Each node's capacity, in GB.
+    #[arg(long, default_value_t = 100)]
+    disk_gb: u32,
+    /// The seconds that repair may take.
+    #[arg(long, default_value_t = 180)]
+    within: u64,
+    #[command(flatten)]
+    settings: Settings,
 }
 
-/// How one section came through.
-struct Recovery {
-    /// Until five copies.
-    time: Duration,
-    links_allow: Duration,
-    lost: usize,
+/// How a trial has ended, from good to bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    InTime,
+    Late,
+    /// No order of sending could have been in time, even with the drop noticed at once.
+    BeyondLinks,
+    /// Some chunk is on no machine that is on.
+    Unreadable,
+}
+
+impl Verdict {
+    const MISSES: [Self; 3] = [Self::Late, Self::BeyondLinks, Self::Unreadable];
 }
 
 impl Outage {
-    /// Tries each size of outage once.
+    /// Gives the counts of one section, for [`Self::chances`].
     pub fn run(&self, seed: u32) -> Tally {
         let mut dice = Rng::with_seed(seed.into());
-        let sections = self.sections(&mut dice, self.nodes, 0);
-        let homes: Vec<_> = (0..sections.len()).flat_map(|at| vec![at; sections[at].0]).collect();
-        let mut tally = Tally::default();
-        for drop in DROPS.into_iter().filter(|drop| (self.at_least..=self.at_most).contains(drop)) {
-            let mut hits = BTreeMap::<usize, usize>::new();
-            for home in dice.choose_multiple(homes.iter(), drop) {
-                *hits.entry(*home).or_default() += 1;
+        let mut bench = Bench::new(dice.fork(), self.settings);
+        let (weight, disk) = (self.settings.weight(), f64::from(self.disk_gb) * 1e9);
+        let chunks = (ARCHIVE_BYTES / SECTIONS / weight as f64).round() as usize;
+        let volunteers = (self.condition, NODES / SECTIONS);
+        let mut churn = Churn::found(dice.fork(), &mut bench, volunteers, disk, chunks);
+        churn.run_for(&mut bench, secs(3600 * self.settle));
+        bench.sent = 0;
+
+        let (mut tally, mut misses) = (Tally::default(), BTreeMap::<String, f64>::new());
+        for look in 0..self.hours * LOOKS_AN_HOUR {
+            let (gap, census) = (secs(3600 / LOOKS_AN_HOUR), bench.census());
+            for (deaths, stands_for, verdict) in self.trials(&mut dice, &bench, &census) {
+                tally.add(format!("trials: {deaths:>2} die: {verdict:?}"), 1);
+                for miss in Verdict::MISSES.into_iter().filter(|miss| *miss <= verdict) {
+                    for drop in DROPS {
+                        let chance = binomial(census.nodes.len(), f64::from(drop) / NODES, deaths);
+                        *misses.entry(chances::after(drop, miss)).or_default() +=
+                            chance * stands_for;
+                    }
+                }
+                if deaths == 0 {
+                    let hour = (START_HOUR + self.settle + look / LOOKS_AN_HOUR) % 24;
+                    tally.add(format!("{}: looks", chances::at(hour)), 1);
+                    *misses.entry(chances::at(hour)).or_default() +=
+                        f64::from(verdict > Verdict::InTime);
+                }
             }
-            let hits: Vec<_> =
-                hits.iter().map(|(at, n)| (dice.fork(), sections[*at], *n)).collect();
-            let hit = |(dice, section, deaths)| self.hit(dice, section, deaths);
-            let mut results: Vec<_> = hits.into_par_iter().map(hit).collect();
-            results.sort_unstable_by_key(|result| result.time);
-            let mut add =
-                |what, count| tally.add(format!("{drop:>3} drop, seed {seed}: {what}"), count);
-            add("seconds", results.last().map_or(0, |result| result.time.as_secs()));
-            add("seconds in the median section", results[results.len() / 2].time.as_secs());
-            let floors = results.iter().map(|result| result.links_allow.as_secs());
-            add("seconds that the links allow", floors.max().unwrap_or(0));
-            add("sections hit", results.len() as u64);
-            add(
-                "sections over 180 s",
-                results.iter().filter(|r| r.time > secs(180)).count() as u64,
-            );
-            add("chunks lost", results.iter().map(|result| result.lost as u64).sum());
+            tally.add(chances::LOOKS, 1);
+            tally.add(chances::COPIES, census.copies() * 1000 / chunks as u64);
+            tally.add(chances::ONLINE, census.nodes.len() as u64 * gap.as_secs());
+            churn.run_for(&mut bench, gap);
         }
+        tally.add(chances::SENT, bench.sent * weight / 1_000_000);
+        misses.into_iter().for_each(|(name, looks)| chances::record(&mut tally, &name, looks));
         tally
     }
 
-    /// The size and depth of each section that so many random addresses split into.
-    fn sections(&self, dice: &mut Rng, nodes: usize, depth: i32) -> Vec<(usize, i32)> {
-        let zeros = (0..nodes).filter(|_| dice.bool()).count();
-        if zeros.min(nodes - zeros) < Params::default().split_at.into() {
-            return vec![(nodes, depth)];
+    /// Each trial's deaths, how much of all cases with so many it stands for, and its verdict.
+    fn trials(&self, dice: &mut Rng, bench: &Bench, census: &Census) -> Vec<(usize, f64, Verdict)> {
+        let mut trials = vec![(0, 1.0, self.trial(bench, census, 0))];
+        for _ in 0..DRAWS {
+            let mut order = Vec::from_iter(0..census.nodes.len());
+            dice.shuffle(&mut order);
+            let (mut dead, mut stands_for) = (0, 1.0 / f64::from(DRAWS));
+            for (deaths, member) in (1..).zip(order) {
+                if deaths > COMMON_DEATHS {
+                    if dice.bool() {
+                        break;
+                    }
+                    stands_for *= 2.0;
+                }
+                dead |= 1 << member;
+                trials.push((deaths, stands_for, self.trial(bench, census, dead)));
+            }
         }
-        [zeros, nodes - zeros].map(|half| self.sections(dice, half, depth + 1)).concat()
+        trials
     }
 
-    fn hit(&self, mut dice: Rng, (nodes, depth): (usize, i32), deaths: usize) -> Recovery {
-        let bytes = self.gigabytes * 1e9 * self.nodes as f64 / 2f64.powi(depth);
-        let chunks = (bytes / (self.chunk_mib << 20) as f64) as usize;
-        let mut bench = Bench::new(dice.fork(), self.spares, nodes, chunks, self.chunk_mib << 20);
-        let mean_gap = secs(3600).div_f64(2.0 * CHURN * nodes as f64);
-        let mut left = secs(3600 * self.hours);
-        loop {
-            let gap = mean_gap.mul_f64(-(1.0 - dice.f64()).ln());
-            bench.run_for(gap.min(left));
-            let Some(rest) = left.checked_sub(gap) else { break };
-            left = rest;
-            if dice.bool() { bench.join() } else { bench.kill(1) }
+    fn trial(&self, bench: &Bench, census: &Census, dead: Members) -> Verdict {
+        let within = secs(self.within);
+        if census.shrugs_off(dead) {
+            return Verdict::InTime;
+        } else if census.loses(dead) {
+            return Verdict::Unreadable;
+        } else if self.links_need(census, dead) > within {
+            return Verdict::BeyondLinks;
         }
-        bench.kill(deaths);
-        Recovery {
-            links_allow: bench.links_allow(),
-            time: bench.await_five_copies(),
-            lost: bench.lost(),
-        }
+        let mut bench = bench.clone();
+        let dying = census.nodes.iter().enumerate().filter(|(place, _)| dead >> place & 1 == 1);
+        dying.for_each(|(_, node)| bench.kill(*node));
+        bench.run_for(within);
+        if bench.census().is_whole() { Verdict::InTime } else { Verdict::Late }
     }
+
+    fn links_need(&self, census: &Census, dead: Members) -> Duration {
+        LINK.least_time(&census.repairs(dead), self.settings.weight())
+    }
+}
+
+/// The chance that exactly `hits` of `count` things happen, each with this `chance`.
+fn binomial(count: usize, chance: f64, hits: usize) -> f64 {
+    let none_else = (1.0 - chance).powi((count - hits) as i32);
+    (0..hits).fold(none_else, |all, hit| all * chance * (count - hit) as f64 / (hit + 1) as f64)
 }
 
 /// As options on the command line.
 impl std::fmt::Display for Outage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, gigabytes, spares, at_least, at_most, hours, chunk_mib } = self;
-        write!(f, "--nodes {nodes} --gigabytes {gigabytes} --spares {spares} ")?;
-        write!(f, "--at-least {at_least} --at-most {at_most} ")?;
-        write!(f, "--hours {hours} --chunk-mib {chunk_mib}")
+        let Self { condition, settle, hours, disk_gb, within, settings } = self;
+        write!(f, "--condition {condition} --settle {settle} --hours {hours} ")?;
+        write!(f, "--disk-gb {disk_gb} --within {within} {settings}")
     }
 }

@@ -36,7 +36,7 @@ enum Stage {
     LastChance(Range<u32>, Duration),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Challenge {
     neighbour: Address,
     chunk: Address,
@@ -44,7 +44,7 @@ struct Challenge {
 }
 
 /// At most one for each neighbour.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Challenges(BTreeMap<CallId, Challenge>);
 
 impl Challenges {

@@ -18,14 +18,14 @@ use crate::{Address, PublicKey, Radius, Time};
 /// Looks that have not borne their doubt out, in any such time. A chunk's other keepers fit in one.
 const LOOKS: (usize, Duration) = (6, Duration::from_secs(20));
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Rumour {
     chunk: Option<Address>,
     first: Time,
     last: Time,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Doubts {
     /// At most one about each adult from each member.
     rumours: BTreeMap<(Address, PublicKey), Rumour>,

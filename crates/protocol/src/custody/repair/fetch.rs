@@ -50,7 +50,7 @@ struct Lot {
     sources: Flags,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Transfer {
     chunk: Address,
     lot: Lot,
@@ -72,7 +72,7 @@ pub struct Shortfall {
     pub cramped: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Fetcher {
     pub shortfall: Shortfall,
     queue: BTreeMap<Lot, Vec<Address>>,

@@ -64,6 +64,7 @@ pub enum Report {
     Surveyed(Address),
 }
 
+#[derive(Clone)]
 pub struct Repair {
     pub neighbours: Neighbours,
     surveys: Surveys,

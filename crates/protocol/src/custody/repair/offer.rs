@@ -23,7 +23,7 @@ const OFFER_REPEATS: u8 = 2;
 /// The time from a write to the check of its other holders, for an answer, and until a second try.
 const CHECK_AFTER: Duration = Duration::from_secs(6);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Errand {
     /// With how often it may still be repeated.
     Offer(Request, u8),
@@ -38,7 +38,7 @@ pub enum Checked {
     Refuses(Address),
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Offers {
     /// Each with whether a writer brought it.
     stored: BTreeMap<Address, bool>,

@@ -21,13 +21,13 @@ const MISSES: u32 = 2;
 const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSES: u32 = 20;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Probe {
     Sent(CallId),
     Due(Time),
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Probes {
     /// The neighbours that are being probed, each with its misses so far.
     open: BTreeMap<Address, (Probe, u32)>,

@@ -24,7 +24,7 @@ use crate::{Address, Radius, Share, Time};
 /// Each growth costs a survey of all that the node could hold, and an entry.
 const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Resizer {
     /// When the radius may next grow.
     pub grow_at: Time,

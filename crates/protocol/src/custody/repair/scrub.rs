@@ -12,7 +12,7 @@ const LEAST_CHARGE: u64 = 128 << 10;
 /// one chunk in ten is bad is read to the end without a pause.
 const RATIONS_FOR_DAMAGE: u64 = 16;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Scrubber {
     last: Option<Address>,
     bytes_left: u64,

@@ -40,7 +40,7 @@ enum Step {
 }
 
 /// One pass over the share.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Pass {
     share: Share,
     salt: Hash,
@@ -54,7 +54,7 @@ struct Pass {
     news: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Survey {
     Due { at: Time, failures: u32 },
     Running { call: CallId, pass: Box<Pass> },
@@ -71,7 +71,7 @@ pub enum Progress {
     Failed,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Surveys(BTreeMap<Address, Survey>);
 
 impl Surveys {

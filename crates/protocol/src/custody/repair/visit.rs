@@ -24,6 +24,7 @@ const PROOF_LASTS: Duration = Duration::from_secs(50);
 /// on the ring may be keeping quiet. Each visit then tells an elder, who passes it on.
 const OVERDUE: Duration = Duration::from_secs(60);
 
+#[derive(Clone)]
 pub struct Visits {
     pub next_at: Time,
     /// Whom the latest was to.
