@@ -75,6 +75,8 @@ pub struct Shortfall {
 #[derive(Clone, Debug)]
 pub struct Fetcher {
     pub shortfall: Shortfall,
+    /// Until each time, no spare is fetched that was outside that share.
+    pub former_shares: Vec<(Time, crate::Share)>,
     queue: BTreeMap<Lot, Vec<Address>>,
     transfers: BTreeMap<CallId, Transfer>,
     storing: BTreeSet<Address>,
@@ -98,6 +100,7 @@ impl Fetcher {
         let rate = rate.unwrap_or(u64::MAX);
         Self {
             shortfall: Shortfall::default(),
+            former_shares: Vec::new(),
             queue: BTreeMap::new(),
             transfers: BTreeMap::new(),
             storing: BTreeSet::new(),
@@ -144,14 +147,20 @@ impl Fetcher {
             let room = if spare { room.for_spares() } else { room.free() };
             let fits = footprint(self.len(known) as u32) <= room;
             if spare && !(spares && fits) {
+                let is_owed = shelf.rivals.spares_before_promotion && copies > 0 && fits;
+                self.shortfall.owed += u64::from(is_owed);
                 continue;
             }
             self.shortfall.wanted += 1;
+            if spare && self.former_shares.iter().any(|(_, share)| !share.covers(chunk)) {
+                continue;
+            }
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims & if copies > 0 { sound } else { answering };
             let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
             let copies = if is_rumour { 0 } else { copies };
-            self.shortfall.owed += u64::from(!spare && copies > 0 && fits);
+            self.shortfall.owed +=
+                u64::from((!spare || shelf.rivals.spares_before_promotion) && copies > 0 && fits);
             if sources == 0 {
                 continue;
             } else if !fits {

@@ -159,7 +159,13 @@ impl Repair {
     }
 
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
+        let before = self.neighbours.is_adult().then(|| self.neighbours.share().clone());
         let ask_all = self.neighbours.review(cx, &mut shelf.catalog, self.reunion.is_some());
+        if let Some(before) = before.filter(|before| self.neighbours.share().may_exceed(before))
+            && !shelf.rivals.refill_after.is_zero()
+        {
+            self.fetcher.former_shares.push((cx.now + shelf.rivals.refill_after, before));
+        }
         self.unhurried_until = cx.now + REVIEW_REST * self.probes.false_alarms;
         self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
@@ -193,13 +199,17 @@ impl Repair {
     fn plan(&mut self, cx: &Context, shelf: &mut Shelf) {
         self.stale_since = None;
         self.resizer.update(cx, shelf, &mut self.neighbours);
-        let spares = self.neighbours.stands_in() && self.reunion.is_none();
+        self.fetcher.former_shares.retain(|(until, _)| *until > cx.now);
+        let prepares = !self.neighbours.is_adult() && !self.neighbours.is_leaving();
+        let spares = self.reunion.is_none()
+            && (self.neighbours.stands_in() || prepares && shelf.rivals.spares_before_promotion);
         self.fetcher.plan(shelf, &self.neighbours, spares, &mut self.nonces.rng());
     }
 
     fn plan_at(&self) -> Option<Time> {
         let wait = if self.surveys.any_running() { PLAN_AFTER.1 } else { PLAN_AFTER.0 };
-        self.stale_since.map(|since| since + wait)
+        let refill = self.fetcher.former_shares.first().map(|(until, _)| *until);
+        earliest([self.stale_since.map(|since| since + wait), refill])
     }
 
     /// A request has come from `key`.
