@@ -31,7 +31,7 @@ pub struct Params {
 
 impl Default for Params {
     fn default() -> Self {
-        Self { elders: 13, split_at: 45, merge_at: 20, spares: 2, chunk_kib: 1024 }
+        Self { elders: 13, split_at: 45, merge_at: 20, spares: 3, chunk_kib: 1024 }
     }
 }
 
@@ -211,7 +211,7 @@ mod tests {
     #[test]
     fn parameters_that_cannot_work_are_refused() {
         let sound = Params::default();
-        let small = Params { elders: 4, merge_at: 7, ..sound };
+        let small = Params { elders: 4, merge_at: 7, spares: 2, ..sound };
         let cases = [
             (Params { elders: 0, ..sound }, Err(BadParams::Elders)),
             (Params { elders: 12, ..sound }, Err(BadParams::Elders)),

@@ -49,7 +49,7 @@ impl Setup {
         let variable = |name| std::env::var(name).ok();
         Self {
             seed: variable("SIM_SEED").map_or(seed, |s| s.parse().expect("SIM_SEED is a number")),
-            params: Params { elders: 7, split_at: 12, merge_at: 9, ..Params::default() },
+            params: Params { elders: 7, split_at: 12, merge_at: 9, spares: 2, ..Params::default() },
             zones: 0,
             conditions: Conditions::HOME,
             bandwidth: Bandwidth::HOME,

@@ -30,7 +30,9 @@ use sectionstore_lab::Network;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sectionstore");
 
-/// A network from `dev --detach` with `options`, once it is this test's turn.
+/// A network from `dev --detach` with `options`, once it is this test's turn. Unless they say
+/// otherwise it has two spares, for which these tests' sizes and faults were chosen.
 fn start(options: &str) -> Network {
-    Network::start(BINARY, options).unwrap()
+    let spares = if options.contains("--spares") { "" } else { " --spares 2" };
+    Network::start(BINARY, &format!("{options}{spares}")).unwrap()
 }
