@@ -31,7 +31,6 @@ pub struct Evictor {
     /// Passes since one deleted something.
     fruitless: u32,
     rests_until: Time,
-    is_trimmed: bool,
     pub deleted: u64,
 }
 
@@ -39,7 +38,6 @@ impl Evictor {
     /// The order of chunks has changed, or the room.
     pub fn restart(&mut self) {
         self.todo.clear();
-        self.is_trimmed = false;
         (self.fruitless, self.rests_until) = (0, Time::default());
     }
 
@@ -62,16 +60,8 @@ impl Evictor {
     ) -> Option<Time> {
         let is_idle = |this: &Self| this.todo.is_empty() && this.proofs.open().is_empty();
         let is_due = shelf.is_overfull() || shelf.catalog.holds_beyond(cx.section.prefix());
-        let trims = shelf.rivals.keep_to_rank.filter(|_| !self.is_trimmed && !is_due);
-        let is_due = is_due || trims.is_some();
         if is_due && is_idle(self) && self.rests_until <= cx.now {
             self.todo = farthest_last(cx, shelf, place, nonces);
-            if let Some(rank) = trims {
-                let own = (cx.address, Radius::UNLIMITED);
-                let kept = Share::new(own, cx.section.prefix(), cx.section.places(), rank);
-                self.todo.retain(|chunk| !kept.covers(chunk));
-                self.is_trimmed = self.todo.is_empty();
-            }
             self.rests_until = cx.now + back_off(REST, self.fruitless);
             (self.failures, self.fruitless) = (0, self.fruitless.saturating_add(1));
         }
@@ -79,7 +69,7 @@ impl Evictor {
             && let Some(chunk) = self.todo.last().copied()
         {
             let freeing = self.proofs.open().values().map(|attempt| footprint(attempt.len)).sum();
-            if trims.is_none() && cx.section.prefix().covers(&chunk) && shelf.excess() <= freeing {
+            if cx.section.prefix().covers(&chunk) && shelf.excess() <= freeing {
                 self.todo.retain(|_| freeing > 0);
                 break;
             }

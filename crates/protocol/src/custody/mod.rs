@@ -72,17 +72,6 @@ pub struct Limits {
     pub download: Option<u64>,
 }
 
-/// Other rules than the usual ones, for `sim outage` to compare. They will not stay.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Rivals {
-    /// Deletes the copies for which at least so many adults are ahead, even if there is room.
-    pub keep_to_rank: Option<usize>,
-    /// Waits this long before it fetches a spare that another adult's loss has brought it.
-    pub refill_after: Duration,
-    /// Asks for promotion only once it has its spares too.
-    pub spares_before_promotion: bool,
-}
-
 /// A node's chunks. Until the first [`Custody::handle_section`] it only serves their bytes.
 #[derive(Clone)]
 pub struct Custody {
@@ -124,12 +113,6 @@ impl Custody {
             totals: Stats::default(),
             wake: None,
         }
-    }
-
-    /// Follows these rules.
-    pub fn with_rivals(mut self, rivals: Rivals) -> Self {
-        self.shelf.rivals = rivals;
-        self
     }
 
     /// Takes over the copies that were set aside before this start, each with its length.

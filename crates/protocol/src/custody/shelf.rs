@@ -124,7 +124,6 @@ pub struct Shelf {
     pub damaged: u64,
     capacity: Option<u64>,
     pub load: Load,
-    pub rivals: super::Rivals,
     /// Whether the last store failed, and no room has been made since.
     stuck: bool,
     /// Bytes in files that could not be deleted.

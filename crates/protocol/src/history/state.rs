@@ -15,7 +15,7 @@ use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Radius, Zone};
 /// What a member is responsible for. An elder is an adult with a [`Seat`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// Serves what it has, but is responsible for nothing until it has fetched what it would hold.
+    /// Serves what it has, but is responsible for nothing until it has fetched what it would keep.
     Newcomer,
     /// Stores.
     Adult,

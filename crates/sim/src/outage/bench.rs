@@ -12,7 +12,7 @@ use fastrand::Rng;
 use sectionstore_protocol::chunk::{Chunk, footprint};
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::crypto::Nonces;
-use sectionstore_protocol::custody::{Custody, Limits, Rivals};
+use sectionstore_protocol::custody::{Custody, Limits};
 use sectionstore_protocol::disk::{DiskOp, Identity};
 use sectionstore_protocol::history::{Generation, Member, Role, Section, State};
 use sectionstore_protocol::io::{
@@ -55,23 +55,9 @@ pub struct Settings {
     /// How many times slower an idle node's clock runs. With 1, no node dozes.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     pub doze: u32,
-    /// A rival: delete the copies for which at least so many adults are ahead.
-    #[arg(long)]
-    pub keep_to_rank: Option<usize>,
-    /// A rival: seconds to wait before a lost spare is refilled.
-    #[arg(long, default_value_t = 0)]
-    pub refill_after: u64,
-    /// A rival: a newcomer fetches its spares too before it asks for promotion.
-    #[arg(long)]
-    pub spares_before_promotion: bool,
 }
 
 impl Settings {
-    fn rivals(&self) -> Rivals {
-        let Self { keep_to_rank, refill_after, spares_before_promotion, .. } = *self;
-        Rivals { keep_to_rank, refill_after: secs(refill_after), spares_before_promotion }
-    }
-
     pub(super) fn weight(&self) -> u64 {
         self.chunk_mib << 20
     }
@@ -80,10 +66,7 @@ impl Settings {
 /// As options on the command line.
 impl std::fmt::Display for Settings {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { spares, chunk_mib, detection, doze, refill_after, .. } = self;
-        self.keep_to_rank.iter().try_for_each(|rank| write!(f, "--keep-to-rank {rank} "))?;
-        f.write_str(if self.spares_before_promotion { "--spares-before-promotion " } else { "" })?;
-        write!(f, "--refill-after {refill_after} ")?;
+        let Self { spares, chunk_mib, detection, doze } = self;
         write!(f, "--spares {spares} --chunk-mib {chunk_mib} --detection {detection} --doze {doze}")
     }
 }
@@ -255,8 +238,7 @@ impl Bench {
         };
         let nonces = Nonces::new(std::array::from_fn(|_| self.dice.u8(..)));
         node.process = Some(Process {
-            custody: Custody::new(limits, node.disk.files().collect(), nonces)
-                .with_rivals(self.settings.rivals()),
+            custody: Custody::new(limits, node.disk.files().collect(), nonces),
             clock: (self.now, self.now),
             slowness: 1,
             wakeful_until: self.now + WAKEFUL,

@@ -66,7 +66,7 @@ pub struct Shortfall {
     pub wanted: u64,
     /// Those of which it knows fewer than five copies.
     pub short: u64,
-    /// Those that it needs as a holder, has room for and can get.
+    /// Those that it has room for and can get.
     owed: u64,
     /// Whether some that it needs as a holder do not fit.
     pub cramped: bool,
@@ -75,8 +75,6 @@ pub struct Shortfall {
 #[derive(Clone, Debug)]
 pub struct Fetcher {
     pub shortfall: Shortfall,
-    /// Until each time, no spare is fetched that was outside that share.
-    pub former_shares: Vec<(Time, crate::Share)>,
     queue: BTreeMap<Lot, Vec<Address>>,
     transfers: BTreeMap<CallId, Transfer>,
     storing: BTreeSet<Address>,
@@ -100,7 +98,6 @@ impl Fetcher {
         let rate = rate.unwrap_or(u64::MAX);
         Self {
             shortfall: Shortfall::default(),
-            former_shares: Vec::new(),
             queue: BTreeMap::new(),
             transfers: BTreeMap::new(),
             storing: BTreeSet::new(),
@@ -115,8 +112,8 @@ impl Fetcher {
         }
     }
 
-    /// Whether the node has all that it needs as a holder and can get, as of the last plan.
-    pub fn has_holders_copies(&self) -> bool {
+    /// Whether the node has all that it wants and can get, as of the last plan.
+    pub fn has_all(&self) -> bool {
         self.shortfall.owed == 0
     }
 
@@ -126,8 +123,8 @@ impl Fetcher {
         self.storing.is_empty() && lots.into_iter().all(|lot| lot.copies == 0)
     }
 
-    /// Sorts the missing chunks anew. The copies that the node wants as a spare are left out unless
-    /// it takes `spares` now.
+    /// Sorts the missing chunks anew. The copies that the node wants as a spare are only counted as
+    /// owed unless it takes `spares` now.
     pub fn plan(
         &mut self,
         shelf: &mut Shelf,
@@ -147,20 +144,15 @@ impl Fetcher {
             let room = if spare { room.for_spares() } else { room.free() };
             let fits = footprint(self.len(known) as u32) <= room;
             if spare && !(spares && fits) {
-                let is_owed = shelf.rivals.spares_before_promotion && copies > 0 && fits;
-                self.shortfall.owed += u64::from(is_owed);
+                self.shortfall.owed += u64::from(copies > 0 && fits);
                 continue;
             }
             self.shortfall.wanted += 1;
-            if spare && self.former_shares.iter().any(|(_, share)| !share.covers(chunk)) {
-                continue;
-            }
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims & if copies > 0 { sound } else { answering };
             let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
             let copies = if is_rumour { 0 } else { copies };
-            self.shortfall.owed +=
-                u64::from((!spare || shelf.rivals.spares_before_promotion) && copies > 0 && fits);
+            self.shortfall.owed += u64::from(copies > 0 && fits);
             if sources == 0 {
                 continue;
             } else if !fits {

@@ -127,14 +127,17 @@ impl Repair {
         (if gains { self.has_share() } else { aim < radius }).then_some(aim)
     }
 
-    /// Whether the node has all that it would hold and can get. One that has no room for the rest may
+    /// Whether the node has all that it would keep and can get. One that has no room for the rest may
     /// still be of use to a section that is full; but not if it has been demoted.
+    ///
+    /// The spares count too. An adult that lacks them has pushed back one that has them, and the next
+    /// death nearby would make it a holder with gigabytes to fetch.
     fn has_share(&self) -> bool {
         let close = self.neighbours.iter().filter(|(_, neighbour)| neighbour.close);
         let awaited = |address| self.patience.is_some() || self.surveys.is_advancing(address);
         self.stale_since.is_none()
             && !self.neighbours.is_stirred()
-            && self.fetcher.has_holders_copies()
+            && self.fetcher.has_all()
             && !(self.demoted && self.shortfall().cramped)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
             // So many could be all who know of a chunk.
@@ -159,13 +162,7 @@ impl Repair {
     }
 
     fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
-        let before = self.neighbours.is_adult().then(|| self.neighbours.share().clone());
         let ask_all = self.neighbours.review(cx, &mut shelf.catalog, self.reunion.is_some());
-        if let Some(before) = before.filter(|before| self.neighbours.share().may_exceed(before))
-            && !shelf.rivals.refill_after.is_zero()
-        {
-            self.fetcher.former_shares.push((cx.now + shelf.rivals.refill_after, before));
-        }
         self.unhurried_until = cx.now + REVIEW_REST * self.probes.false_alarms;
         self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
@@ -199,17 +196,13 @@ impl Repair {
     fn plan(&mut self, cx: &Context, shelf: &mut Shelf) {
         self.stale_since = None;
         self.resizer.update(cx, shelf, &mut self.neighbours);
-        self.fetcher.former_shares.retain(|(until, _)| *until > cx.now);
-        let prepares = !self.neighbours.is_adult() && !self.neighbours.is_leaving();
-        let spares = self.reunion.is_none()
-            && (self.neighbours.stands_in() || prepares && shelf.rivals.spares_before_promotion);
+        let spares = self.reunion.is_none() && !self.neighbours.is_leaving();
         self.fetcher.plan(shelf, &self.neighbours, spares, &mut self.nonces.rng());
     }
 
     fn plan_at(&self) -> Option<Time> {
         let wait = if self.surveys.any_running() { PLAN_AFTER.1 } else { PLAN_AFTER.0 };
-        let refill = self.fetcher.former_shares.first().map(|(until, _)| *until);
-        earliest([self.stale_since.map(|since| since + wait), refill])
+        self.stale_since.map(|since| since + wait)
     }
 
     /// A request has come from `key`.

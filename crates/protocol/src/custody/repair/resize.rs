@@ -7,7 +7,7 @@
 //! - If even a holder's copies do not fit, it gives up whatever five others cover.
 //! - A newcomer starts from an unlimited radius, and cuts it down in the same way as it learns what
 //!   there is. So does an adult that has much room to spare, at most once a day. Both ask for the
-//!   radius only when they have what they would hold in it.
+//!   radius only when they have what they would keep in it.
 
 use std::time::Duration;
 
