@@ -310,3 +310,13 @@ depended on the keys. It now has a second round after the same first one, with t
 
 The same test doctored a handover by silencing one new successor. Since a quorum of the new set is enough ([ready.md](ready.md)), that is valid, and the
 test failed in four runs of four. It now silences two of four, which is the least that the new rule refuses.
+
+
+## Two mistakes of the sweep's own
+
+Not yet checked by a reviewer.
+
+| test | change | why |
+|---|---|---|
+| `check/deletions.rs` | A proof on its way is filed under its call and its generation. Before, it was filed under its call alone. | The network had duplicated a call, and the prover answered it twice, in generations 90 and 91. The second answer overwrote the first while that was on its way. So the check counted four proofs where the node had rightly counted five. It still demands five true proofs of one generation. |
+| `random_faults_break_no_promise_and_reach_the_rare_paths` | Four more runs, in which an elder of each section is silent. The 28 runs before them are as they were. | It demands that some run ranks a member last, and planted elders who are never ready for that. Since [a quorum of the new set is enough](ready.md), one such elder holds nothing up, and the path was reached only by luck. |

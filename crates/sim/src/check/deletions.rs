@@ -23,8 +23,9 @@ type Proof = (Prefix, Generation, PublicKey);
 
 #[derive(Default)]
 pub struct Deletions {
-    /// True proofs that are on their way: of which chunk, in which generation, and by whom.
-    sent: BTreeMap<Call, (Address, Mark, PublicKey)>,
+    /// True proofs that are on their way: of which chunk, and by whom. A call that the network has
+    /// duplicated is answered twice, perhaps in two generations.
+    sent: BTreeMap<(Call, Prefix, Generation), (Address, PublicKey)>,
     /// For each node and chunk, those that have reached it since it last deleted the chunk.
     proofs: BTreeMap<(Address, Address), BTreeSet<Proof>>,
 }
@@ -32,12 +33,12 @@ pub struct Deletions {
 impl Deletions {
     /// The `prover`, whose disk has `chunk`, has answered `call` with a proof of that.
     pub fn sent(&mut self, call: Call, chunk: Address, at: Mark, prover: PublicKey) {
-        self.sent.insert(call, (chunk, at, prover));
+        self.sent.insert((call, at.prefix, at.generation), (chunk, prover));
     }
 
-    /// The answer to `call` has reached `node`, which is at `own`.
-    pub fn arrived(&mut self, call: Call, node: Address, own: Mark) {
-        if let Some((chunk, at, prover)) = self.sent.remove(&call)
+    /// An answer to `call`, which was made `at` some generation, has reached `node`, which is at `own`.
+    pub fn arrived(&mut self, call: Call, at: Mark, node: Address, own: Mark) {
+        if let Some((chunk, prover)) = self.sent.remove(&(call, at.prefix, at.generation))
             && !(own.prefix.covers(&chunk) && own.is_ahead_of(at))
         {
             self.proofs.entry((node, chunk)).or_default().insert((

@@ -324,7 +324,7 @@ impl World {
             Message::Note(note) => self.input(to, Input::Note(sender, note)),
             Message::Reply(reply) => {
                 if let Some((_, id)) = call.filter(|(life, _)| *life == self.host(to).life) {
-                    self.watch_answer(to, id);
+                    self.watch_answer(to, id, reply.mark);
                     self.end_call(to, id, Ok(reply));
                 }
             }

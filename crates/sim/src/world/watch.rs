@@ -6,7 +6,7 @@ use sectionstore_protocol::Address;
 use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::consensus::{self, Logged};
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Vote, VoteKind};
+use sectionstore_protocol::history::{Change, Draft, Entry, Mark, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::{Event, Standing};
 use sectionstore_protocol::wire::{Forwarded, Note, Notice, Reply, Request, Response, custody};
@@ -236,10 +236,10 @@ impl World {
     }
 
     /// The answer to a call has reached the host that made it.
-    pub(super) fn watch_answer(&mut self, to: HostId, id: CallId) {
+    pub(super) fn watch_answer(&mut self, to: HostId, id: CallId, at: Mark) {
         let host = &self.hosts[to.index()];
         if let Some(own) = host.node().and_then(|node| node.section()) {
-            self.deletions.arrived((to, host.life, id), host.volunteer().address, own.mark());
+            self.deletions.arrived((to, host.life, id), at, host.volunteer().address, own.mark());
         }
     }
 

@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::crypto::Ed25519;
 use sectionstore_protocol::wire::Notice;
-use sectionstore_sim::liar::NeverReady;
+use sectionstore_sim::liar::{NeverReady, Silent};
 use sectionstore_sim::{
     Batch, Detail, Load, Scale, Setup, Tally, World, chaos, exodus, millis, secs,
 };
@@ -20,14 +20,17 @@ fn sweep(seeds: impl IntoIterator<Item = u32, IntoIter: Send>) -> Tally {
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     let mut tally = sweep(0..24);
-    // Few seeds pick a liar who must be ranked last, so some runs are given one.
-    for seed in 24..28 {
+    // Few seeds pick an elder who is never ready, or one who must be ranked last for its silence,
+    // so some runs are given one.
+    for seed in 24..32 {
         tally.merge(chaos::run_after(seed, Detail::Nothing, |world| {
             let elders = world.sections().into_iter().map(|section| world.elders(&section)[0]);
-            elders
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|elder| world.corrupt(elder, NeverReady));
+            for elder in Vec::from_iter(elders) {
+                match seed {
+                    ..28 => world.corrupt(elder, NeverReady),
+                    _ => world.corrupt(elder, Silent),
+                }
+            }
         }));
     }
     for path in ["entry: split", "entry: absorb", "member: removed", "member: ranked last"] {
