@@ -153,6 +153,17 @@ fn a_draft_with_forged_evidence_gets_no_vote_even_if_valid_work_is_known() {
 }
 
 #[test]
+fn an_invalid_draft_from_the_log_is_not_taken_for_work() {
+    let mut solo = Solo::new();
+    let draft = solo.draft(0);
+    for valid in [false, true] {
+        let mut inbox = Inbox::new(&solo.section);
+        inbox.restore(&Input::Proposal { proposal: solo.proposal(0, 0, None, &draft), valid });
+        assert_eq!(inbox.work.is_some(), valid);
+    }
+}
+
+#[test]
 fn strangers_and_f_elders_start_no_height() {
     let mut solo = Solo::new();
     let draft = solo.draft(0);
@@ -350,6 +361,8 @@ fn no_confirmation_follows_a_precommit_for_a_value_in_any_later_round() {
 
     let (mut solo, _) = locked();
     assert!(!solo.confirms());
+    solo.act(Voter::handle_section);
+    assert!(!solo.confirms(), "the section is still the same");
     solo.hear_votes(0..5, 1, Prevote, None);
     solo.wait(2000);
     assert_eq!(solo.voted(1, Precommit), Some(None));
