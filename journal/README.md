@@ -14,6 +14,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [checker.md](checker.md) | Judging real processes from outside, and every run. |
 | [planted-bugs.md](planted-bugs.md) | Whether the checks can fail, and which bugs got through. |
 | [forgery.md](forgery.md) | A liar that forges every signed field, and a checker that does not ask the protocol what is genuine. |
+| [mutants.md](mutants.md) | A test for every check, and the small bugs that still get past the unit tests. |
 | [changed-tests.md](changed-tests.md) | Each fault test that was changed, with a reviewer's verdict. |
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
 | [load.md](load.md) | A load generator that hides nothing. |
