@@ -10,6 +10,7 @@ use super::catalog::Known;
 use super::neighbours::Neighbours;
 use super::peers::Peers;
 use super::proofs::{Attempt, MOST_ASKED, Proofs};
+use super::room::Watermark;
 use super::shelf::Shelf;
 use crate::chunk::footprint;
 use crate::crypto::Nonces;
@@ -19,14 +20,21 @@ use crate::{Address, Prefix, Radius, Share, Time};
 
 /// The rest between two passes, which doubles for as long as they delete nothing.
 const REST: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(60));
-/// A pass ends after this many failures in a row, as the others probably lack room too.
+/// After this many failures in a row a pass goes on to the next rank, as those ahead probably lack
+/// the rest of this one too. If it ended there, the farthest copies could block all the others.
 const MAX_FAILURES: u32 = 64;
+
+/// Whether a copy is an extra one, and how many adults are ahead of this node. Without the first, the
+/// spares of a node that stands in could go before its extra copies, and be fetched again for ever.
+type Rank = (bool, usize);
 
 #[derive(Clone, Debug, Default)]
 pub struct Evictor {
     /// What this pass may still try, the first to go last.
-    todo: Vec<Address>,
+    todo: Vec<(Rank, Address)>,
     proofs: Proofs,
+    /// The rank that the pass has come to, and its failures in a row there.
+    rank: Rank,
     failures: u32,
     /// Passes since one deleted something.
     fruitless: u32,
@@ -50,6 +58,11 @@ impl Evictor {
         self.proofs.awaits(id)
     }
 
+    /// Whether proofs are awaited on which this copy would go.
+    pub fn is_deleting(&self, chunk: &Address) -> bool {
+        self.proofs.open().contains_key(chunk)
+    }
+
     /// Does what is due, and says when to come back.
     pub fn drive(
         &mut self,
@@ -66,7 +79,7 @@ impl Evictor {
             (self.failures, self.fruitless) = (0, self.fruitless.saturating_add(1));
         }
         while self.proofs.has_room()
-            && let Some(chunk) = self.todo.last().copied()
+            && let Some((rank, chunk)) = self.todo.last().copied()
         {
             let freeing = self.proofs.open().values().map(|attempt| footprint(attempt.len)).sum();
             if cx.section.prefix().covers(&chunk) && shelf.excess() <= freeing {
@@ -74,9 +87,13 @@ impl Evictor {
                 break;
             }
             self.todo.pop();
+            if std::mem::replace(&mut self.rank, rank) != rank {
+                self.failures = 0;
+            }
             let len = shelf.catalog.copy(&chunk).map(|known| &known.len);
             if let Some(&len) = len.or(shelf.set_aside().get(&chunk))
-                && !self.proofs.open().contains_key(&chunk)
+                && self.failures < MAX_FAILURES
+                && !self.is_deleting(&chunk)
                 && let Some((mark, mut candidates)) = peers.ahead(cx, &chunk, MOST_ASKED)
             {
                 candidates.retain(|key| !peers.is_avoided(cx.now, key));
@@ -110,30 +127,35 @@ impl Evictor {
             // Its holders may lack it.
             shelf.catalog.set_confirmed(&attempt.chunk, 0);
             self.failures += 1;
-            self.todo.retain(|_| self.failures < MAX_FAILURES);
         }
     }
 }
 
-/// The copies that may go. Spares are among them, unless a smaller radius is about to make room.
+/// The copies that may go. Spares are among them only if they would not be fetched again at once, or
+/// a holder's copy needs their room; and not if a smaller radius is about to make room.
 fn farthest_last(
     cx: &Context,
     shelf: &Shelf,
     place: Option<&Neighbours>,
     nonces: &mut Nonces,
-) -> Vec<Address> {
+) -> Vec<(Rank, Address)> {
     let own = (cx.address, place.map_or(Radius::UNLIMITED, Neighbours::aim));
     let everything = Share::new(own, cx.section.prefix(), cx.section.places(), usize::MAX);
-    let kept = if place.is_some_and(|p| p.aim() < p.radius()) { usize::MAX } else { HOLDERS };
+    let room = shelf.room();
+    let spares_go =
+        (room.load.wanted > room.at(Watermark::EvictTo) || room.free() == 0 || shelf.is_stuck())
+            && place.is_none_or(|place| place.aim() >= place.radius());
+    let kept = if spares_go { HOLDERS } else { usize::MAX };
     let wants = place.map(Neighbours::wants);
     let held = shelf.catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
     let damaged = shelf.set_aside().keys().map(|chunk| (chunk, Known::default()));
-    let may_go =
-        held.map(|(chunk, known)| (chunk, *known)).chain(damaged).filter(|(chunk, known)| {
-            wants.as_ref().and_then(|wants| wants(chunk, known)).is_none_or(|rank| rank >= kept)
-        });
-    let mut chunks = Vec::from_iter(may_go.map(|(chunk, _)| *chunk));
+    let copies = held.map(|(chunk, known)| (chunk, *known)).chain(damaged);
+    let mut chunks = Vec::from_iter(copies.filter_map(|(chunk, known)| {
+        let wanted = wants.as_ref().and_then(|wants| wants(chunk, &known));
+        let rank = || (wanted.is_none(), everything.rank(chunk).unwrap_or(usize::MAX));
+        wanted.is_none_or(|wanted| wanted >= kept).then(|| (rank(), *chunk))
+    }));
     nonces.rng().shuffle(&mut chunks);
-    chunks.sort_by_cached_key(|chunk| everything.rank(chunk).unwrap_or(usize::MAX));
+    chunks.sort_by_key(|(rank, _)| *rank);
     chunks
 }

@@ -167,6 +167,13 @@ impl Custody {
             {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::NotResponsible));
             }
+            // A leaver would rely on this copy, while the leaver's own proof, given before it began to
+            // leave, may be on its way here. Both copies would then go.
+            wire::Request::Custody(Request::Prove { address, .. })
+                if self.evictor.is_deleting(&address) =>
+            {
+                return cx.out.reply(id, Response::Missing.into());
+            }
             wire::Request::Read { address, range } => (address, Ask::Read(range)),
             wire::Request::Write { address, nonce, chunk } => {
                 (address, Ask::Receipt { nonce, chunk: chunk.map(Box::new) })

@@ -210,6 +210,12 @@ impl Shelf {
 
     /// Whether others should stand in for the chunks that this node lacks.
     pub fn is_full(&self) -> bool {
+        let is_overloaded = self.capacity.is_some_and(|capacity| self.load.needed > capacity);
+        self.stuck || is_overloaded && self.load.cannot_shrink
+    }
+
+    /// Whether a chunk that it should have has not fitted, and no room has been made since.
+    pub fn is_stuck(&self) -> bool {
         self.stuck
     }
 

@@ -1,8 +1,12 @@
 //! Disks of unequal size, and the radius that each adult takes for its own.
 
+use std::cmp::Reverse;
+
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
-use sectionstore_protocol::{Address, Radius};
+use sectionstore_protocol::wire::{Reply, Request, custody};
+use sectionstore_protocol::{Address, Prefix, Radius};
+use sectionstore_sim::liar::{Liar, Lies, Pretender};
 use sectionstore_sim::{HostId, Setup, World, secs};
 
 use crate::words::*;
@@ -121,4 +125,81 @@ fn a_section_does_not_split_while_one_half_needs_the_other_to_cover_its_addresse
     (0..2).for_each(|_| _ = world.add_node_under(prefix("1")));
     world.run_until("the split", secs(120), |w| w.sections().len() == 2);
     world.await_repair();
+}
+
+/// Twenty nodes with a thousand chunks. The fourteen that are given back have extra copies too.
+fn with_extra_copies(seed: u32) -> (World, Vec<HostId>) {
+    let mut world = one_section(seed, 7, 14);
+    world.stock(1000, LEN);
+    let old = world.nodes();
+    world.grow(6);
+    world.run_for(secs(60));
+    (world, old)
+}
+
+fn needed(world: &World, node: HostId) -> u64 {
+    world.node(node).unwrap().custody().needed
+}
+
+#[track_caller]
+fn assert_comes_to_rest(world: &mut World) {
+    world.run_for(secs(300));
+    let before = world.fetched_chunks();
+    world.run_for(secs(120));
+    assert_eq!(world.fetched_chunks() - before, 0, "chunks are deleted and fetched in turn");
+}
+
+#[test]
+fn the_spares_of_one_that_stands_in_are_not_deleted_before_its_extra_copies() {
+    let (mut world, old) = with_extra_copies(47);
+    let liars = nearest(&world, &Address([0; 32]), 4);
+    liars.iter().for_each(|node| world.corrupt(*node, Pretender));
+    world.run_for(secs(200));
+    old.iter()
+        .for_each(|node| world.set_capacity(*node, world.disk(*node).used_bytes() * 100 / 96));
+    assert_comes_to_rest(&mut world);
+}
+
+/// Proves no copy of these chunks, like a full node that lacks them.
+#[derive(Debug)]
+struct Lacking(Vec<Address>);
+
+impl Liar for Lacking {
+    fn reply(&mut self, _: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        if matches!(request, Request::Custody(custody::Request::Prove { address, .. }) if self.0.contains(address))
+        {
+            reply.response = custody::Response::Missing.into();
+        }
+        Some(reply)
+    }
+}
+
+/// A node that can get no proofs for so many of its farthest chunks, or for all its extra copies.
+fn with_unprovable_copies(seed: u32, count: usize) -> (World, HostId) {
+    let (mut world, old) = with_extra_copies(seed);
+    let extra = |node: &&HostId| world.disk(**node).used_bytes() * 100 / needed(&world, **node);
+    let node = *old.iter().max_by_key(extra).unwrap();
+    let rank = |chunk: &Address| nearest(&world, chunk, 20).iter().position(|n| *n == node);
+    let mut chunks = Vec::from_iter(world.disk(node).files().map(|(chunk, _)| chunk));
+    chunks.retain(|chunk| rank(chunk) >= Some(7));
+    chunks.sort_by_key(|chunk| Reverse(rank(chunk)));
+    chunks.truncate(count);
+    let others = world.nodes().into_iter().filter(|other| *other != node);
+    others.for_each(|other| world.corrupt(other, Lacking(chunks.clone())));
+    (world, node)
+}
+
+#[test]
+fn copies_that_cannot_be_proved_do_not_keep_nearer_ones_from_being_deleted() {
+    let (mut world, node) = with_unprovable_copies(48, 150);
+    let limit = world.disk(node).used_bytes() * 95 / 100;
+    world.set_capacity(node, limit);
+    world.run_until("it is below its limit", secs(60), |w| w.disk(node).used_bytes() <= limit);
+}
+
+#[test]
+fn spares_are_not_deleted_in_place_of_extra_copies_that_cannot_be_proved() {
+    let (mut world, node) = with_unprovable_copies(48, usize::MAX);
+    world.set_capacity(node, world.disk(node).used_bytes() * 100 / 96);
+    assert_comes_to_rest(&mut world);
 }

@@ -1,10 +1,11 @@
 //! A node that leaves by its own wish takes no needed copy with it.
 
+use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Notice, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::Pretender;
-use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
+use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
 
@@ -130,4 +131,28 @@ fn two_holders_that_are_full_or_lie_do_not_keep_a_leaver_for_good() {
         world.leave(near[0]);
         await_leaves(&mut world, vec![near[0]], &[address]);
     }
+}
+
+#[test]
+fn leavers_do_not_rely_on_copies_that_are_being_deleted_on_their_own_proofs() {
+    let (mut world, chunk, old, leavers) = displaced_copies(45);
+    // The holders prove their copies just before they begin to leave, and the proofs are slow.
+    let late = leavers.clone();
+    world.filter(move |e| match is_proof(e) && late.contains(&e.from) {
+        true => Fate::Delay(secs(8)),
+        false => Fate::Deliver,
+    });
+    let undecided = world.drop_messages(|e| e.kind == Kind::Consensus);
+    let slow = world.drop_messages(Envelope::is_copy);
+    old.iter().for_each(|node| world.set_capacity(*node, footprint(1024)));
+    world.run_for(secs(1));
+    leavers.iter().for_each(|node| world.leave(*node));
+    world.run_for(secs(15));
+    assert!(old.iter().all(|node| !world.disk(*node).has(&chunk)));
+
+    world.unfilter(undecided);
+    world.run_for(secs(30));
+    assert!(leavers.iter().all(|node| world.is_member(*node)), "one has gone with a last copy");
+    world.unfilter(slow);
+    await_leaves(&mut world, leavers, &[chunk]);
 }

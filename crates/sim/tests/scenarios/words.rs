@@ -7,7 +7,7 @@ use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
     Change, Draft, Finding, Member, Role, Section, SignedVote, State,
 };
-use sectionstore_protocol::wire::Notice;
+use sectionstore_protocol::wire::{Notice, Response, custody};
 use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time, Zone};
 use sectionstore_sim::{Decision, Envelope, HostId, Message, Setup, World, secs};
 
@@ -203,4 +203,23 @@ pub fn assert_works(world: &mut World) {
     for chunk in world.save(client, 16) {
         world.read(client, chunk).unwrap();
     }
+}
+
+pub fn is_proof(envelope: &Envelope) -> bool {
+    matches!(envelope.message.response(), Some(Response::Custody(custody::Response::Proof(_))))
+}
+
+/// A network without spares and with one chunk, whose five holders have been displaced by five
+/// newer ones. Gives the chunk, the old holders, which now have extra copies, and the new.
+pub fn displaced_copies(seed: u32) -> (World, Address, Vec<HostId>, Vec<HostId>) {
+    let mut setup = Setup::new(seed).one_section(7);
+    setup.params.spares = 0;
+    let mut world = World::grown(setup, 16);
+    let chunk = world.stock(1, 1024)[0];
+    let old = world.holders(&chunk);
+    (0..5).for_each(|_| _ = world.add_node_under(Prefix::of(&chunk, 10)));
+    world.settle();
+    let new = world.holders(&chunk);
+    assert_eq!(world.keepers(&chunk).len(), 10);
+    (world, chunk, old, new)
 }
