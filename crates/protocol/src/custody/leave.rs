@@ -164,7 +164,7 @@ fn attempt(
     let is =
         |adult: &Address, test: fn(&Neighbour) -> bool| neighbours.get(adult).is_some_and(test);
     let mut staying = cx.section.closest(&chunk, usize::MAX);
-    staying.retain(|(adult, _)| *adult != cx.address && !is(adult, |n| n.leaving));
+    staying.retain(|(adult, _)| *adult != cx.address && !neighbours.is_leaver(adult));
     let is_root = cx.section.prefix() == Prefix::ROOT;
     let needed = if is_root { staying.len().clamp(1, RECEIPTS) } else { RECEIPTS };
     staying.retain(|(adult, _)| !is(adult, |n| n.failing));

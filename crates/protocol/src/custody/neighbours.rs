@@ -16,6 +16,8 @@ use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
 pub const DOUBT_LASTS: Duration = Duration::from_secs(90);
 /// The most neighbours. The rest of the table's 128 places are for those that others doubt.
 const MAX_CLOSE: usize = 112;
+/// How long a leaver that is out of view is taken to be leaving still. A restart makes it stay.
+const LEAVE_LASTS: Duration = Duration::from_secs(600);
 /// The most doubts in one message.
 pub const MAX_DOUBTS: usize = 16;
 
@@ -72,6 +74,9 @@ pub struct Neighbours {
     own: Address,
     copies: usize,
     table: BTreeMap<Address, Neighbour>,
+    /// Leavers that have made way in the table, and when. If they counted as usable again, then more
+    /// of them than fit would hide those who stay from each other, and none could ever leave.
+    unseen_leavers: BTreeMap<Address, Time>,
     /// The generation that gave this node its radius as an adult, if it is one.
     adult_since: Option<Generation>,
     /// An adult's signed radius, or the one that a newcomer aims at.
@@ -97,6 +102,7 @@ impl Neighbours {
             own: cx.address,
             copies,
             table: BTreeMap::new(),
+            unseen_leavers: BTreeMap::new(),
             adult_since: None,
             radius,
             aim: radius,
@@ -120,9 +126,13 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.close && neighbour.answers())
     }
 
-    /// An adult that is not in view is taken to be usable.
+    /// An adult that is not in view is taken to be usable, unless it was leaving.
     pub fn is_usable(&self, adult: &Address) -> bool {
-        self.get(adult).is_none_or(Neighbour::takes_copies)
+        self.get(adult).is_none_or(Neighbour::takes_copies) && !self.is_leaver(adult)
+    }
+
+    pub fn is_leaver(&self, adult: &Address) -> bool {
+        self.get(adult).map_or_else(|| self.unseen_leavers.contains_key(adult), |n| n.leaving)
     }
 
     pub fn with_key(&self, key: &PublicKey) -> Option<(&Address, &Neighbour)> {
@@ -248,6 +258,7 @@ impl Neighbours {
         };
         let orphans = catalog.orphans();
         self.dismiss(catalog, replaced);
+        self.unseen_leavers.retain(|a, at| cx.section.is_adult(a) && cx.now - *at < LEAVE_LASTS);
         // Others may have got a chunk from its last known source.
         let has_moved = catalog.orphans() > orphans;
         let has_forgotten = catalog.shed(self.flags(Neighbour::is_sound));
@@ -282,7 +293,8 @@ impl Neighbours {
         has_changed || self.share.may_exceed(&before)
     }
 
-    /// Decides who is kept in view. If they are too many for the table, the nearest come first.
+    /// Decides who is kept in view. If they are too many for the table, the nearest come first,
+    /// and leavers last.
     fn choose(&mut self, cx: &Context, catalog: &mut Catalog) {
         let (mut takers, idle): (Vec<_>, Vec<_>) =
             cx.section.places().partition(|(adult, _)| self.is_usable(adult));
@@ -290,12 +302,14 @@ impl Neighbours {
         let mut close = companions(&self.own, cx.section.prefix(), &takers, self.copies);
         // Those that take no copies stay in view, so that their recovery is noticed.
         close.extend(idle.into_iter().map(|(adult, _)| adult));
-        close.sort_unstable_by_key(|adult| adult.distance(&self.own));
+        close.sort_unstable_by_key(|adult| (self.is_leaver(adult), adult.distance(&self.own)));
         close.truncate(MAX_CLOSE);
 
         let owed = catalog.missing().fold(0, |flags, (_, known)| flags | known.claims);
         let others = self.table.keys().filter(|adult| !close.contains(adult));
         let is_crowded = others.count() + close.len() > Flags::BITS as usize;
+        let leavers = self.table.iter().filter(|(_, n)| n.leaving);
+        self.unseen_leavers.extend(leavers.map(|(address, _)| (*address, cx.now)));
         self.dismiss(catalog, |address, n| {
             let doubted = n.doubted_at.is_some_and(|at| cx.now - at < DOUBT_LASTS);
             !(close.contains(address) || !is_crowded && (doubted || owed & n.flag != 0))
@@ -303,6 +317,7 @@ impl Neighbours {
         for address in &close {
             self.admit(cx, *address);
         }
+        self.unseen_leavers.retain(|address, _| !self.table.contains_key(address));
         self.table.iter_mut().for_each(|(address, n)| n.close = close.contains(address));
     }
 
@@ -320,7 +335,7 @@ impl Neighbours {
                 disgraced_until: cx.now,
                 unproved: None,
                 full: false,
-                leaving: false,
+                leaving: self.unseen_leavers.remove(&address).is_some(),
                 proved_at: cx.now,
                 doubted_at: None,
             };
