@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::neighbours::Neighbours;
+use super::room::Watermark;
 use super::shelf::{Ask, Job, Purpose, Question, Shelf, Work};
 use crate::Time;
 use crate::chunk::{Chunk, footprint};
@@ -103,9 +104,7 @@ impl Server {
                 if !shelf.has_file(address) {
                     let admitted = shelf.room().admit(footprint(chunk.bytes.len() as u32));
                     if admitted == Err(Refusal::Busy) && !shelf.fits(address, chunk) {
-                        // Where all are short of room, too few others may have the copies that should go.
-                        let is_stuck = shelf.is_full() && cx.section.is_tight(cx.network.params());
-                        ensure(!is_stuck, Refusal::Full)?;
+                        ensure(can_make_room(cx, shelf), Refusal::Full)?;
                         shelf.turned_away();
                     }
                     admitted?;
@@ -189,8 +188,14 @@ fn lacks(cx: &Context, shelf: &Shelf, disk_free: u64) -> Response {
     let (room, params) = (shelf.room(), cx.network.params());
     let now = room.for_publishers_now();
     let soon = room.for_publishers(footprint(params.chunk_bytes() as u32)).min(disk_free);
-    let is_stuck = shelf.is_full() && cx.section.is_tight(params);
-    Response::Lacks { room: now.min(disk_free), makes_room: soon > now && !is_stuck }
+    Response::Lacks { room: now.min(disk_free), makes_room: soon > now && can_make_room(cx, shelf) }
+}
+
+/// Where all are short of room, too few others may have the copies that should go. The sign of that
+/// is a disk that deleting has not kept below the room for a holder's copies.
+fn can_make_room(cx: &Context, shelf: &Shelf) -> bool {
+    let is_behind = shelf.is_full() || shelf.used() > shelf.room().at(Watermark::HoldersOnly);
+    !(is_behind && cx.section.is_tight(cx.network.params()))
 }
 
 fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> bool {

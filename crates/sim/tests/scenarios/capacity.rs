@@ -203,3 +203,23 @@ fn spares_are_not_deleted_in_place_of_extra_copies_that_cannot_be_proved() {
     world.set_capacity(node, world.disk(node).used_bytes() * 100 / 96);
     assert_comes_to_rest(&mut world);
 }
+
+#[test]
+fn four_neighbours_that_invent_chunks_make_no_node_with_room_shrink_or_refuse() {
+    let mut world = one_section(49, 13, 20);
+    world.stock(200, LEN);
+    let node = adults(&world)[0];
+    world.set_capacity(node, 10 * world.disk(node).used_bytes());
+    let near = |address: &Address| Prefix::of(address, 4).covers(&world.address(node));
+    let made_up = (0..1000).map(|n: u32| Address::of_chunk(&n.to_be_bytes())).filter(near);
+    let chunks = Vec::from_iter(made_up.map(|address| (address, 1 << 20)));
+    let request = Request::from(custody::Request::Offer { chunks });
+    let liars = nearest(&world, &world.address(node), 5).split_off(1);
+    for _ in 0..20 {
+        liars.iter().for_each(|liar| world.inject_call(*liar, node, request.clone()));
+        world.run_for(secs(1));
+        assert!(needed(&world, node) < 9 * world.disk(node).used_bytes());
+        assert_eq!(radius(&world, node), Radius::UNLIMITED);
+    }
+    assert!(world.node(node).unwrap().custody().wanted > 0, "it has not heard of them");
+}

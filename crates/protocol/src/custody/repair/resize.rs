@@ -45,6 +45,13 @@ impl Resizer {
             load.needed += u64::from(is_needed) * footprint(known.len);
             load.wanted += u64::from(is_wanted) * footprint(known.len);
         }
+        // Four liars can invent any number of chunks. So an adult shrinks, and refuses publishers,
+        // only once the copies that it really has come near to filling its disk.
+        let ample = shelf.room().at(Watermark::ShrinkTo);
+        let has_room = neighbours.is_adult() && load.wanted <= ample;
+        if has_room {
+            load.needed = load.needed.min(ample);
+        }
         let is_pressed = load.needed > shelf.room().at(Watermark::ShrinkAbove);
         let grows_below = || {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
@@ -52,6 +59,7 @@ impl Resizer {
         if is_pressed || aim > signed {
             let counts = [planned, HOLDERS].into_iter();
             aim = counts.fold(aim, |aim, count| fit(cx, shelf, neighbours, aim, count));
+            aim = if has_room { aim.max(signed) } else { aim };
         } else if neighbours.is_adult()
             && signed < Radius::UNLIMITED
             && self.grow_at <= cx.now
@@ -89,7 +97,12 @@ fn fit(
         return radius;
     }
     chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
-    let others = Coverage::new(cx.section.places().filter(|(adult, _)| *adult != own));
+    // One that is full and cannot shrink covers more than it can store. If it counted, each shrinking
+    // would leave it more, and publishers would get the room that is kept for repair. But a
+    // node must get below its capacity, so for a holder's copies any five will do.
+    let is_full = |adult: &Address| neighbours.get(adult).is_some_and(|n| n.full);
+    let counts = |adult: &Address| *adult != own && !(count > HOLDERS && is_full(adult));
+    let others = Coverage::new(cx.section.places().filter(|(adult, _)| counts(adult)));
     let mut next = radius;
     while bytes > shelf.room().at(Watermark::ShrinkTo) && next > Radius::least(prefix) {
         let from = next;
