@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::wire::{Response, custody};
+use sectionstore_protocol::wire::{Request, Response, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World, secs};
 
@@ -368,4 +368,19 @@ fn in_a_section_of_150_every_adult_fetches_from_its_real_neighbours() {
     remove(&mut world, &victims[1..]);
     world.await_repair();
     assert!(is_placed(&world, &chunks));
+}
+
+#[test]
+fn a_spare_that_is_on_its_way_is_asked_for_anew_once_a_holder_needs_it() {
+    let mut world = one_section(14, 7, 30);
+    world.stock(200, 64);
+    // Links that are full of more pressing things never get round to a spare.
+    world.drop_messages(|envelope| {
+        let Some(Request::Custody(request)) = envelope.message.request() else { return false };
+        matches!(request, custody::Request::Fetch { need: custody::Need::Spare, .. })
+    });
+    for node in neighbourhood(&world, 3) {
+        remove(&mut world, &[node]);
+    }
+    assert!(world.await_repair() < secs(60));
 }

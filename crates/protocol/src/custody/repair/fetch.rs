@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::chunk::footprint;
-use crate::custody::catalog::{Flags, Known};
+use crate::custody::catalog::{Catalog, Flags, Known};
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::shelf::{Purpose, Shelf, Work};
 use crate::io::{CallId, CallResult, Context, said};
@@ -175,10 +175,18 @@ impl Fetcher {
         self.chunk_bytes.min(known.len.into())
     }
 
-    /// Gives up the transfers from sources that are gone or silent. A plan must follow.
-    pub fn prune(&mut self, cx: &mut Context, neighbours: &Neighbours) {
+    /// Gives up the transfers from sources that are gone or silent, and those of spares of which the
+    /// node has become a holder: on a busy link they would wait behind all else. A plan must follow.
+    pub fn prune(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
+        let wants = neighbours.wants();
+        let is_urgent = |chunk| {
+            let rank = catalog.get(&chunk).and_then(|known| wants(&chunk, known));
+            rank.is_some_and(|rank| rank < HOLDERS) && !neighbours.is_growing_into(&chunk)
+        };
         let lost = |t: &Transfer| neighbours.get(&t.source).is_none_or(|source| !source.answers());
-        self.transfers.extract_if(.., |_, t| lost(t)).for_each(|(id, _)| cx.out.cancel(id));
+        let ends =
+            |t: &Transfer| lost(t) || t.lot.spare && is_urgent(t.chunk) && neighbours.is_adult();
+        self.transfers.extract_if(.., |_, t| ends(t)).for_each(|(id, _)| cx.out.cancel(id));
         self.queue.clear();
         self.owing.retain(|source, _| neighbours.get(source).is_some());
         let barren = self.owing.iter().filter(|(_, since)| cx.now - **since >= BARREN_AFTER);

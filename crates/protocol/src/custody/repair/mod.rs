@@ -167,7 +167,7 @@ impl Repair {
         self.doubts.stir();
         self.request_surveys(cx.now, ask_all);
         self.surveys.prune(cx, &self.neighbours);
-        self.fetcher.prune(cx, &self.neighbours);
+        self.fetcher.prune(cx, &shelf.catalog, &self.neighbours);
         self.plan(cx, shelf);
     }
 
