@@ -17,7 +17,7 @@ pub struct Chosen {
     /// Merge a section that has fewer adults than this [default: 20]
     #[arg(long, value_name = "M")]
     merge_at: Option<u16>,
-    /// Copies of each chunk beyond its five holders' [default: 3]
+    /// Copies of each chunk beyond its five holders' [default: 4]
     #[arg(long, value_name = "S")]
     spares: Option<u8>,
     /// The largest chunk, in KiB [default: 1024]
@@ -94,14 +94,14 @@ mod tests {
     #[test]
     fn small_sections_keep_their_spares_and_room_to_shrink() {
         let params = Chosen { split_at: Some(12), ..Chosen::default() }.complete().unwrap();
-        assert_eq!((params.elders, params.merge_at, params.spares), (7, 8, 3));
+        assert_eq!((params.elders, params.merge_at, params.spares), (7, 9, 4));
     }
 
     #[test]
     fn sections_too_small_for_all_spares_take_as_many_as_fit() {
         let spares =
             |at| Chosen { merge_at: Some(at), ..Chosen::default() }.complete().unwrap().spares;
-        assert_eq!([5, 6, 7, 8, 9].map(spares), [0, 1, 2, 3, 3]);
+        assert_eq!([5, 6, 7, 8, 9, 10].map(spares), [0, 1, 2, 3, 4, 4]);
     }
 
     #[test]

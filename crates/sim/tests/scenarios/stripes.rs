@@ -173,18 +173,20 @@ fn fast_links_get_one_call_for_a_chunk() {
 
 #[test]
 fn a_made_up_chunk_costs_at_most_20_calls_although_it_is_striped() {
-    let mut setup = Setup::new(12).one_section(4);
-    setup.params.spares = 3;
-    let mut world = World::grown(setup, 60);
-    let client = world.add_client();
-    for _ in 0..100 {
-        let (absent, _) = world.new_chunk(1);
-        world.locate(client, absent).expect("the network is calm");
-        let before = world.client(client).stats().messages;
-        let read = world.begin_read_expecting(client, absent, None, MIB as u32);
-        assert!(matches!(world.finish(read), Outcome::Read(Err(ReadError::Unavailable))));
-        let calls = world.client(client).stats().messages - before;
-        assert!(calls <= 20, "{calls} calls");
+    for spares in [3, 4] {
+        let mut setup = Setup::new(12).one_section(4);
+        setup.params.spares = spares;
+        let mut world = World::grown(setup, 60);
+        let client = world.add_client();
+        for _ in 0..100 {
+            let (absent, _) = world.new_chunk(1);
+            world.locate(client, absent).expect("the network is calm");
+            let before = world.client(client).stats().messages;
+            let read = world.begin_read_expecting(client, absent, None, MIB as u32);
+            assert!(matches!(world.finish(read), Outcome::Read(Err(ReadError::Unavailable))));
+            let calls = world.client(client).stats().messages - before;
+            assert!(calls <= 20, "{calls} calls");
+        }
     }
 }
 
