@@ -1,16 +1,20 @@
 //! One random run that hunts for a chunk that is stranded far from its holders. Whole neighbourhoods
 //! of a few chunks leave, die, join, restart and fill up, while copies and petitions are held back
-//! for long. Then the faults stop and the dead come back, but not those who have left. Every chunk
-//! must be on its five holders within 180 s, and be read.
+//! for long. Meanwhile a chunk must be readable whenever a node within a reader's reach has it. Then
+//! the faults stop and the dead come back, but not those who have left. Every chunk must be on its
+//! five holders within 180 s, and be read.
 
 use sectionstore_protocol::{Address, Prefix};
 
+use crate::check::promised::order;
 use crate::{Detail, Envelope, FilterId, HostId, Kind, Setup, Tally, World, secs};
 
 /// Enough to replace every node of a neighbourhood several times.
 const STEPS: usize = 60;
 /// Few, so that most nodes have nothing to hand over, and so that all can be read at each step.
 const CHUNKS: usize = 4;
+/// A reader asks at least so many members beyond the holders and spares.
+const OUTWARD: usize = 3;
 
 /// Runs the seed, and counts what happened. Panics if a promise is broken.
 pub fn run(seed: u32, detail: Detail) -> Tally {
@@ -23,8 +27,18 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     for _ in 0..STEPS {
         let chunk = chunks[exodus.world.dice.usize(..CHUNKS)];
         exodus.strike(chunk);
-        chunks.iter().for_each(|chunk| _ = exodus.world.begin_read(client, *chunk, None));
+        let world = &mut exodus.world;
+        let reads = Vec::from_iter(chunks.iter().map(|chunk| {
+            (chunk, world.begin_read(client, *chunk, None), within_reach(world, chunk))
+        }));
         exodus.wait();
+        let world = &exodus.world;
+        for (chunk, read, mut keepers) in reads {
+            let still = within_reach(world, chunk);
+            keepers.retain(|keeper| still.contains(keeper));
+            let has_failed = world.outcome(read).is_some() && !world.succeeded(read);
+            assert!(!has_failed || keepers.is_empty(), "{chunk:?} is not read from {keepers:?}");
+        }
     }
     let Exodus { mut world, filters, dead, .. } = exodus;
     filters.into_iter().for_each(|filter| world.unfilter(filter));
@@ -37,6 +51,16 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     let mut tally = Tally::default();
     tally.add_world(&world);
     tally
+}
+
+/// The running adults that have `chunk`, and that a reader must ask even if every newcomer comes first.
+fn within_reach(world: &World, chunk: &Address) -> Vec<HostId> {
+    let (section, keepers) = (world.history().section(chunk), world.keepers(chunk));
+    let adults = order(section, chunk);
+    let newcomers = section.members.len() - adults.len();
+    let asked = world.setup.params.copies() + OUTWARD.saturating_sub(newcomers);
+    let nodes = adults.iter().take(asked).map(|(adult, _)| world.node_at(adult));
+    nodes.filter(|node| keepers.contains(node)).collect()
 }
 
 struct Exodus {

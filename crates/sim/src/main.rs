@@ -50,7 +50,7 @@ enum Run {
     Sweep,
     /// A small network splits and merges, while elders forge, swap and replay all that is signed.
     Forgery,
-    /// Neighbourhoods leave, die and restart while copies are held back. No chunk may be denied.
+    /// Neighbourhoods leave, die and restart while copies are held back. Every chunk must return.
     Exodus,
     /// 25,000 nodes grow from one, and churn under load. `RAYON_NUM_THREADS` limits its threads.
     Scale(Scale),

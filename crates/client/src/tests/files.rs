@@ -150,7 +150,7 @@ async fn an_interrupted_get_resumes_from_what_is_sound_on_disk() {
 }
 
 #[tokio::test]
-async fn a_link_from_elsewhere_is_not_found_and_leaves_nothing_behind() {
+async fn a_link_from_elsewhere_is_unavailable_and_leaves_nothing_behind() {
     let (elsewhere, dir) = (Memory::new(KIB), tempdir().unwrap());
     let file = Link::File(save(&elsewhere, &random(3 * KIB)).await);
     let folder = elsewhere.publisher().put(dir.path(), |_| {}).await.unwrap();

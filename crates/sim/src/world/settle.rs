@@ -9,7 +9,7 @@ use sectionstore_protocol::{Address, Time};
 
 use super::{World, require};
 use crate::check::ensure;
-use crate::check::promised::HOLDERS;
+use crate::check::promised::{HOLDERS, order};
 use crate::host::Host;
 use crate::{HostId, Violation, millis, secs};
 
@@ -63,11 +63,11 @@ impl World {
         repair
     }
 
-    /// A saved chunk that one of its five closest usable adults lacks, and that adult. An adult
-    /// is not usable if it is down or lies about chunks, or if it is full and lacks this one.
+    /// A saved chunk that one of the first five usable adults in its order lacks, and that adult. An
+    /// adult is not usable if it is down or lies about chunks, or if it is full and lacks this one.
     pub fn missing_copy(&self) -> Option<(Address, HostId)> {
         self.copies.saved().find_map(|chunk| {
-            let adults = self.history.section(chunk).closest(chunk, usize::MAX);
+            let adults = order(self.history.section(chunk), chunk);
             let hosts = adults.iter().map(|(address, key)| (self.host(self.node_at(address)), key));
             let usable =
                 hosts.filter(|(host, key)| host.key == **key && self.is_usable(host, chunk));

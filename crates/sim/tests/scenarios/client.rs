@@ -1,5 +1,6 @@
 //! What reads and writes cost, and how they fail.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
@@ -9,7 +10,7 @@ use sectionstore_protocol::{Address, Hash, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Bandwidth, Fate, HostId, Kind, Setup, World, millis, secs};
 
-use crate::words::one_section;
+use crate::words::{nearest, one_section};
 
 const NOWHERE: Address = Address([9; 32]);
 
@@ -158,19 +159,24 @@ fn inflated_marks_cause_no_storm_of_lookups() {
 }
 
 #[test]
-fn a_missing_chunk_is_unavailable_whoever_answers() {
+fn a_missing_chunk_takes_no_quorum_and_is_looked_for_everywhere_only_if_a_keeper_is_silent() {
     let (mut world, client, _) = stocked(5);
     world.run_for(secs(30));
-    assert_eq!(world.read(client, NOWHERE), Err(ReadError::Unavailable));
-
-    let no_quorum = world.drop_messages(|envelope| envelope.kind == Kind::Confirm);
-    assert_eq!(world.read(client, NOWHERE), Err(ReadError::Unavailable));
-    world.unfilter(no_quorum);
+    let calls = world.record(move |e| e.from == client && e.message.request().is_some());
+    let asked = |world: &mut World| {
+        assert_eq!(world.read(client, NOWHERE), Err(ReadError::Unavailable));
+        let calls = calls.take();
+        assert!(calls.iter().all(|call| call.kind != Kind::Confirm));
+        BTreeSet::from_iter(calls.iter().filter(|call| call.kind == Kind::Read).map(|call| call.to))
+    };
+    let few = asked(&mut world);
+    assert!(nearest(&world, &NOWHERE, 8).iter().all(|node| few.contains(node)) && few.len() < 20);
 
     let last_spare = world.sections()[0].closest(&NOWHERE, 7)[6].0;
     let last_spare = world.node_at(&last_spare);
     hide(&mut world, client, &[last_spare]);
-    assert_eq!(world.read(client, NOWHERE), Err(ReadError::Unavailable));
+    let many = asked(&mut world);
+    assert!(world.nodes().iter().all(|node| many.contains(node) || *node == last_spare));
 }
 
 #[test]
@@ -268,14 +274,7 @@ fn a_write_says_what_stops_it() {
     assert_eq!(world.write(client, (address, chunk)).err(), Some(WriteError::NoQuorum));
     world.unfilter(no_quorum);
 
-    // They have no copy that they could delete to make room.
-    let has_nothing = |w: &World, holder: &HostId| w.disk(*holder).files().next().is_none();
-    let chunk = loop {
-        let chunk = world.new_chunk(10);
-        if world.holders(&chunk.0)[..2].iter().all(|holder| has_nothing(&world, holder)) {
-            break chunk;
-        }
-    };
+    let chunk = world.new_chunk(10);
     world.holders(&chunk.0)[..2].iter().for_each(|holder| world.fill_disk(*holder, Some(0)));
     assert_eq!(world.write(client, chunk).err(), Some(WriteError::Full));
 

@@ -45,6 +45,7 @@ fn overtake(world: &mut World, old: &[HostId], waves: &[Vec<HostId>], chunk: (Ad
         world.run_for(secs(2));
     }
     world.unfilter(cut);
+    assert_returns(world, address);
     world.settle();
     world.read(client, address).unwrap();
 }
@@ -61,6 +62,7 @@ fn s25_newcomers_promoted_at_once_never_make_a_saved_chunk_unreadable() {
     // Each wave displaces all of the one before.
     let waves = [6, 7, 8].map(|bits| surround(&mut world, &chunk.0, bits));
     overtake(&mut world, &old, &waves, chunk);
+    assert_eq!(world.sections().len(), 1);
 }
 
 #[test]
@@ -123,6 +125,7 @@ fn a_chunk_whose_keepers_are_all_removed_is_unavailable_and_comes_back_with_them
     world.run_for(secs(10));
     assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
     keepers.iter().for_each(|node| world.restart(*node));
+    assert_returns(&mut world, chunk);
     world.settle();
     assert!(world.read(client, chunk).is_ok());
 }
@@ -144,6 +147,7 @@ fn a_chunk_whose_keepers_stay_away_comes_back_with_them_whatever_happens_meanwhi
     assert_eq!(world.read(client, chunk), Err(ReadError::Unavailable));
 
     keepers.iter().for_each(|node| world.restart(*node));
+    assert_returns(&mut world, chunk);
     world.settle();
     world.run_for(secs(10));
     assert!(world.read(client, chunk).is_ok());
@@ -199,6 +203,7 @@ fn a_holder_with_an_old_disk_hides_nothing_and_catches_up() {
     assert!(world.is_adult(holder) && !world.disk(holder).has(&address));
     world.unfilter(cut);
     world.settle();
+    assert!(world.disk(holder).has(&address));
 }
 
 /// Reads `chunk`, whose every copy is on the nodes that are `away`, and again after the section has
@@ -227,7 +232,7 @@ fn isolate(world: &mut World, nodes: &[HostId]) -> FilterId {
 }
 
 /// Saves a chunk with four receipts, and promotes `count` newcomers next to it that never hear of
-/// it. Gives the four.
+/// it. Only those four have it.
 fn displace_receipts(world: &mut World, client: HostId, count: usize) -> Displaced {
     let (address, chunk) = world.new_chunk(1024);
     let holders = world.holders(&address);
@@ -235,14 +240,14 @@ fn displace_receipts(world: &mut World, client: HostId, count: usize) -> Displac
     let near = |_| world.add_node_under(Prefix::of(&address, 10));
     let newcomers: Vec<_> = (0..count).map(near).collect();
     world.run_for(secs(4));
-    let (closest, witnesses) = (holders[0], holders[1..].to_vec());
-    let isolated = isolate(world, &witnesses);
+    let (closest, signers) = (holders[0], holders[1..].to_vec());
+    let isolated = isolate(world, &signers);
     let missed = world.drop_messages(move |e| e.kind == Kind::Write && e.to == closest);
     world.write(client, (address, chunk)).unwrap();
     world.unfilter(petitions);
     world.run_until("they are promoted", secs(30), |w| newcomers.iter().all(|n| w.is_adult(*n)));
     world.read(client, address).unwrap();
-    (address, witnesses, [isolated, missed])
+    (address, signers, [isolated, missed])
 }
 
 #[test]

@@ -181,7 +181,7 @@ fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted_or_sh
             world.restart(node);
         },
     ];
-    for fault in faults {
+    for (fault, may_shrink) in faults.into_iter().zip([false, false, true]) {
         let mut world = one_section(32, 7, 20);
         let (client, chunk, start) = (world.add_client(), world.new_chunk(1024), world.now());
         let refusers = world.holders(&chunk.0)[1..3].to_vec();
@@ -191,9 +191,11 @@ fn s32_two_holders_that_will_not_store_block_writes_until_they_are_demoted_or_sh
             world.run_for(secs(5));
         }
         let demoted = demotions(&world, start);
-        let shrunk =
-            root(&world).places().filter(|(_, radius)| *radius < Radius::UNLIMITED).count();
-        assert!(demoted.len() + shrunk > 0 && demoted.iter().all(|node| refusers.contains(node)));
+        let section = root(&world);
+        let shrunk = section.places().filter(|(_, radius)| *radius < Radius::UNLIMITED);
+        let shrunk = Vec::from_iter(shrunk.map(|(address, _)| world.node_at(&address)));
+        assert!(!demoted.is_empty() || may_shrink && !shrunk.is_empty());
+        assert!(demoted.iter().chain(&shrunk).all(|node| refusers.contains(node)));
     }
 }
 

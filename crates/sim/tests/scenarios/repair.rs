@@ -22,6 +22,12 @@ fn is_placed(world: &World, chunks: &[Address]) -> bool {
     })
 }
 
+/// The same, and nowhere else. That holds only where no adult has stood in or been displaced.
+fn is_placed_exactly(world: &World, chunks: &[Address]) -> bool {
+    let copies = world.setup.params.copies();
+    is_placed(world, chunks) && chunks.iter().all(|chunk| world.keepers(chunk).len() == copies)
+}
+
 fn fetched_by(world: &World, nodes: &[HostId]) -> u64 {
     nodes.iter().map(|node| world.node(*node).unwrap().custody().fetched_chunks).sum()
 }
@@ -196,7 +202,7 @@ fn s27_a_displaced_copy_stays_until_five_adults_ahead_can_prove_theirs() {
     assert_eq!(world.keepers(&chunk).len(), old.len() + new.len());
     world.unfilter(cut);
     world.run_until("the displaced copies are deleted", secs(300), |w| {
-        is_placed(w, &[chunk]) && w.keepers(&chunk).len() == new.len()
+        is_placed_exactly(w, &[chunk])
     });
 }
 
@@ -244,6 +250,7 @@ fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
         away.iter().for_each(|node| world.cut_power(*node));
         let copies = |chunk| world.keepers(chunk).len() as u64;
         let missing: u64 = chunks.iter().map(|chunk| 7 - copies(chunk)).sum();
+        assert_eq!(chunks.iter().any(|chunk| copies(chunk) < 5), count > 2);
         world.run_for(secs(115));
         assert!(away.iter().all(|node| !world.is_member(*node)));
         away.iter().for_each(|node| world.restart(*node));
@@ -256,6 +263,7 @@ fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
         away.iter().for_each(|node| world.cut_power(*node));
         let before = world.fetched_chunks();
         world.run_for(secs(115));
+        assert!(away.iter().all(|node| !world.is_member(*node)));
         assert_eq!(world.fetched_chunks(), before, "a second absence costs nothing");
     }
 }
@@ -284,7 +292,7 @@ fn a_written_chunk_reaches_its_spares_within_seconds() {
     remove(&mut world, &[victim]);
     let client = world.add_client();
     let chunks = world.save(client, 100);
-    world.run_until("every chunk has seven copies", secs(5), |w| is_placed(w, &chunks));
+    world.run_until("every chunk has seven copies", secs(5), |w| is_placed_exactly(w, &chunks));
 }
 
 #[test]
@@ -302,6 +310,7 @@ fn neighbours_that_agree_on_30_000_chunks_find_that_out_in_2_kib() {
         |e: &Envelope| matches!(e.message.custody(), Some(custody::Request::Compare { .. }));
     let between = between.take();
     assert!(between.iter().any(|e| e.from == one && compares(e)), "it has not asked");
+    assert!(between.iter().any(|e| e.from == other && e.message.response().is_some()));
     assert_eq!(world.node(one).unwrap().custody().wanted, 0);
     let bytes: usize = between.iter().map(|e| e.message.encoded_len()).sum();
     println!("{bytes} bytes");
@@ -315,7 +324,7 @@ fn rot_is_found_and_mended_without_a_reader() {
     let node = adults(&world)[0];
     let rotten: Vec<_> = world.disk(node).files().step_by(10).collect();
     rotten.iter().for_each(|(chunk, _)| world.damage(node, *chunk));
-    world.run_until("every copy is sound", secs(180), |w| is_placed(w, &chunks));
+    world.run_until("every copy is sound", secs(180), |w| is_placed_exactly(w, &chunks));
     assert_eq!(world.fetched_chunks(), rotten.len() as u64);
 }
 
@@ -330,6 +339,7 @@ fn a_dead_neighbour_does_not_hold_a_newcomer_up() {
     let held = Vec::from_iter(chunks.iter().filter(|c| world.holders(c).contains(&newcomer)));
     assert!(world.is_member(dead) && held.len() > 20);
     assert!(held.iter().all(|chunk| world.disk(newcomer).has(chunk)));
+    assert!(world.disk(newcomer).files().count() > 50);
 }
 
 #[test]

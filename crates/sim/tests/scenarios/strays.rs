@@ -75,14 +75,41 @@ fn a_split_does_not_wait_for_chunks_and_blames_nobody() {
 }
 
 #[test]
-fn pages_of_strays_that_their_holders_have_do_not_hold_a_split_up() {
+fn a_split_does_not_wait_for_proofs() {
     let (mut world, away) = lopsided(2);
     world.stock(3 * custody::PAGE, 16);
-    // The old adults get no proofs, so they keep their strays.
+    // The old adults get no proofs, so they keep the other half's chunks.
     world.drop_messages(|e| matches!(e.message.custody(), Some(custody::Request::Prove { .. })));
     fill(&mut world, away, 7);
-    world.run_until("the split", secs(300), |w| w.sections().len() == 2);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
     world.await_repair();
+}
+
+#[test]
+fn s44_more_than_a_page_of_chunks_crosses_from_the_other_half() {
+    let (mut world, away) = lopsided(2);
+    let old = world.nodes();
+    let petitions = world.drop_messages(Envelope::is_petition);
+    fill(&mut world, away, 7);
+    world.run_for(secs(4));
+    let cut = world.drop_messages(move |e| {
+        e.kind == Kind::Custody && old.contains(&e.from) != old.contains(&e.to)
+    });
+    let client = world.add_client();
+    let chunks = Vec::from_iter((0..custody::PAGE * 5 / 4).map(|_| chunk_under(&mut world, away)));
+    for batch in chunks.chunks(32) {
+        let writes = Vec::from_iter(batch.iter().map(|c| world.begin_write(client, c.clone())));
+        for write in writes {
+            world.finish(write);
+            assert!(world.succeeded(write));
+        }
+    }
+    world.unfilter(petitions);
+    world.run_until("the split", secs(60), |w| w.sections().len() == 2);
+    let holders = nodes_under(&world, away);
+    assert!(holders.iter().all(|node| world.disk(*node).files().next().is_none()));
+    world.unfilter(cut);
+    assert_returns(&mut world, chunks[0].0);
 }
 
 /// Always lists a chunk that does not exist.
@@ -100,7 +127,7 @@ impl Liar for Hoarder {
 }
 
 #[test]
-fn an_adult_that_lies_about_strays_does_not_stop_a_split_for_good() {
+fn an_adult_that_lists_chunks_that_do_not_exist_does_not_stop_a_split() {
     let (mut world, away) = lopsided(3);
     world.corrupt(adults(&world)[0], Hoarder);
     fill(&mut world, away, 7);
@@ -110,7 +137,7 @@ fn an_adult_that_lies_about_strays_does_not_stop_a_split_for_good() {
 }
 
 #[test]
-fn a_dead_adult_stops_a_split_only_until_it_is_removed() {
+fn a_dead_adult_does_not_stop_a_split() {
     let (mut world, away) = lopsided(4);
     world.kill(adults(&world)[0]);
     fill(&mut world, away, 7);
@@ -118,10 +145,10 @@ fn a_dead_adult_stops_a_split_only_until_it_is_removed() {
 }
 
 #[test]
-fn any_number_of_adults_that_lie_about_strays_do_not_stop_a_split_for_good() {
+fn any_number_of_adults_that_list_chunks_that_do_not_exist_do_not_stop_a_split() {
     let (mut world, away) = lopsided(3);
     adults(&world).into_iter().for_each(|node| world.corrupt(node, Hoarder));
     fill(&mut world, away, 7);
-    world.run_until("the split", secs(1200), |w| w.sections().len() == 2);
+    world.run_until("the split", secs(180), |w| w.sections().len() == 2);
     assert_works(&mut world);
 }

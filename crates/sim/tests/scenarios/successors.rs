@@ -50,8 +50,8 @@ fn surround(world: &mut World, chunk: &Address, bits: u8) -> Vec<HostId> {
     (0..7).map(|_| add_ranked(world, Prefix::of(&chunk.flip(bits), bits + 1), false)).collect()
 }
 
-/// Lets the section settle, and makes one more entry.
-fn end_novitiates(world: &mut World, chunk: &Address) {
+/// Lets the section settle, and has a node join far from `chunk`.
+fn make_one_more_entry(world: &mut World, chunk: &Address) {
     world.calm_down();
     world.run_for(secs(5));
     add_ranked(world, Prefix::of(&chunk.flip(0), 2), false);
@@ -66,7 +66,7 @@ fn rings(seed: u32, count: u8) -> (World, (Address, Chunk)) {
         surround(&mut world, &chunk.0, 9 - ring);
         world.calm_down();
     }
-    end_novitiates(&mut world, &chunk.0);
+    make_one_more_entry(&mut world, &chunk.0);
     (world, chunk)
 }
 
@@ -91,21 +91,22 @@ fn a_chunk_stays_readable_while_its_holders_are_leavers_that_lack_it() {
 }
 
 #[test]
-fn a_chunk_comes_back_if_its_holders_lack_it_and_the_heirs_of_leavers_fail() {
+fn a_chunk_comes_back_if_its_holders_lack_it_and_the_successors_of_leavers_fail() {
     for apart in [0, 100] {
         let (mut world, chunk) = rings(51, 3);
         let chunk = save(&mut world, chunk);
         let passed = pass_over(&mut world, &chunk, 7);
         let copies = world.drop_messages(Envelope::is_copy);
-        let heirs = world.keepers(&chunk);
-        fail_in_turn(&mut world, &heirs, apart);
+        assert_readable(&mut world, chunk);
+        let successors = world.keepers(&chunk);
+        fail_in_turn(&mut world, &successors, apart);
         restart(&mut world, &passed);
-        revive(&mut world, &heirs, copies, chunk);
+        revive(&mut world, &successors, copies, chunk);
     }
 }
 
 #[test]
-fn a_chunk_comes_back_if_a_split_takes_the_heirs_of_leavers_away() {
+fn a_chunk_comes_back_if_a_split_takes_the_successors_of_leavers_away() {
     let mut world = World::new(Setup::new(52).sections(4, 14, 7));
     let far = Prefix::of(&world.address(world.nodes()[0]), 2);
     let mut chunks = std::iter::repeat_with(|| world.new_chunk(1024));
@@ -114,12 +115,13 @@ fn a_chunk_comes_back_if_a_split_takes_the_heirs_of_leavers_away() {
     world.calm_down();
     (0..3).for_each(|ring| drop(surround(&mut world, &chunk.0, 9 - ring)));
     world.calm_down();
-    // The heirs are in the other half, and too young for the split to ask them.
+    // Those who will stand in for the leavers are in the other half.
     fill(&mut world, Prefix::of(&chunk.0.flip(0), 2), 6);
-    end_novitiates(&mut world, &chunk.0);
+    make_one_more_entry(&mut world, &chunk.0);
     let address = save(&mut world, chunk);
     let passed = pass_over(&mut world, &address, 14);
     let copies = world.drop_messages(Envelope::is_copy);
+    assert_readable(&mut world, address);
     restart(&mut world, &passed);
     world.add_node_under(far);
     world.run_for(secs(120));
@@ -140,19 +142,22 @@ fn a_chunk_comes_back_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() {
     let copies = world.drop_messages(Envelope::is_copy);
     let mut keepers = nearest(&world, &chunk, 14);
     let successors = keepers.split_off(7);
-    fail_in_turn(&mut world, &keepers, 300);
+    for &keeper in &keepers {
+        assert_readable(&mut world, chunk);
+        fail_in_turn(&mut world, &[keeper], 300);
+    }
     restart(&mut world, &successors);
     revive(&mut world, &keepers, copies, chunk);
 }
 
-/// Saves a chunk, and has seven novices displace all its keepers. They get no copy, and hear nothing
-/// of it while the filters last. Gives the chunk, the keepers and the novices.
+/// Saves a chunk, and has seven newcomers displace all its keepers. They get no copy, and hear nothing
+/// of it while the filters last. Gives the chunk, the keepers and the newcomers.
 fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], [FilterId; 2]) {
     let (mut world, chunk) = rings(seed, 0);
     let petitions = world.drop_messages(Envelope::is_petition);
-    let (keepers, novices) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
+    let (keepers, newcomers) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
     world.run_for(secs(4));
-    let (to, from) = (novices.clone(), keepers.clone());
+    let (to, from) = (newcomers.clone(), keepers.clone());
     let deaf = world.drop_messages(move |e| {
         e.kind == Kind::Custody && to.contains(&e.to) && from.contains(&e.from)
     });
@@ -160,16 +165,16 @@ fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], [FilterId; 2]) {
     let copies = world.drop_messages(Envelope::is_copy);
     world.unfilter(petitions);
     world.calm_down();
-    (world, chunk, [keepers, novices], [deaf, copies])
+    (world, chunk, [keepers, newcomers], [deaf, copies])
 }
 
 #[test]
 fn a_flood_of_false_claims_does_not_make_holders_lose_track_of_a_chunk() {
-    let (mut world, chunk, [keepers, novices], [deaf, copies]) = displace(56);
+    let (mut world, chunk, [keepers, newcomers], [deaf, copies]) = displace(56);
     world.unfilter(deaf);
     keepers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(60));
-    for (liar, victim) in novices.iter().zip(novices.iter().cycle().skip(1)) {
+    for (liar, victim) in newcomers.iter().zip(newcomers.iter().cycle().skip(1)) {
         for page in 0..33 {
             let claim = |n: usize| {
                 let mut phantom = chunk.flip(100);
@@ -190,19 +195,20 @@ fn a_flood_of_false_claims_does_not_make_holders_lose_track_of_a_chunk() {
 }
 
 #[test]
-fn a_chunk_comes_back_if_novices_leave_before_they_have_heard_of_it() {
-    let (mut world, chunk, [keepers, novices], [_, copies]) = displace(54);
+fn a_chunk_comes_back_if_newcomers_leave_before_they_have_heard_of_it() {
+    let (mut world, chunk, [keepers, newcomers], [_, copies]) = displace(54);
     // They hide the chunk from these, which so are promoted without it.
     let veterans = surround(&mut world, &chunk, 11);
-    end_novitiates(&mut world, &chunk);
-    see_off(&mut world, &novices);
+    make_one_more_entry(&mut world, &chunk);
+    see_off(&mut world, &newcomers);
+    assert_readable(&mut world, chunk);
     fail_in_turn(&mut world, &keepers, 0);
     restart(&mut world, &veterans);
     revive(&mut world, &keepers, copies, chunk);
 }
 
 #[test]
-fn a_leaver_does_not_go_on_the_proofs_of_heirs_that_have_failed_since() {
+fn a_leaver_does_not_go_on_the_proofs_of_successors_that_have_failed_since() {
     let mut world = one_section(55, 7, 20);
     let chunk = world.stock(50, 1024)[0];
     let leaver = world.holders(&chunk)[0];
@@ -212,9 +218,9 @@ fn a_leaver_does_not_go_on_the_proofs_of_heirs_that_have_failed_since() {
     world.leave(leaver);
     world.run_for(secs(60));
     let copies = world.drop_messages(Envelope::is_copy);
-    let mut heirs = world.keepers(&chunk);
-    heirs.retain(|node| *node != leaver);
-    fail_in_turn(&mut world, &heirs, 0);
+    let mut successors = world.keepers(&chunk);
+    successors.retain(|node| *node != leaver);
+    fail_in_turn(&mut world, &successors, 0);
     world.unfilter(others);
     // Only this chunk stays where it is.
     world.unfilter(copies);
@@ -235,17 +241,19 @@ fn a_leaver_stays_if_those_who_had_its_chunks_fail_before_the_elders_hear_its_wi
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(60));
     let copies = world.drop_messages(Envelope::is_copy);
-    let mut heirs = world.keepers(&chunk);
-    heirs.retain(|node| !leavers.contains(node));
+    let mut successors = world.keepers(&chunk);
+    successors.retain(|node| !leavers.contains(node));
     let (late, seated) = (petitions.take(), elders(&world));
-    fail_in_turn(&mut world, &heirs, 0);
+    fail_in_turn(&mut world, &successors, 0);
     world.unfilter(detained);
     replay(&mut world, &late, &seated);
-    world.run_for(secs(30));
-    // The replayed wishes may be granted, but nobody may tell its owner that it can be stopped.
-    assert!(
-        leavers.iter().all(|n| world.is_member(*n) && world.standing(*n) != Some(Standing::Left))
-    );
+    // The replayed wishes may be granted, but nobody may ever tell its owner that it can be stopped.
+    let start = world.now();
+    world.step_until("half a minute has passed", secs(31), |w| {
+        assert!(leavers.iter().all(|node| w.standing(*node) != Some(Standing::Left)));
+        w.now() - start >= secs(30)
+    });
+    assert!(leavers.iter().all(|node| world.is_member(*node)));
     assert_readable(&mut world, chunk);
     world.unfilter(copies);
     assert_returns(&mut world, chunk);
@@ -256,14 +264,14 @@ fn a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails() {
     let mut world = one_section(58, 4, 4);
     let (seated, chunk) = (world.nodes(), world.new_chunk(1024));
     let keepers = surround(&mut world, &chunk.0, 9);
-    let heir = add_ranked(&mut world, Prefix::ROOT, false);
-    end_novitiates(&mut world, &chunk.0);
+    let successor = add_ranked(&mut world, Prefix::ROOT, false);
+    make_one_more_entry(&mut world, &chunk.0);
     let chunk = save(&mut world, chunk);
     // The others leave too, but are stuck with chunks of their own.
     let client = world.add_client();
     world.save(client, 40);
     let mut passed = world.nodes();
-    passed.retain(|node| *node != heir && !keepers.contains(node));
+    passed.retain(|node| *node != successor && !keepers.contains(node));
     let stuck = passed.clone();
     let copies = world.drop_messages(move |e| {
         stuck.contains(&e.from) && matches!(e.message.custody(), Some(Fetch { .. } | Prove { .. }))
@@ -272,7 +280,8 @@ fn a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails() {
     world.run_for(secs(30));
     see_off(&mut world, &keepers);
     assert!(seated.iter().all(|node| world.is_adult(*node) && !world.disk(*node).has(&chunk)));
-    fail_in_turn(&mut world, &[heir], 0);
+    assert_readable(&mut world, chunk);
+    fail_in_turn(&mut world, &[successor], 0);
     restart(&mut world, &passed);
-    revive(&mut world, &[heir], copies, chunk);
+    revive(&mut world, &[successor], copies, chunk);
 }
