@@ -170,9 +170,13 @@ The new run is the same up to that kill. The old elders then decide the same ent
 - The seed passes because the test changed, so the limit remains, and [promises.md](../docs/promises.md#where-they-end) now states it. The three elders
   were all up for 1.4 s before the kill, but a starting node waits up to 3 s for silent neighbours. That costs time, and none is promised.
 
+## After 0.2.0
+
+The sections from here on are their authors' own accounts. [The review](#the-review-of-the-changes-after-020) has the verdicts.
+
 ## The removal of TCP lanes
 
-Not yet checked by a reviewer. These checked only the lanes, and went with them:
+These checked only the lanes, and went with them:
 
 - Five of the six tests in `net/tests/transport/lanes.rs`. The sixth, in which calls get their own bytes while others are cancelled,
   is now in `calls.rs` with the same workload, less the wait for a lane before each round.
@@ -182,7 +186,7 @@ Not yet checked by a reviewer. These checked only the lanes, and went with them:
 
 ## Waits for repair hold promise 5
 
-Not yet checked by a reviewer. No workload or seed has changed, and no limit is looser.
+No workload or seed has changed, and no limit is looser.
 
 | test | before | now |
 |---|---|---|
@@ -195,14 +199,14 @@ Not yet checked by a reviewer. No workload or seed has changed, and no limit is 
 
 The test gave each node `64 * 1024` bytes, for 64 chunks of 1,024. The capacity now counts what a chunk takes on disk, so the same number
 holds 14, and the test failed: 5 of the 40 writes after the section had grown were refused as full. It now gives `64 * footprint(1024)`, which is
-64 chunks again. Its seed, its workload and every assertion are as before. **Not yet checked by someone else.**
+64 chunks again. Its seed, its workload and every assertion are as before.
 
 `full_disks_refuse_a_write_clearly_and_keep_what_they_have` had the same cause: in whole blocks, the sample collection that `dev` saves no longer fits
-in 100 kB, so the network did not start. Its nodes now have 200 kB. The file that must be refused is the same, and so is every assertion. **Not yet checked either.**
+in 100 kB, so the network did not start. Its nodes now have 200 kB. The file that must be refused is the same, and so is every assertion.
 
 ## One harness
 
-Not yet checked by a reviewer. The runs of `cli/tests/checker.rs` and of `plants/run` moved from `checker` to `lab` with every limit, time, seed and
+The runs of `cli/tests/checker.rs` and of `plants/run` moved from `checker` to `lab` with every limit, time, seed and
 random draw as it was. Their chunks have the same lengths, but take their bytes from the lab's generator. Node keys are new in each run,
 so no run ever depended on those bytes. A listing of a node's chunks now fails on an unexpected error, where it used to skip the file.
 
@@ -211,7 +215,6 @@ so no run ever depended on those bytes. A listing of a node's chunks now fails o
 The gateways of the checker, of `system/village.rs` and of `lab/home-fleet.sh` had short tokens, and now have long ones. Nothing else in them has changed.
 `the_path_of_a_missing_file_does_not_become_the_token` demanded that `secret` be accepted. It is now
 `neither_a_short_word_nor_the_name_of_a_missing_file_becomes_the_token`, which refuses the same five paths and more. The staff's guide has only gained checks.
-**Not yet checked by someone else.**
 
 ## A stalled reader no longer holds 4 MiB
 
@@ -219,11 +222,10 @@ Two tests of the gateway filled its buffers with one or two stalled readers, whi
 `stalled_readers_hold_a_bounded_share_and_then_others_are_refused` demanded that the third reader of a budget of 9 MiB be refused. It now adds readers until one
 is, and demands that this be after 50 and before 145; its bound on the bytes fetched and all else are as before. `a_stalled_reader_is_cut_off_when_another_needs_its_room`
 has the least budget in place of 4 MiB, so that its one reader still fills it. The tests' `body` now drops each piece before it takes the next, as a socket does.
-**Not yet checked by someone else.**
 
 ## A quorum's "ready" seats a new set
 
-The specification has changed ([ready.md](ready.md)), and these tested the old rule. **Not yet checked by someone else.**
+The specification has changed ([ready.md](ready.md)), and these tested the old rule.
 
 - `s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers` asserted that the liar, a sitting elder that is never ready, loses its seat. Its
   "ready" is no longer waited for. What the test guards is that a verdict which takes four ticks is reached although the liar ends each slot early. So it now has
@@ -252,18 +254,20 @@ refilled at once, and a split does not wait for chunks. These tests changed with
 | `a_write_says_what_stops_it` | The two full holders now have no copy that they could delete. |
 | the sweep | A new fault, `LowerCapacity`, which gives every seed another run. |
 | the judge's check for a vacuous run | It demands reads that were "unavailable", where it demanded "not found". |
+
 ## The judge and the radius
 
-Not yet checked by a reviewer. This follows the change of the specification in [custody.md](../docs/custody.md). No run's limits, times, workload or seed changed.
+This follows the change of the specification in [custody.md](../docs/custody.md). No run's limits, times, workload or seed changed.
 
 | check | before | now |
 |---|---|---|
 | Receipts, Placement | The five closest adults. | The first five in the order that the signed radii give. |
 | Deletion | All five holders must have been able to prove the chunk. | Any five adults ahead of the node, which is looser, as the rule now is. But a node with room may no longer delete a chunk of its own section at all. |
 | Authority | Any petition that its member had signed. | It must name the member's last change, and no radius below the floor. |
+
 ## A blindfold that leaked
 
-Not yet checked by a reviewer. `nodes_that_have_outlived_their_section_do_not_hide_it` means one section to hear of no newcomer in the other, and
+`nodes_that_have_outlived_their_section_do_not_hide_it` means one section to hear of no newcomer in the other, and
 asserts that two stale nodes cannot come back meanwhile. But it dropped only calls *to* newcomers, and let through answers that *named* them. Once
 [silent nodes made way for their replacements](tables.md), the section passed those names on, the stale nodes came back early, and that assertion failed.
 
@@ -272,14 +276,15 @@ The test now also drops answers to that section which name a newcomer. Its seed,
 
 ## Spares that were any two keepers
 
-Not yet checked by a reviewer. `spares_that_wait_for_their_copies_do_not_draw_the_stripes` damaged the last two of `World::keepers`, which is not in
+`spares_that_wait_for_their_copies_do_not_draw_the_stripes` damaged the last two of `World::keepers`, which is not in
 the order of distance. So it mostly damaged holders, and failed in 10 seeds of 40 on 0.2.0's client; a change to the routing table moved its own seed among
 those. It now damages the two spares, and asserts that there are two. Its seed, workload and limit are the same. But that limit alone
 is met without the rule, so it now also bounds the calls to the spares. We first
 [changed the system instead](tables.md#speeds), which made reads slower.
+
 ## The simulator's checks of deletions and receipts
 
-Not yet checked by a reviewer. No seed, workload or limit of an existing test has changed: `sim sweep` runs each seed as before, and then once more with forgers.
+No seed, workload or limit of an existing test has changed: `sim sweep` runs each seed as before, and then once more with forgers.
 
 | check | before | now |
 |---|---|---|
@@ -290,9 +295,10 @@ Not yet checked by a reviewer. No seed, workload or limit of an existing test ha
 
 The runs with forgers are new, and have changed twice since they were first committed, never because one failed. They gained the fault `LowerCapacity`, at the same
 rate as all their other faults together, and the forger gained attacks. So a seed of `sim forgery` replays only on its own commit, as any seed does.
+
 ## Writes ask for room first, and have a way round
 
-Not yet checked by a reviewer. No seed, limit or workload has changed.
+No seed, limit or workload has changed.
 
 | test | change | why |
 |---|---|---|
@@ -303,7 +309,7 @@ Not yet checked by a reviewer. No seed, limit or workload has changed.
 
 ## A run that could decide nothing
 
-Not yet checked by a reviewer. `a_run_under_faults_keeps_the_promises_and_no_doctored_record_does` failed once in three runs with `there are no "entries under faults"`.
+`a_run_under_faults_keeps_the_promises_and_no_doctored_record_does` failed once in three runs with `there are no "entries under faults"`.
 Its record shows no fault of the system. The keys had made two sections. One was blacked out from 7 s into the storm to its end. The other lost its quorum
 6 s after its first death, which is less than a removal takes, and nobody joined. So the run was rightly refused as showing nothing, and whether it shows anything
 depended on the keys. It now has a second round after the same first one, with the same seed, times and checks, so that joins get their turn.
@@ -311,12 +317,68 @@ depended on the keys. It now has a second round after the same first one, with t
 The same test doctored a handover by silencing one new successor. Since a quorum of the new set is enough ([ready.md](ready.md)), that is valid, and the
 test failed in four runs of four. It now silences two of four, which is the least that the new rule refuses.
 
-
 ## Two mistakes of the sweep's own
-
-Not yet checked by a reviewer.
 
 | test | change | why |
 |---|---|---|
 | `check/deletions.rs` | A proof on its way is filed under its call and its generation. Before, it was filed under its call alone. | The network had duplicated a call, and the prover answered it twice, in generations 90 and 91. The second answer overwrote the first while that was on its way. So the check counted four proofs where the node had rightly counted five. It still demands five true proofs of one generation. |
 | `random_faults_break_no_promise_and_reach_the_rare_paths` | Four more runs, in which an elder of each section is silent. The 28 runs before them are as they were. | It demands that some run ranks a member last, and planted elders who are never ready for that. Since [a quorum of the new set is enough](ready.md), one such elder holds nothing up, and the path was reached only by luck. |
+
+## The review of the changes after 0.2.0
+
+A reviewer who wrote none of them went through the diff of every test, checker, liar and wait from 53fe7d7 to 7a026e5.
+
+### Loosened without need, and made strict again
+
+| test | what had been lost | now |
+|---|---|---|
+| `sim exodus` | It started four reads at each step and no longer looked at any. | A read must succeed if an adult within a reader's reach has the chunk. |
+| The simulator's check of repair | It took the order of adults, which now has radii, from the protocol. | It uses the checkers' own. |
+| `not_found_takes_every_copy_and_a_quorum` | It had become the same assertion three times, and passed without the walk outward. | `a_missing_chunk_takes_no_quorum…` demands who is asked: a few, or all if a keeper is silent. |
+| Five tests in `successors.rs` | They showed that the chunk returns, but not that it stays readable. | They read it while a running member has it. |
+| `a_leaver_stays_if…` | "Nobody says that it has left" was checked at one moment. | After every event. Granting the late wish is allowed, as a wish no longer names who has the chunks. |
+| `pages_of_strays…` | Its guard against vacuity had gone, and with it every test of more than one page of chunks in the wrong half. | `a_split_does_not_wait_for_proofs` has 60 s for 300, and `s44_more_than_a_page…` is new. |
+| `any_number_of_adults_that…` | It kept 1,200 s for a split that no longer waits. | 180 s. |
+| `s32_two_holders_that_will_not_store…` | Any node's shrinking passed for a demotion, in all three cases. | Only a refuser may shrink, and only the case with no capacity may do without a demotion. |
+| `is_placed` | "And nowhere else" went for all its callers. | It is back where nobody stands in. |
+| `s37` | Its guard that four absences leave chunks short, and two do not. | Back, and the second absence must end in removal too. |
+| `a_dead_neighbour_does_not_hold_a_newcomer_up` | The count of 50 files. | Back, since newcomers fetch their spares again. |
+| `a_write_says_what_stops_it` | Its full holders were chosen to have no files. | The old case passes, and is back. |
+| The plant `unproved-deletion` | The sweep no longer had to catch it. | It must, and does. |
+
+Names that spoke of heirs, novices, witnesses, strays or denial have been changed too.
+
+### As strict as before, or as the new specification allows
+
+| tests | verdict |
+|---|---|
+| The rest of `displaced.rs`, `successors.rs`, `strays.rs`, `leaving.rs` and `refounding.rs` | Same seeds and faults. Each chunk that has a copy must be on its holders within 180 s, and be read. No read is demanded while the only copies are in the other half of a split. |
+| The deleted tests of lanes, vacancies, witnesses, lists of strays and the check of "not found" | What they tested is gone. The test of cancelled calls has kept its workload. |
+| `s27`, `s31`, `a_split_moves_nothing`, `full_disks_refuse…`, `neighbours_that_agree…`, `s28`, and 503 for 404 in the gateway's and client's tests | They follow the new rules, units and names. |
+| `s16`, the judge's and history's tests of "ready", the doctored handover | They follow the new rule, at its edge. |
+| The checks of deletions and receipts, in the simulator and the judge | Stricter, but for the rule's own "any five ahead". Filing a proof under its generation counts no false one. |
+| The waits for repair, `s26` and `s33` on real processes, the token's and the staff's tests | Stricter. |
+| The move into `lab` | No limit, time, default or seed changed. Later, 9bc78ff made a fleet's plan draw again if a host has no node left to hit, which can only add faults. |
+| The stalled readers, the blindfold, the spares that draw stripes, the hidden holders of `a_write_says…` | Each was wrong or described the old fault, and its replacement demands as much. |
+| Asking a simulated disk for its free space takes no time | It was changed after `s28` failed, but the request is new, and real nodes do answer it on a thread of its own. |
+| The checker's second storm, and the sweep's four runs with silent elders | They add to the old runs, which keep every check. Only the demands against vacuity can now be met by the additions. |
+| The sweep's new faults, `ReadError` and `LowerCapacity` | They give every seed another run, so `seeds_that_once_failed` is now 55 more random seeds. `found.rs` keeps the cases. |
+
+To see that the converted tests can fail, bugs were planted. Sending nothing in `custody/handoff.rs` fails 11 of them, no walk outward 9, a walk through
+the whole section 5, and deleting without proofs both of `s27` and the sweep.
+
+### Still weak
+
+- **`sim exodus --seed 24` breaks promise 5**, as 1 seed in 300 does. The chunk's only copies are on running nodes that were off for 90 generations, and every
+  node that they knew has gone. The test runs only seeds 0 to 3, which pass without handing over and without the walk outward. Of 32 seeds, one or two fail without each, so it
+  should run those once this is mended.
+- **"Stays readable" ends at a reader's reach.** If all say "not here", it asks three members beyond the spares, and four former holders. In exodus seed 220 a read
+  failed while the next member had the chunk, and copies were held back. That is the price of 20 calls.
+- **The simulator's check of repair excuses any node whose files fill its disk,** though some may now be copies that it could delete. Counting only the others
+  fails `s41_a_section_that_fills_up`: after 180 s a stand-in with 200 files of 200, one of which five adults ahead of it have, still lacks a chunk. That
+  chunk has five copies, one of them farther out. The stricter check is not in the code.
+- **The default is four spares, but scenarios and network tests are held to two**, which keeps their workloads, and the sweep draws at most two.
+  With three in every run, 150 seeds of 150 passed.
+- **5,000 slow readers.** The test's bound, 1 GiB and 16 MiB a core, was set after its result. The process took 968 MiB, and must now stay under 1 GiB; each reader must
+  also get bytes. With the kernel's 219 MiB it is over 1 GiB. And it reads at a tenth of 0.9 Mbit/s, without a cache: at full speed [the only runs failed](slow-readers.md#measurements).
+- **No planted bug reaches the judge's check of deletions** on real processes any more, as nodes with room delete nothing. Only doctored records show that it can fail.
