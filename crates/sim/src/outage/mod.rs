@@ -170,3 +170,28 @@ impl std::fmt::Display for Outage {
         write!(f, "--disk-gb {disk_gb} --within {within} {settings}")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first_hour(spares: u8) -> Tally {
+        let settings = Settings { spares, chunk_mib: 64, detection: 15, doze: 60 };
+        let condition = Condition::Return;
+        Outage { condition, settle: 0, hours: 1, disk_gb: 100, within: 180, settings }.run(0)
+    }
+
+    #[test]
+    fn one_death_breaks_the_promise_without_spares_and_not_with_them() {
+        let draws = LOOKS_AN_HOUR * u64::from(DRAWS);
+        assert!(first_hour(0).get("trials:  1 die: InTime") < draws / 10);
+        assert_eq!(first_hour(4).get("trials:  1 die: InTime"), draws);
+    }
+
+    #[test]
+    fn the_chances_of_all_numbers_of_deaths_add_up() {
+        let chances = Vec::from_iter((0..=49).map(|deaths| binomial(49, 0.05, deaths)));
+        assert!((chances.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+        assert!((chances[2] - 0.2639).abs() < 1e-4);
+    }
+}
