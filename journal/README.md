@@ -41,7 +41,8 @@ that is named with it, and not of today's code. Reasoning that was never measure
 
 | Chunks | |
 |---|---|
-| [placement.md](placement.md) | Why two spares, and where the three minutes end. |
+| [custody.md](custody.md) | Why four spares and keeping all that fits, and where the three minutes end. |
+| [placement.md](placement.md) | Overtaken: why 0.2.0 had two spares. |
 | [repair.md](repair.md) | Finding what is missing, the order of repair, and holders that lie. |
 | [radius.md](radius.md) | Unequal disks: the radius, and how a node divides its disk. |
 | [handoff.md](handoff.md) | Why nothing is "not found" any more, and how stray copies return to their holders. |

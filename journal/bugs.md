@@ -48,8 +48,8 @@ stays stale as well, it can keep it waiting. Found by reading: see [checker.md](
 
 ### Under load
 
-**Repair misses its 3 minutes after a large loss.** With the default of 2 spares and full-sized disks, that begins at about 30 of 25,000 nodes at
-once ([placement.md](placement.md)). After 5%, a tenth of the simulated sections missed it, and the slowest took 99 minutes ([scale.md](../docs/scale.md)).
+**Repair misses its 3 minutes after a large loss.** At full size and with the default of 4 spares, some section is late after one in six to one in
+four drops of 5% of the nodes, and after under 1% of the drops of 2% ([custody.md](custody.md)).
 
 **Cutting off a fifth of the nodes can still starve a crowded fleet**, and a node whose machine is full is then removed. In a model it now takes
 under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md). With 2.4% on average, 74 of 9,900 real nodes were removed,

@@ -1,5 +1,7 @@
 # Placement, and how many spares
 
+**Overtaken.** This is 0.2.0, which deleted extra copies and had two spares. `sim outage` has changed since, and today's figures are in [custody.md](custody.md).
+
 **The problem.** Promise 5 wants every chunk back on its five holders within 3 minutes after churn stops. At 60 TB on
 25,000 nodes a node holds 12 GB, and only its few XOR neighbours have the same chunks. They send 20 Mbit/s each.
 
