@@ -223,3 +223,18 @@ fn four_neighbours_that_invent_chunks_make_no_node_with_room_shrink_or_refuse() 
     }
     assert!(world.node(node).unwrap().custody().wanted > 0, "it has not heard of them");
 }
+
+#[test]
+fn the_spares_of_one_that_stands_in_do_not_keep_its_radius_from_growing() {
+    let mut world = one_section(50, 7, 20);
+    world.stock(1000, LEN);
+    let node = adults(&world)[0];
+    let limit = world.disk(node).used_bytes() / 5;
+    world.set_capacity(node, limit);
+    let liars = nearest(&world, &world.address(node), 5).split_off(1);
+    liars.iter().for_each(|liar| world.corrupt(*liar, Pretender));
+    world.run_for(secs(200));
+    let small = radius(&world, node);
+    world.set_capacity(node, 6 * limit);
+    world.run_until("it has grown", secs(120), |w| radius(w, node) > small);
+}

@@ -48,6 +48,9 @@ struct Lot {
     /// Sound neighbours that have these chunks. None if the sources are failing or barren ones.
     copies: u8,
     sources: Flags,
+    /// Whether they may take the room of a holder's copies. Those for a larger radius may, although
+    /// they are as little pressing as spares.
+    as_holder: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -158,9 +161,9 @@ impl Fetcher {
             } else if !fits {
                 self.shortfall.cramped |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
-                // What it fetches for a larger radius is as little pressing as a spare.
-                let spare = spare || neighbours.is_growing_into(chunk);
-                self.queue.entry(Lot { spare, copies, sources }).or_default().push(*chunk);
+                let (as_holder, spare) = (!spare, spare || neighbours.is_growing_into(chunk));
+                let lot = Lot { spare, copies, sources, as_holder };
+                self.queue.entry(lot).or_default().push(*chunk);
             }
         }
         // Nodes that lack the same chunks start on different ones, and then serve each other.
@@ -213,7 +216,7 @@ impl Fetcher {
             let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| self.len(known));
             let needs = |chunk| footprint(len(chunk) as u32);
             let coming: u64 = self.transfers.values().map(|transfer| needs(&transfer.chunk)).sum();
-            let room = if lot.spare { shelf.room().for_spares() } else { shelf.room().free() };
+            let room = if lot.as_holder { shelf.room().free() } else { shelf.room().for_spares() };
             if shelf.expects(&address) || coming + needs(&address) > room {
                 continue;
             }
