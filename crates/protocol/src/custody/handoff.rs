@@ -18,13 +18,15 @@ use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, Context, back_off, said};
-use crate::network::HOLDERS;
+use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{PAGE, Request, Response};
 use crate::{Address, Prefix, PublicKey, Share, Time, wire};
 
 /// A chunk is left alone if this many say that they have it. Fewer could all be liars, and with
 /// more, an ordinary storm would make every extra copy race the holders' own fetches.
-const ENOUGH: u8 = 3;
+const ENOUGH: usize = 3;
+/// So many more are asked, so that two who deny having a chunk hold nothing up.
+const ASKED_BESIDES: usize = HOLDERS - ENOUGH;
 /// The wait after a start or an entry, which lets the holders fetch first, and the longest wait
 /// between passes that leave chunks unconfirmed.
 const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(30));
@@ -39,7 +41,7 @@ const AT_ONCE: usize = 4;
 /// What the adults that were asked have said of one chunk.
 #[derive(Clone, Debug, Default)]
 struct Answers {
-    /// How many must have it: fewer than [`ENOUGH`] only if fewer are ahead of this node.
+    /// How many must have it: fewer than is enough only if fewer are ahead of this node.
     needed: u8,
     have: u8,
     lacking: Vec<(PublicKey, Mark)>,
@@ -49,6 +51,7 @@ struct Answers {
 pub struct Handoff {
     /// The section as of the last entry.
     section: Option<Section>,
+    is_leaving: bool,
     next_pass: Option<Time>,
     /// In a pass, the last chunk that has been asked about.
     cursor: Option<Option<Address>>,
@@ -84,6 +87,15 @@ impl Handoff {
         if before.prefix() != cx.section.prefix() {
             self.hurry(cx.now + REST.0);
         }
+    }
+
+    /// The node is leaving. Nobody will ask later, so it asks about every chunk again, and wants four
+    /// to say yes: three may lie within the first promise, and its copy may be the only true one.
+    pub fn leave(&mut self, now: Time, shelf: &mut Shelf) {
+        self.is_leaving = true;
+        self.batch.values_mut().for_each(|answers| answers.needed = RECEIPTS as u8);
+        shelf.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
+        self.hurry(now);
     }
 
     /// Has another pass begin no later than `at`.
@@ -162,12 +174,17 @@ impl Handoff {
             }
         }
         let mut questions = BTreeMap::<PublicKey, (Mark, Vec<Address>)>::new();
+        let enough = if self.is_leaving { RECEIPTS } else { ENOUGH };
         for chunk in chunks {
             let (mark, ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
-            let needed = ahead.len().clamp(1, ENOUGH.into()) as u8;
+            let needed = ahead.len().clamp(1, enough) as u8;
             self.batch.insert(chunk, Answers { needed, ..Answers::default() });
             // In the place of a holder that is dead or full, it asks the one that stands in.
-            for key in ahead.iter().filter(|key| !peers.is_avoided(cx.now, key)).take(HOLDERS) {
+            for key in ahead
+                .iter()
+                .filter(|key| !peers.is_avoided(cx.now, key))
+                .take(enough + ASKED_BESIDES)
+            {
                 questions.entry(*key).or_insert((mark, Vec::new())).1.push(chunk);
             }
         }

@@ -56,7 +56,7 @@ use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
-use crate::{Address, Prefix, PublicKey, Radius, Time};
+use crate::{Address, PublicKey, Radius, Time};
 
 /// Nobody waits for the answer to a complaint. It is repeated for as long as it matters.
 const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -382,9 +382,7 @@ impl Custody {
     pub fn leave(&mut self, cx: &mut Context) {
         if self.leave.is_none() {
             self.leave = Some(Box::default());
-            // A holder that has said yes may have failed unnoticed, and nobody will ask later.
-            self.shelf.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
-            self.handoff.hurry(cx.now);
+            self.handoff.leave(cx.now, &mut self.shelf);
         }
         self.repair.iter_mut().for_each(|repair| repair.neighbours.leave());
         self.drive(cx);

@@ -7,6 +7,7 @@
 mod capacity;
 mod checkers;
 mod client;
+mod deleting;
 mod detection;
 mod disks;
 mod displaced;
