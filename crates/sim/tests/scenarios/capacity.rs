@@ -238,3 +238,23 @@ fn the_spares_of_one_that_stands_in_do_not_keep_its_radius_from_growing() {
     world.set_capacity(node, 6 * limit);
     world.run_until("it has grown", secs(120), |w| radius(w, node) > small);
 }
+
+#[test]
+fn only_the_farthest_copies_are_deleted_and_only_when_room_is_needed() {
+    let (mut world, old) = with_extra_copies(51);
+    let (node, used) = (old[0], world.disk(old[0]).used_bytes());
+    let ranks = |w: &World| {
+        let rank = |(chunk, _)| nearest(w, &chunk, 20).iter().position(|n| *n == node).unwrap();
+        let mut ranks = Vec::from_iter(w.disk(node).files().map(rank));
+        ranks.sort_unstable();
+        ranks
+    };
+    let before = ranks(&world);
+    world.set_capacity(node, used * 100 / 94);
+    world.run_for(secs(10));
+    assert_eq!(world.disk(node).used_bytes(), used);
+    world.set_capacity(node, used);
+    world.run_for(secs(10));
+    assert!((used * 91 / 100..=used * 92 / 100).contains(&world.disk(node).used_bytes()));
+    assert!(before.starts_with(&ranks(&world)));
+}

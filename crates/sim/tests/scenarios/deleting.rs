@@ -5,11 +5,16 @@ use std::collections::BTreeSet;
 
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::chunk::footprint;
+use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::wire::custody::Request;
 use sectionstore_sim::liar::{Corrupter, Pretender};
-use sectionstore_sim::{Envelope, HostId, Kind, World, secs};
+use sectionstore_sim::{Envelope, Fate, HostId, Kind, World, secs};
 
 use crate::words::*;
+
+fn is_prove(envelope: &Envelope) -> bool {
+    matches!(envelope.message.custody(), Some(Request::Prove { .. }))
+}
 
 fn is_has(envelope: &Envelope) -> bool {
     matches!(envelope.message.custody(), Some(Request::Has { .. }))
@@ -19,6 +24,8 @@ fn is_has(envelope: &Envelope) -> bool {
 fn a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie() {
     let (mut world, _, old, new) = displaced_copies(60);
     let (leaver, unheard) = (old[0], new[3..].to_vec());
+    // What the holders have said before it began to leave does not count.
+    world.run_for(secs(10));
     let cut = world.drop_messages(move |e| is_has(e) && unheard.contains(&e.to));
     world.leave(leaver);
     world.run_for(secs(60));
@@ -51,7 +58,7 @@ fn no_copy_is_deleted_unless_five_that_are_ahead_and_stay_prove_theirs() {
 fn a_prover_cannot_foresee_which_kilobyte_it_is_asked_for() {
     let mut world = one_section(62, 4, 8);
     let chunk = world.stock(1, 256 * 1024)[0];
-    let asked = world.record(|e| matches!(e.message.custody(), Some(Request::Prove { .. })));
+    let asked = world.record(is_prove);
     let leaver = world.holders(&chunk)[0];
     see_off(&mut world, &[leaver]);
     let starts =
@@ -112,4 +119,39 @@ fn a_leaver_sees_to_what_is_written_while_it_leaves_and_then_takes_no_more() {
     assert!(!world.disk(leaver).has(&third.0));
     world.unfilter(held_back[1]);
     await_removal(&mut world, &[leaver]);
+}
+
+#[test]
+fn a_leaver_does_not_count_a_prover_that_has_gone_before_the_last_proof_came() {
+    let (mut world, _, _, new) = displaced_copies(65);
+    let (leaver, slow, gone) = (new[0], new[1], new[2]);
+    world.filter(move |e| match is_proof(e) && (e.from, e.to) == (slow, leaver) {
+        true => Fate::Delay(secs(8)),
+        false => Fate::Deliver,
+    });
+    let proofs = world.record(move |e| is_proof(e) && e.to == leaver);
+    world.leave(leaver);
+    world.run_until("four have sent proofs", secs(10), |_| proofs.count() == 4);
+    world.drop_messages(move |e| is_prove(e) && e.from == leaver);
+    let petitions = world.record(move |e| e.is_petition() && e.from == leaver);
+    world.leave(gone);
+    world.run_until("a prover has gone", secs(7), |w| !w.is_member(gone));
+    world.run_for(secs(20));
+    assert!(petitions.count() == 0 && is_owing(&world, leaver));
+}
+
+#[test]
+fn a_leaver_sees_to_a_chunk_that_is_on_its_way_to_its_disk() {
+    let mut world = one_section(66, 4, 8);
+    let (client, leaver) = (world.add_client(), adults(&world)[0]);
+    let near = Prefix::of(&world.address(leaver), 8);
+    let chunk = chunk_under(&mut world, near);
+    world.slow_disk(leaver, Some(secs(2)));
+    world.drop_messages(is_prove);
+    world.begin_write(client, chunk);
+    let is_storing = |w: &World| w.is_writing(leaver, |op| matches!(op, DiskOp::Put { .. }));
+    world.step_until("it stores the chunk", secs(20), is_storing);
+    world.leave(leaver);
+    world.run_for(secs(20));
+    assert!(world.is_member(leaver) && is_owing(&world, leaver));
 }
