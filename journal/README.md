@@ -46,6 +46,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [repair.md](repair.md) | Finding what is missing, the order of repair, and holders that lie. |
 | [radius.md](radius.md) | Unequal disks: the radius, and how a node divides its disk. |
 | [handoff.md](handoff.md) | Why nothing is "not found" any more, and how stray copies return to their holders. |
+| [custody-review.md](custody-review.md) | An attack on the new custody by someone who did not write it. |
 | [not-found.md](not-found.md) | When a node could deny a chunk in 0.2.0. Overtaken. |
 | [leaving.md](leaving.md) | When a node may leave. |
 | [store.md](store.md) | One file for each chunk, the journal, and a full disk. |

@@ -46,6 +46,14 @@ stays stale as well, it can keep it waiting. Found by reading: see [checker.md](
 
 **Two full holders can keep a leaver waiting** for as long as they stay full. By reading, so can two silent liars that hold a chunk of another section which it has too. See [not-found.md](not-found.md#limits).
 
+**A node can stay above a lowered capacity in a full section.** A radius shrinks from the outside in, and stops at addresses that only four others cover. That
+happened in 11 of 120 runs that filled unequal disks under churn. **A section that loses more disk than its spares' room stays short of copies**, even if its
+sibling has room, and its leavers wait. See [custody-review.md](custody-review.md#not-fixed).
+
+**A member can add 160 entries by shrinking step by step**, and again after each new admission: by reading, 7,680 a day. It delays no removal or handover.
+
+**Small disks resize every night**, and fetch about a quarter of the first night's copies again. See [custody-review.md](custody-review.md#not-fixed).
+
 ### Under load
 
 **Repair misses its 3 minutes after a large loss.** At full size and with the default of 4 spares, some section is late after one in six to one in

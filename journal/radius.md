@@ -55,5 +55,5 @@ holiday films shrinks the radius before any write fails.
 ## Limits
 
 - A publisher that has a grant can use the room for repair, by sending its chunks as a node that hands them over would.
-- Four colluding neighbours can make a node shrink, by all claiming chunks that do not exist.
-- Two adults that shrink in the same entry each count on the other, so coverage can end a little below the plan.
+- Four colluding neighbours can make a newcomer, or an adult whose disk is 80% full, shrink by all claiming chunks that do not exist.
+- Two adults that shrink in the same entry each count on the other, so coverage can end below the plan, and even below five.
