@@ -18,7 +18,7 @@ The sweeps found none of them: `sim sweep` and `sim exodus` passed 300 seeds eac
 | The same chase began where extra copies could not be proved, once the pass got beyond them. | Spares go only if they would not be fetched again. | `spares_are_not_deleted_in_place_of_extra_copies` |
 | **Four neighbours shrank a nearly empty disk to almost the least radius** within a second, by offering chunks that do not exist. | An adult goes by claims only once its own copies take 80% of its disk. | `four_neighbours_that_invent_chunks` |
 | **With more than 112 adjacent leavers, no leave finished.** They filled the table of neighbours. | Leavers make way in the table, and are remembered. | `more_adjacent_leavers_than_a_node_can_keep_in_view` |
-| A disk at 100% in a tight section said that it was making room, so writes failed after a minute with the wrong error. | It says "full". | None. It showed in 5 of 48 of the runs below, and then in none of 120. |
+| A disk at 100% in a tight section said that it was making room, so writes failed after a minute with the wrong error. | It says "full". It showed in 5 of 48 of the runs below, and then in none. | `a_disk_that_deleting_has_not_relieved` |
 
 The first fix gives a second argument against cycles, which needs no generations. A prover was not deleting when it was asked, so its own deletion began
 later than the one that it helped. The last to begin therefore leaves its five provers' copies.

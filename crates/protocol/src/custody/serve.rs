@@ -224,6 +224,24 @@ fn ensure(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::history::Section;
+    use crate::testing::{Cast, key};
+    use crate::{Address, Params};
+
+    #[test]
+    fn a_disk_that_deleting_has_not_relieved_promises_no_room_in_a_tight_section() {
+        let cast = Cast::new(Params::default());
+        let (network, key, address) = (&cast.network, &key("node", 0), cast.address(0));
+        let (section, book) = (&Section::genesis(network), &Default::default());
+        let (now, out) = (Time::default(), &mut Default::default());
+        let cx = &Context { now, network, key, address, section, book, out };
+        let makes_room = |extra_copies: u8| {
+            let chunks = (0..extra_copies).map(|n| (Address([n; 32]), 1024)).collect();
+            let shelf = Shelf::new(Some(100 * footprint(1024)), chunks);
+            matches!(lacks(cx, &shelf, u64::MAX), Response::Lacks { makes_room: true, .. })
+        };
+        assert!(makes_room(96) && !makes_room(100));
+    }
 
     #[test]
     fn while_last_copies_are_asked_for_others_are_sent_only_over_an_idle_link() {
