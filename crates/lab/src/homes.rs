@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const LATE: Duration = Duration::from_millis(10);
 /// Packets that wait for this process. Beyond them the kernel holds some, and then drops.
 const BACKLOG: usize = 65_536;
-const MTU: u16 = 1500;
+pub(crate) const MTU: u16 = 1500;
 /// The uplinks of each ten mixed homes, in Mbit/s.
 const MIXED_UP: [f64; 10] = [2.0, 5.0, 5.0, 10.0, 10.0, 20.0, 20.0, 20.0, 50.0, 100.0];
 /// Sends local UDP to the device, for as long as that exists.
@@ -50,6 +50,16 @@ pub struct Homes {
     /// The folder in which `sectionstore dev` runs
     #[arg(long)]
     dir: PathBuf,
+    #[command(flatten)]
+    link: HomeLink,
+    /// What to run meanwhile
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
+}
+
+/// What lies between a node and the internet.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct HomeLink {
     /// A node's uplink, in Mbit/s
     #[arg(long, default_value_t = 20.0)]
     up: f64,
@@ -69,20 +79,17 @@ pub struct Homes {
     /// The share of packets that are lost, each way
     #[arg(long, default_value_t = 0.005)]
     loss: f64,
-    /// What to run meanwhile
-    #[arg(last = true, required = true)]
-    command: Vec<String>,
 }
 
 /// What the links have carried. Bytes are whole IP packets, and include those that were then lost.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Carried {
     bytes_to_clients: u64,
     bytes_between_nodes: u64,
-    packets: u64,
+    pub(crate) packets: u64,
     packets_dropped_by_full_queues: u64,
     /// Unless these are few, the machine was too busy.
-    packets_delivered_late: u64,
+    pub(crate) packets_delivered_late: u64,
 }
 
 /// One direction of one node's link.
@@ -117,12 +124,22 @@ enum Next {
 /// A packet, with when it is next due and a number that keeps those due together in order.
 type UnderWay = (Instant, u64, Next, Vec<u8>);
 
-struct Links<'a> {
-    homes: &'a Homes,
-    /// Each node's uplink and downlink, by its port.
+/// The number of a packet's sender, and that of its receiver.
+type Ends = fn(&[u8]) -> Option<[u16; 2]>;
+/// A packet, and when it was sent.
+pub(crate) type Sent = (Instant, Vec<u8>);
+
+/// The links of all parties, and the packets on them.
+pub(crate) struct Links {
+    link: HomeLink,
+    ends: Ends,
+    /// The round trip between two parties that are both without a home link, and lose nothing.
+    /// With none, they are as far apart as all others.
+    pub between_servers: Option<Duration>,
+    /// Each node's uplink and downlink, by its number.
     wires: HashMap<u16, [Wire; 2]>,
     under_way: BinaryHeap<Reverse<UnderWay>>,
-    carried: Carried,
+    pub carried: Carried,
 }
 
 impl Homes {
@@ -132,10 +149,10 @@ impl Homes {
         ensure!(devices == 1, "run this under `unshare --net --map-root-user`, with the network");
         let device = Arc::new(DeviceBuilder::new().name("homes").mtu(MTU).build_sync()?);
         ensure!(Command::new("sh").args(["-c", DETOUR]).status()?.success(), "cannot set routes");
-        let (network, packets) =
-            (Network::attach(binary, self.dir.clone()), listen(device.clone()));
-        let (wires, under_way, carried) = Default::default();
-        let mut links = Links { homes: self, wires, under_way, carried };
+        let (sender, packets) = backlog();
+        listen(device.clone(), sender);
+        let network = Network::attach(binary, self.dir.clone());
+        let mut links = Links::new(self.link, ports);
         let mut child = Command::new(&self.command[0]).args(&self.command[1..]).spawn()?;
         loop {
             if let Some(status) = child.try_wait()? {
@@ -145,7 +162,8 @@ impl Homes {
             links.find_nodes(&network)?;
             let end = Instant::now() + LOOK_EVERY;
             while Instant::now() < end {
-                let next = links.deliver(&device)?.map_or(end, |due| due.min(end));
+                let next = links.deliver(|packet| device.send(packet).map(drop))?;
+                let next = next.map_or(end, |due| due.min(end));
                 match packets.recv_timeout(next.saturating_duration_since(Instant::now())) {
                     Ok((at, packet)) => links.send(at, packet),
                     Err(mpsc::RecvTimeoutError::Timeout) => {}
@@ -156,31 +174,46 @@ impl Homes {
     }
 }
 
-impl Links<'_> {
+impl Links {
+    pub fn new(link: HomeLink, ends: Ends) -> Self {
+        let (wires, under_way, carried) = Default::default();
+        Self { link, ends, between_servers: None, wires, under_way, carried }
+    }
+
+    /// Gives the party with this `number` the link of home `index`, unless it has one.
+    pub fn add_home(&mut self, number: u16, index: usize) {
+        let HomeLink { up, fifth_up, down, mixed, .. } = self.link;
+        let up = fifth_up.filter(|_| index.is_multiple_of(5)).unwrap_or(up);
+        let (mbits, extra) =
+            if mixed { mixed_home(index) } else { ([up, down], Default::default()) };
+        let now = Instant::now();
+        let wires = mbits.map(|mbit| Wire { mbit, extra, free: now, last: now });
+        self.wires.entry(number).or_insert(wires);
+    }
+
     fn find_nodes(&mut self, network: &Network) -> Result<()> {
         #[derive(Deserialize)]
         struct Status {
             sockets: Vec<SocketAddr>,
         }
-        let Homes { up, fifth_up, down, mixed, .. } = *self.homes;
         for node in network.dev()?.nodes {
             // A node that is only starting has no status yet.
             let Ok(status) = fs::read(node.dir.join("status.json")) else { continue };
-            let up = fifth_up.filter(|_| node.index % 5 == 0).unwrap_or(up);
-            let (mbits, extra) =
-                if mixed { mixed_home(node.index) } else { ([up, down], Default::default()) };
             for socket in serde_json::from_slice::<Status>(&status)?.sockets {
-                let now = Instant::now();
-                let wires = mbits.map(|mbit| Wire { mbit, extra, free: now, last: now });
-                self.wires.entry(socket.port()).or_insert(wires);
+                self.add_home(socket.port(), node.index);
             }
         }
         Ok(())
     }
 
-    fn send(&mut self, mut at: Instant, packet: Vec<u8>) {
-        let Some([from, to]) = ports(&packet) else { return };
+    pub fn send(&mut self, mut at: Instant, packet: Vec<u8>) {
+        let Some([from, to]) = (self.ends)(&packet) else { return };
         self.carried.packets += 1;
+        let is_home = |number| self.wires.contains_key(&number);
+        if let Some(trip) = self.between_servers.filter(|_| !is_home(from) && !is_home(to)) {
+            let under_way = (at + trip / 2, self.carried.packets, Next::Delivery, packet);
+            return self.under_way.push(Reverse(under_way));
+        }
         if let Some([up, _]) = self.wires.get_mut(&from) {
             let Some(through) = up.carry(at, packet.len()) else {
                 return self.carried.packets_dropped_by_full_queues += 1;
@@ -193,19 +226,22 @@ impl Links<'_> {
             } += packet.len() as u64;
         }
         let extra_loss = |port| self.wires.get(&port).map_or(0.0, |[up, _]| up.extra.2);
-        if fastrand::f64() >= self.homes.loss + extra_loss(from) + extra_loss(to) {
-            let at = at + Duration::from_millis(self.homes.round_trip) / 2;
+        if fastrand::f64() >= self.link.loss + extra_loss(from) + extra_loss(to) {
+            let at = at + Duration::from_millis(self.link.round_trip) / 2;
             self.under_way.push(Reverse((at, self.carried.packets, Next::Downlink, packet)));
         }
     }
 
     /// Moves on the packets that are due, and says when the next one is.
-    fn deliver(&mut self, device: &SyncDevice) -> Result<Option<Instant>> {
+    pub fn deliver(
+        &mut self,
+        hand_over: impl Fn(&[u8]) -> io::Result<()>,
+    ) -> Result<Option<Instant>> {
         let now = Instant::now();
         while self.under_way.peek().is_some_and(|first| first.0.0 <= now)
             && let Some(Reverse((at, number, next, packet))) = self.under_way.pop()
         {
-            let wires = ports(&packet).and_then(|[_, to]| self.wires.get_mut(&to));
+            let wires = (self.ends)(&packet).and_then(|[_, to]| self.wires.get_mut(&to));
             if let (Next::Downlink, Some([_, down])) = (next, wires) {
                 match down.carry(at, packet.len()) {
                     Some(at) => self.under_way.push(Reverse((at, number, Next::Delivery, packet))),
@@ -213,7 +249,7 @@ impl Links<'_> {
                 }
             } else {
                 self.carried.packets_delivered_late += u64::from(now - at > LATE);
-                device.send(&packet)?;
+                hand_over(&packet)?;
             }
         }
         Ok(self.under_way.peek().map(|first| first.0.0))
@@ -233,16 +269,19 @@ fn mixed_home(index: usize) -> ([f64; 2], (Duration, Duration, f64)) {
     ([up, (5.0 * up).clamp(20.0, 200.0)], extra)
 }
 
-/// The packets that are routed to `device`, each with when it came.
-fn listen(device: Arc<SyncDevice>) -> mpsc::Receiver<(Instant, Vec<u8>)> {
-    let (sender, packets) = mpsc::sync_channel(BACKLOG);
+/// A queue for [`listen`].
+pub(crate) fn backlog() -> (mpsc::SyncSender<Sent>, mpsc::Receiver<Sent>) {
+    mpsc::sync_channel(BACKLOG)
+}
+
+/// Passes on the packets that are routed to `device`, in the background.
+pub(crate) fn listen(device: Arc<SyncDevice>, sender: mpsc::SyncSender<Sent>) {
     thread::spawn(move || {
         let mut buffer = [0; MTU as usize];
         while let Ok(len) = device.recv(&mut buffer)
             && sender.send((Instant::now(), buffer[..len].to_vec())).is_ok()
         {}
     });
-    packets
 }
 
 /// The source and destination of an IPv4 packet without options.

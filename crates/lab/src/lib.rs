@@ -20,11 +20,14 @@ pub mod load;
 mod logs;
 pub mod machine;
 pub mod map;
+pub mod namespace;
 pub mod network;
 mod observer;
 pub mod plan;
 mod process;
 mod recorder;
+#[cfg(target_os = "linux")]
+pub mod routers;
 pub mod run;
 pub mod s3;
 pub mod wait;

@@ -36,6 +36,9 @@ enum Command {
     /// Runs a command while the nodes of a local network are behind home links
     #[cfg(target_os = "linux")]
     Homes(sectionstore_lab::homes::Homes),
+    /// Times reads from homes behind NAT and relays, with and without open connections. Needs root
+    #[cfg(target_os = "linux")]
+    Routers(sectionstore_lab::routers::Routers),
     /// Record a network on this machine under faults and load, and have the checker judge it
     Run(Box<run::Options>),
     /// Play one machine's share of a plan: thousands of nodes, on any number of machines
@@ -135,6 +138,10 @@ fn main() -> Result<()> {
         Command::Homes(homes) => {
             homes.run(&binary).map(|carried| println!("{}", serde_json::json!(carried)))
         }
+        #[cfg(target_os = "linux")]
+        Command::Routers(_) if env::var_os(ISOLATED).is_none() => isolate(),
+        #[cfg(target_os = "linux")]
+        Command::Routers(routers) => routers.run(&binary),
         Command::Run(options) => judged_run(&options),
         Command::Fleet(plan) => plan.play(),
         Command::Found { kit, founder, parameters, invites, scans } => {

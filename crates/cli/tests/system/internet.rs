@@ -1,75 +1,16 @@
 //! A small internet of network namespaces, with homes behind real NAT. No packet can leave it.
 //!
-//! Public machines and the homes' routers hang on one bridge, each in a /16 of its own. A router
-//! masquerades with nftables, and lets in only answers, as real ones do.
+//! Public machines and the homes' routers hang on one bridge, each in a /16 of its own.
 
-use std::io::Read;
 use std::net::Ipv4Addr;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use anyhow::Result;
+use sectionstore_lab::namespace::Namespace;
+pub use sectionstore_lab::namespace::Nat;
 
 use crate::shell::{Job, Shell, printed};
-
-/// How a router picks the public port for a packet.
-#[derive(Clone, Copy, Debug)]
-pub enum Nat {
-    /// It keeps the private one, so holes can be punched.
-    Preserving,
-    /// It draws one for each destination, so two such homes can meet only at a relay.
-    Random,
-}
-
-/// It lasts while the process that holds it can read from ours.
-struct Namespace(Child);
-
-impl Namespace {
-    fn new() -> Result<Self> {
-        let mut holder = Command::new("unshare");
-        holder.args(["--net", "sh", "-c", "ip link set lo up && echo && exec cat"]);
-        let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        holder.stdout.take().unwrap().read_exact(&mut [0])?;
-        Ok(Self(holder))
-    }
-
-    /// `command`, but in here.
-    fn enter(&self, command: &Command) -> Command {
-        let mut entered = Command::new("nsenter");
-        entered.args(["--net", "--target", &self.0.id().to_string()]);
-        entered.arg(command.get_program()).args(command.get_args()).stdin(Stdio::null());
-        entered
-            .env_clear()
-            .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        entered.current_dir(command.get_current_dir().unwrap_or("/".as_ref()));
-        entered
-    }
-
-    fn set(&self, script: &str) -> Result<()> {
-        printed(self.enter(&Shell::new().bash(script))).map(drop)
-    }
-
-    /// Joins its new interface `own` to the new `theirs` of `other`.
-    fn wire(&self, own: &str, other: &Self, theirs: &str) -> Result<()> {
-        self.set(&format!(
-            "ip link add name {own} type veth peer name {theirs} netns {}",
-            other.0.id()
-        ))
-    }
-
-    fn number(&self, device: &str, address: &str, route: &str) -> Result<()> {
-        self.set(&format!(
-            "ip -4 addr flush dev {device}; ip addr add {address} dev {device}
-             ip link set {device} up; ip route replace default {route} dev {device}"
-        ))
-    }
-}
-
-impl Drop for Namespace {
-    fn drop(&mut self) {
-        self.0.wait().unwrap();
-    }
-}
 
 pub struct Internet {
     bridge: Namespace,
@@ -100,24 +41,8 @@ impl Internet {
 
     /// One behind a router that forwards no port. All homes use the same private address.
     pub fn home(&self, nat: Nat) -> Result<Machine> {
-        let ((router, ip), host) = (self.attach()?, Namespace::new()?);
-        router.wire("lan", &host, "eth")?;
-        let ports = match nat {
-            Nat::Preserving => "",
-            Nat::Random => "fully-random",
-        };
-        router.set(&format!(
-            "ip addr add 192.168.1.1/24 dev lan; ip link set lan up
-             echo 1 > /proc/sys/net/ipv4/ip_forward
-             nft 'table ip home {{
-               counter asks {{}}
-               chain watch {{ type filter hook prerouting priority 0; udp dport {{ 1900, 5351 }} counter name asks; }}
-               chain out {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
-               chain own {{ type filter hook input priority 0; iifname wan drop; }}
-               chain pass {{ type filter hook forward priority 0; iifname wan ct state != established drop; }}
-             }}'"
-        ))?;
-        host.number("eth", "192.168.1.2/24", "via 192.168.1.1")?;
+        let (router, ip) = self.attach()?;
+        let host = router.route_for_a_home(nat)?;
         Ok(Machine { shell: Shell::new(), ip, host, router: Some(router) })
     }
 
@@ -164,7 +89,7 @@ impl Machine {
 
     /// From now on its router passes on nothing but TCP, as in many offices.
     pub fn block_udp(&self) -> Result<()> {
-        self.edge().set("nft insert rule ip home pass meta l4proto udp drop")
+        self.edge().block_udp()
     }
 
     /// Whether its router has been asked to forward a port, by UPnP, PCP or NAT-PMP.
