@@ -13,9 +13,10 @@
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
 //!   answered with `Refusal::Busy`, and never reaches the machine.
 //! - Strangers share their part by source address, so a flood mostly crowds out itself.
-//! - Packets go only to peers: to the sockets in their `Reach`, to those that they name once
-//!   connected, and to the relays that the network names. No public service is contacted.
-//! - A connection that begins at a relay becomes direct if a hole can be punched.
+//! - Packets go only to peers: to the sockets in their `Reach`, to those that they name while
+//!   punching a hole, and to the relays that the network names. No public service is contacted.
+//! - A client has a home punch a hole before it dials. A connection that begins at a relay even so
+//!   becomes direct if a hole can be punched later.
 //!
 //! # Inside
 //!

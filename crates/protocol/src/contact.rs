@@ -1,7 +1,7 @@
 //! How to reach a node. Home addresses change, so this lives outside the history.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,32 @@ impl Reach {
     pub fn is_empty(&self) -> bool {
         self.sockets.is_empty() && self.relay.is_none()
     }
+
+    /// Whether it seems to be behind a router through which a hole can be punched: its relay has
+    /// seen its packets come from a public address, and it has a private one too.
+    pub fn is_behind_nat(&self) -> bool {
+        let has = |public| self.ipv4().any(|ip| is_public(&ip) == public);
+        self.relay.is_some() && has(true) && has(false)
+    }
+
+    /// Whether all that it sends will go through its relay, as no UDP of its own has got that far.
+    pub fn is_relayed(&self) -> bool {
+        let is_far = self.relay.is_some_and(|relay| is_public(relay.ip()));
+        is_far && !self.ipv4().any(|ip| is_public(&ip))
+    }
+
+    fn ipv4(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.sockets.iter().filter_map(|socket| match socket.ip() {
+            IpAddr::V4(ip) => Some(ip),
+            IpAddr::V6(_) => None,
+        })
+    }
+}
+
+/// Whether `ip` is outside the ranges for homes, for providers' own NAT and for one machine.
+pub fn is_public(ip: &Ipv4Addr) -> bool {
+    let is_providers = matches!(ip.octets(), [100, 64..128, ..]);
+    !(ip.is_private() || ip.is_loopback() || ip.is_link_local() || is_providers)
 }
 
 /// Whom to dial, and where. The transport checks the key, so a wrong reach only costs time.
@@ -165,6 +191,25 @@ mod tests {
         assert!(!contact(2).verify(&cast.other_network()));
         assert!(contact(41).verify(&cast.network));
         assert!(!contact(42).verify(&cast.network));
+    }
+
+    #[test]
+    fn a_reach_shows_a_router_and_whether_udp_gets_through_it() {
+        let kind = |ips: &[&str], relay: Option<&str>| {
+            let sockets = ips.iter().map(|ip| SocketAddr::new(ip.parse().unwrap(), 1)).collect();
+            let relay = relay.map(|ip| SocketAddrV4::new(ip.parse().unwrap(), 2));
+            let reach = Reach { sockets, relay };
+            (reach.is_behind_nat(), reach.is_relayed())
+        };
+        let relay = Some("9.9.9.9");
+        assert_eq!(kind(&["8.8.8.8"], relay), (false, false));
+        for inside in ["192.168.1.2", "100.64.0.1", "100.127.0.1", "169.254.0.1"] {
+            assert_eq!(kind(&["8.8.8.8", inside], relay), (true, false));
+            assert_eq!(kind(&[inside], relay), (false, true));
+        }
+        assert_eq!(kind(&["8.8.8.8", "192.168.1.2"], None), (false, false));
+        // On a local network, private addresses can be dialled.
+        assert_eq!(kind(&["127.0.0.1"], Some("127.0.0.1")), (false, false));
     }
 
     #[test]

@@ -91,6 +91,31 @@ fn where_holes_can_be_punched_the_data_goes_directly() -> Result<()> {
 }
 
 #[test]
+fn a_gateways_first_connection_to_a_home_begins_without_the_relay() -> Result<()> {
+    let village = Village::found(Nat::Preserving)?;
+    let (machine, ticket) = (village.internet.server()?, village.ticket()?);
+    let homes = Vec::from_iter(village.homes.iter().map(|home| home.machine.ip.to_string()));
+    // Only a handshake's packets have the first bit set. An answer names the gateway's connection
+    // id, of 8 bytes, where the packet that opens a router has a longer one.
+    machine.run(&format!(
+        "nft 'table ip watch {{
+           counter direct {{}}
+           chain answers {{ type filter hook input priority 0;
+             ip saddr {{ {} }} meta l4proto udp @th,64,1 1 @th,104,8 8 counter name direct; }}
+         }}'",
+        homes.join(", ")
+    ))?;
+    wait_until("a direct handshake", || {
+        let gateway = machine.spawn(&format!("sectionstore gateway --ticket {ticket}"), "log");
+        gateway.says("http://")?;
+        // While its page is open, it asks every member for its figures.
+        machine.run("for _ in 1 2 3; do sleep 1; curl -sf 127.0.0.1:8080; done")?;
+        gateway.end(Signal::TERM)?;
+        Ok(!machine.run("nft list counter ip watch direct")?.contains("packets 0 "))
+    })
+}
+
+#[test]
 fn where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced() -> Result<()> {
     let mut village = Village::found(Nat::Random)?;
     village.dismiss_founder()?;

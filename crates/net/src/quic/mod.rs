@@ -3,9 +3,11 @@
 //! [`endpoint`] has the settings, and [`socket`] replaces an endpoint that is worn out.
 //! [`congestion`] paces each path, and reports to the [`gauge`], which finds the speed of the
 //! uplink. [`tail`] makes the loss of a burst's last packet show sooner.
+//! [`punch`] opens a home's router in time for the handshake.
 
 mod congestion;
 pub mod endpoint;
 pub mod gauge;
+pub mod punch;
 pub mod socket;
 pub mod tail;

@@ -22,8 +22,8 @@ use crate::config::Role;
 use crate::hub::Hub;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
-use crate::quic::endpoint;
 use crate::quic::socket::Bound;
+use crate::quic::{endpoint, punch};
 use crate::sync::lock;
 
 /// A live peer acknowledges a packet within a few round trips and this much.
@@ -111,7 +111,16 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
             endpoint.connect(at(hub.lookout.everywhere()), &alpn).await
         };
         let handshake = hub.dialler.run(|| link.is_awaited(), async {
-            let at_home = at(Vec::from_iter(hub.lookout.at_home(reach.relay)));
+            let home = hub.lookout.at_home(reach.relay);
+            if hub.config.role == Role::Client
+                && reach.is_behind_nat()
+                && let (Some(home), Some(ours)) = (home.clone(), punch::public_socket(&endpoint))
+            {
+                let request = punch::request(endpoint.clone(), id, home, ours);
+                hub.scope.spawn(retired.clone().run_until_cancelled_owned(request));
+                sleep(punch::HEAD_START).await;
+            }
+            let at_home = at(Vec::from_iter(home));
             tokio::select! {
                 connected = endpoint.connect(at_home, &alpn) => connected,
                 connected = everywhere => connected,

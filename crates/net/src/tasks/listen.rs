@@ -12,8 +12,10 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use super::serve;
+use crate::config::Role;
 use crate::hub::Hub;
 use crate::peers::door::{Door, Verdict};
+use crate::quic::punch;
 use crate::quic::socket::Bound;
 use crate::relays;
 
@@ -44,6 +46,11 @@ async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
     let mut begun = 0;
     while begun < hub.config.handshakes {
         let incoming = bound.endpoint.accept().await?;
+        if hub.config.role == Role::Client {
+            // Only the packets with which nodes open their routers come here.
+            incoming.ignore();
+            continue;
+        }
         let caller = Caller::of(&incoming, hub);
         let verdict = caller.knock(hub, door, handshakes.available_permits() < MAX_HANDSHAKES / 2);
         if verdict == Verdict::Retry {
@@ -53,6 +60,18 @@ async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
         {
             begun += 1;
             let (host, retired) = (hub.clone(), bound.retired.clone());
+            if let IncomingAddr::Relay { endpoint_id, .. } = incoming.remote_addr()
+                && let Some(socket) = punch::requested(&incoming)
+            {
+                incoming.refuse();
+                // From loopback, only loopback is dialled.
+                if socket.ip().is_loopback() == hub.config.listen.ip().is_loopback() {
+                    let punched = punch::punch(bound.endpoint.clone(), endpoint_id, socket);
+                    let punched = async move { (punched.await, permit) };
+                    hub.scope.spawn(retired.run_until_cancelled_owned(punched));
+                }
+                continue;
+            }
             hub.scope.spawn(retired.clone().run_until_cancelled_owned(async move {
                 let handshake = timeout(host.dialler.patience(), incoming);
                 match tokio::join!(handshake, caller.relayed_from(&host)) {
