@@ -3,6 +3,7 @@
 #
 #     crates/lab/home-links.sh calm ranges slow crowd faults storm
 #     LINKS=--mixed crates/lab/home-links.sh calm faults
+#     crates/lab/home-links.sh links paths turns    # or any other figure of readers.sh
 #
 # Needs Linux with /dev/net/tun, iproute2, curl and jq, and 15 GB in $TMPDIR for the storm.
 set -eu
@@ -69,11 +70,17 @@ case $1 in
             sectionstore put "$DIR/ballast" --ticket "$DIR/net/dev.json" --grant "$DIR/net/dev.json" \
                 --map-dir "$DIR/map" >/dev/null 2>&1
         fi
+        command=("$0" --measure)
+        if [[ ! $figure =~ ^(calm|ranges|slow|crowd|faults|storm)$ ]]; then
+            command=(env DIR="$DIR/readers" "$(dirname "$0")/readers.sh") && export TICKET=$DIR/net/dev.json READER
+            [ -e "$DIR/readers" ] || SECTIONSTORE_TOKEN=$(jq -r .token "$TICKET") \
+                "${command[@]}" save "$(jq -r '.gateways[0].url' "$TICKET")"
+        fi
         sleep 15 # for the spares to get their copies
         echo "== $figure"
         links=$LINKS && [ "$figure" = slow ] && links="--fifth-up 5"
         # shellcheck disable=SC2086
-        lab homes --dir "$DIR/net" $links -- "$0" --measure "$figure"
+        lab homes --dir "$DIR/net" $links -- "${command[@]}" "$figure"
     done
     ;;
 *) exec unshare --net --map-root-user "$0" --inside "$@" ;;

@@ -62,18 +62,22 @@ impl Memory {
     /// Saves a folder of `widths[0]` equal folders, each with `widths[1]` equal ones, and so on down to
     /// empty files. That takes one chunk for each level, as long as its entries fit in one.
     pub fn save_repetitive(&self, widths: &[usize]) -> Link {
+        widths.iter().rfold(Link::File(FileLink { bytes: 0, top: Vec::new() }), |link, width| {
+            let entry = |number| Entry { name: format!("{number:04}"), link: link.clone() };
+            self.save_folder((0..*width).map(entry))
+        })
+    }
+
+    /// Saves a folder that lists `entries`, whose names must differ.
+    pub fn save_folder(&self, entries: impl IntoIterator<Item = Entry>) -> Link {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         let mut emit = |chunk: Bytes| {
             let address = Address::of_chunk(&chunk);
             self.state().chunks.insert(address, chunk);
             Ok(address)
         };
-        widths.iter().rfold(Link::File(FileLink { bytes: 0, top: Vec::new() }), |link, width| {
-            let entry = |number| Entry { name: format!("{number:04}"), link: link.clone() };
-            let entries = Vec::from_iter((0..*width).map(entry));
-            Link::Folder(
-                folder::build(&entries, self.chunk_bytes, &mut emit).expect("it is in memory"),
-            )
-        })
+        Link::Folder(folder::build(&entries, self.chunk_bytes, &mut emit).expect("it is in memory"))
     }
 
     fn stalled(&self, chunk: &Address) -> Option<WriteError> {

@@ -13,6 +13,7 @@ use sectionstore_checker::record;
 use sectionstore_lab::faults::timeline::{Fault, Phase};
 use sectionstore_lab::figures::Figure;
 use sectionstore_lab::kit::{self, Kit};
+use sectionstore_lab::load::Collection;
 use sectionstore_lab::plan::Plan;
 use sectionstore_lab::{Gateway, Load, Network, Routes, Victims, Workload, machine, run};
 
@@ -33,6 +34,8 @@ struct Cli {
 enum Command {
     /// Loads a gateway through a timeline of faults, checks every byte, and prints percentiles
     Load(Box<LoadArgs>),
+    /// Makes kept records the pages of a collection, for `load` to open by their paths
+    Collection(Collection),
     /// Runs a command while the nodes of a local network are behind home links
     #[cfg(target_os = "linux")]
     Homes(sectionstore_lab::homes::Homes),
@@ -100,6 +103,12 @@ struct LoadArgs {
     /// List the records in this file; if it exists, read those again instead of saving new ones
     #[arg(long)]
     keep: Option<PathBuf>,
+    /// Of the records that were kept, use those from this index on
+    #[arg(long, default_value_t = 0, requires = "keep")]
+    skip: usize,
+    /// And no more than so many
+    #[arg(long, requires = "keep")]
+    take: Option<usize>,
     /// Append a line for each request to this file: when it was due, and how many ms it took
     #[arg(long)]
     samples: Option<PathBuf>,
@@ -134,6 +143,7 @@ fn main() -> Result<()> {
     };
     match cli.command {
         Command::Load(args) => load(binary, *args),
+        Command::Collection(collection) => collection.save().map(|link| println!("{link}")),
         #[cfg(target_os = "linux")]
         Command::Homes(homes) => {
             homes.run(&binary).map(|carried| println!("{}", serde_json::json!(carried)))
@@ -175,7 +185,8 @@ fn isolate() -> Result<()> {
 }
 
 fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
-    let LoadArgs { target, token, phases, keep, samples, json, workload, routes } = args;
+    let LoadArgs { target, token, phases, keep, skip, take, samples, json, workload, routes } =
+        args;
     let network = match target.dev {
         Some(options) => Some(Network::start(binary, &options)?),
         None => target.dir.map(|dir| Network::attach(binary, dir)),
@@ -193,7 +204,9 @@ fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
     let mut load = match keep.as_ref().filter(|file| file.exists()) {
         Some(file) => {
             let kept: Vec<_> = serde_json::from_slice(&fs::read(file)?)?;
-            ensure!(kept.len() >= workload.records as usize, "too few records were kept");
+            let kept = Vec::from_iter(kept.into_iter().skip(skip).take(take.unwrap_or(usize::MAX)));
+            let is_enough = workload.once || kept.len() >= workload.records as usize;
+            ensure!(is_enough, "too few records were kept");
             Load::over(gateways.collect(), &workload, kept)
         }
         None => Load::start(gateways.collect(), &workload, length).context("saving records")?,
@@ -202,6 +215,7 @@ fn load(binary: PathBuf, args: LoadArgs) -> Result<()> {
         eprintln!("{} for {:?}", phase.name, phase.length);
         load.phase(&phase.name);
         match &mut victims {
+            _ if workload.once && phase.fault == Fault::Calm => load.wait_until_read(phase.length),
             Some(victims) => victims.play(phase)?,
             None => std::thread::sleep(phase.length),
         }

@@ -150,6 +150,16 @@ impl Gateway {
         RUNTIME.block_on(reads.buffer_unordered(PARALLEL.0).filter_map(async |r| r.err()).collect())
     }
 
+    /// Uploads files that are not made from seeds. Only Sectionstore's own routes are spoken.
+    pub(crate) fn save_bytes(&self, files: Vec<Bytes>) -> Result<(), Failure> {
+        let save = async |bytes| {
+            self.in_time(async { text(self.send(self.upload_request(""), bytes).await?).await })
+                .await
+                .map(drop)
+        };
+        RUNTIME.block_on(stream::iter(files).map(Ok).try_for_each_concurrent(PARALLEL.1, save))
+    }
+
     pub(crate) async fn write(&self, content: Content) -> Result<Record, Failure> {
         let name = format!("{:016x}", content.seed);
         let mut body = content.bytes();

@@ -5,6 +5,7 @@
 //! reader who came in that second. The load runs in the background while its owner names the
 //! phases and causes the faults.
 
+mod collection;
 pub(crate) mod files;
 pub(crate) mod recorded;
 mod report;
@@ -12,6 +13,7 @@ mod report;
 mod tests;
 mod workload;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -20,6 +22,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tokio::sync::Semaphore;
 
+pub use self::collection::Collection;
 use self::report::Sample;
 pub use self::report::{Report, Row, percentile};
 pub use self::workload::{Kind, Workload};
@@ -61,7 +64,8 @@ impl Load {
     /// Starts a run over `saved` records, of which the first are the popular ones.
     pub fn over(gateways: Vec<Gateway>, workload: &Workload, saved: Vec<Record>) -> Self {
         let mut mix = Mix::new(workload.clone());
-        let (popular, unread) = saved.split_at(workload.records as usize);
+        let (popular, unread) =
+            saved.split_at(if workload.once { 0 } else { workload.records as usize });
         (mix.popular, mix.unread) = (popular.to_vec(), unread.to_vec().into());
         let shared = Arc::new(Shared {
             gateways,
@@ -94,6 +98,15 @@ impl Load {
         lock(&self.shared.mix).unread.len()
     }
 
+    /// Waits until each record has been read, but no longer than `limit`.
+    pub fn wait_until_read(&self, limit: Duration) {
+        let end = Instant::now() + limit;
+        let is_idle = || self.shared.open.available_permits() == MAX_OPEN as usize;
+        while Instant::now() < end && !(self.unread() == 0 && is_idle()) {
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// Stops, and waits for the requests under way. Also gives every record that was saved.
     pub fn finish(self) -> Result<(Report, Vec<Record>)> {
         self.shared.stopped.store(true, Relaxed);
@@ -119,45 +132,82 @@ impl Shared {
             if self.stopped.load(Relaxed) {
                 return;
             }
-            RUNTIME.spawn(self.request(due));
+            let Some(request) = self.request(due) else { return };
+            RUNTIME.spawn(request);
         }
     }
 
     async fn client(self: Arc<Self>) {
-        while !self.stopped.load(Relaxed) {
-            self.request(Instant::now()).await;
+        while !self.stopped.load(Relaxed)
+            && let Some(request) = self.request(Instant::now())
+        {
+            request.await;
         }
     }
 
     /// Draws the request at once, to keep the seed's order, and gives the work of making it.
-    fn request(self: &Arc<Self>, due: Instant) -> impl Future<Output = ()> + use<> {
-        let (this, operation) = (self.clone(), lock(&self.mix).next());
+    fn request(self: &Arc<Self>, due: Instant) -> Option<impl Future<Output = ()> + use<>> {
+        let mut mix = lock(&self.mix);
+        // Whoever sees that no record is left must also find the last one's request under way.
+        let (this, operation) = (self.clone(), mix.next()?);
         let permit = self.open.clone().try_acquire_owned();
-        async move {
-            let lag = due.elapsed();
-            let result = match &permit {
-                Ok(_) => this.perform(&operation).await,
-                Err(_) if this.stopped.load(Relaxed) => return,
-                Err(_) => Err(Failure::Miss("too many requests under way".into())),
-            };
-            let kind = if let Operation::Read(kind, ..) = operation { kind } else { Kind::Write };
-            lock(&this.samples).push(Sample { kind, due, lag, took: due.elapsed(), result });
+        Some(async move {
+            if permit.is_ok() {
+                this.perform(operation, due).await;
+            } else if !this.stopped.load(Relaxed) {
+                let miss = Failure::Miss("too many requests under way".into());
+                this.time(operation.kind(), due, async { Err(miss) }).await;
+            }
+        })
+    }
+
+    async fn perform(&self, operation: Operation, due: Instant) {
+        let gateway = &self.gateways[self.sent.fetch_add(1, Relaxed) % self.gateways.len()];
+        let kind = operation.kind();
+        match operation {
+            Operation::Read(_, record, range) => {
+                self.time(kind, due, read(gateway, record, range)).await;
+            }
+            Operation::Run(first, turns) => {
+                self.time(kind, due, read(gateway, first, None)).await;
+                for (pause, page) in turns {
+                    tokio::time::sleep(pause).await;
+                    if self.stopped.load(Relaxed) {
+                        return;
+                    }
+                    self.time(Kind::Turn, Instant::now(), read(gateway, page, None)).await;
+                }
+            }
+            Operation::Write(content) => {
+                let write = async {
+                    let record = gateway.write(content).await?;
+                    lock(&self.saved).push(record.clone());
+                    lock(&self.mix).unread.push_back(record);
+                    Ok(content.len)
+                };
+                self.time(kind, due, write).await;
+            }
         }
     }
 
-    async fn perform(&self, operation: &Operation) -> Result<u64, Failure> {
-        let gateway = &self.gateways[self.sent.fetch_add(1, Relaxed) % self.gateways.len()];
-        match operation {
-            Operation::Read(_, record, range) => {
-                gateway.read(record, range.clone()).await?;
-                Ok(range.as_ref().map_or(record.content.len, |range| range.end - range.start))
-            }
-            Operation::Write(content) => {
-                let record = gateway.write(*content).await?;
-                lock(&self.saved).push(record.clone());
-                lock(&self.mix).unread.push_back(record);
-                Ok(content.len)
-            }
-        }
+    async fn time(
+        &self,
+        kind: Kind,
+        due: Instant,
+        request: impl Future<Output = Result<u64, Failure>>,
+    ) {
+        let lag = due.elapsed();
+        let result = request.await;
+        lock(&self.samples).push(Sample { kind, due, lag, took: due.elapsed(), result });
     }
+}
+
+/// Gives the number of bytes that were asked for.
+async fn read(
+    gateway: &Gateway,
+    record: Record,
+    range: Option<Range<u64>>,
+) -> Result<u64, Failure> {
+    gateway.read(&record, range.clone()).await?;
+    Ok(range.map_or(record.content.len, |range| range.end - range.start))
 }

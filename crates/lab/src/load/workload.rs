@@ -1,6 +1,7 @@
 //! What is asked for, and when.
 
 use std::collections::VecDeque;
+use std::f64::consts::TAU;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -49,6 +50,16 @@ pub struct Workload {
     /// Records saved beforehand for first reads [default: as many as the rate needs]
     #[arg(long)]
     pub unread: Option<usize>,
+    /// Make a first read of each kept record, in their order, and then stop
+    #[arg(long, conflicts_with_all = ["writes", "first_reads", "ranges"])]
+    pub once: bool,
+    /// After a first read by path, pause so many seconds and turn to the next kept record, for as long as
+    /// that is in the same folder
+    #[arg(long, value_name = "SECONDS")]
+    pub pause: Option<f64>,
+    /// Draw each pause from a lognormal distribution with that median
+    #[arg(long, requires = "pause")]
+    pub uneven_pauses: bool,
     /// Decides arrivals, sizes, choices and faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -75,6 +86,7 @@ impl Workload {
 pub enum Kind {
     Popular,
     First,
+    Turn,
     Range,
     Write,
 }
@@ -82,7 +94,19 @@ pub enum Kind {
 /// One request.
 pub(super) enum Operation {
     Read(Kind, Record, Option<Range<u64>>),
+    /// A first read, and the pages that follow it, each with the pause before it.
+    Run(Record, Vec<(Duration, Record)>),
     Write(Content),
+}
+
+impl Operation {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Read(kind, ..) => *kind,
+            Self::Run(..) => Kind::First,
+            Self::Write(_) => Kind::Write,
+        }
+    }
 }
 
 /// Draws a workload's requests.
@@ -127,27 +151,47 @@ impl Mix {
         Duration::from_secs_f64(-(1.0 - self.rng.f64()).ln() / self.workload.rate)
     }
 
-    /// The next request. With no unread record left, a first read becomes a popular one.
-    pub fn next(&mut self) -> Operation {
-        let Workload { writes, first_reads, ranges, .. } = self.workload;
+    /// The next request. With no unread record left, a first read becomes a popular one, or is not
+    /// made if each record is read only once.
+    pub fn next(&mut self) -> Option<Operation> {
+        let Workload { writes, first_reads, ranges, once, .. } = self.workload;
+        if once {
+            return self.first_read();
+        }
         // Always the same draws, so that how the store behaves does not shift later requests.
         let (kind, rank, offset) = (self.rng.f64(), self.rng.f64(), self.rng.f64());
         if kind < writes {
-            return Operation::Write(self.content());
+            return Some(Operation::Write(self.content()));
         }
-        if kind < writes + first_reads
-            && let Some(record) = self.unread.pop_front()
-        {
-            return Operation::Read(Kind::First, record, None);
+        if kind < writes + first_reads && !self.unread.is_empty() {
+            return self.first_read();
         }
         let weight = rank * self.weights[self.weights.len() - 1];
         let record = self.popular[self.weights.partition_point(|sum| *sum < weight)].clone();
         if kind < 1.0 - ranges {
-            return Operation::Read(Kind::Popular, record, None);
+            return Some(Operation::Read(Kind::Popular, record, None));
         }
         let len = record.content.len.min(RANGE_BYTES);
         let start = (offset * (record.content.len - len) as f64) as u64;
-        Operation::Read(Kind::Range, record, Some(start..start + len))
+        Some(Operation::Read(Kind::Range, record, Some(start..start + len)))
+    }
+
+    fn first_read(&mut self) -> Option<Operation> {
+        let (first, mut turns) = (self.unread.pop_front()?, Vec::new());
+        let folder = |record: &Record| Some(record.link.rsplit_once('/')?.0.to_owned());
+        let follows = |next: &mut Record| folder(next).is_some() && folder(next) == folder(&first);
+        while let Some(median) = self.workload.pause
+            && let Some(next) = self.unread.pop_front_if(follows)
+        {
+            let factor = if self.workload.uneven_pauses { self.normal().exp() } else { 1.0 };
+            turns.push((Duration::from_secs_f64(median * factor), next));
+        }
+        Some(Operation::Run(first, turns))
+    }
+
+    /// A standard normal draw, by Box and Muller's method.
+    fn normal(&mut self) -> f64 {
+        (-2.0 * (1.0 - self.rng.f64()).ln()).sqrt() * (TAU * self.rng.f64()).cos()
     }
 }
 
