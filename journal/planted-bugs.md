@@ -153,6 +153,7 @@ Every plant above was chosen by us. Trials from outside then planted 21 others a
 | `half-consent` | `a_refounding_on_the_consent_of_only_half_the_adults_is_refused` | none: no run has a re-founding |
 | `unsynced-start` | `a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_seen_it` | none: the store is not simulated |
 | `range-cached-as-whole` | `a_cached_range_is_never_taken_for_another_part_of_its_chunk` | none: nor is the gateway |
+| `unverified-disk-cache` | `a_damaged_file_is_never_served_and_is_replaced` | none |
 | `deny-first-chunk-only` | `a_link_that_puts_a_harmless_chunk_before_a_denied_one_is_refused` | none |
 | `unverified-confirmation` | `a_writer_refuses_confirmations_for_another_nonce` | 40 |
 | `unverified-ready` | `a_ready_in_anothers_name_is_refused` | 27 |

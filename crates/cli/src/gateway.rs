@@ -28,9 +28,15 @@ pub struct Args {
     /// Standard input is a listening socket, as inetd passes one
     #[arg(long, hide = true)]
     listen_on_stdin: bool,
-    /// The cache of chunks, in MiB; 0 turns it off
+    /// The cache in memory, in MiB. 0 turns it off, and with it the cache on disk and reading ahead
     #[arg(long, value_name = "C", default_value_t = Config::default().cache_mib)]
     cache_mib: usize,
+    /// The folder of the cache on disk [default: gateway-cache, beside the saved map]
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// The size of the cache on disk, in MiB; 0 turns it off
+    #[arg(long, value_name = "C", default_value_t = Config::default().disk_cache_mib)]
+    disk_cache_mib: usize,
     /// The memory for chunks on their way to and from clients, in MiB
     #[arg(long, value_name = "B", default_value_t = Config::default().buffer_mib)]
     buffer_mib: usize,
@@ -44,7 +50,8 @@ pub struct Args {
     /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
     #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
     deny_list: Option<PathBuf>,
-    /// The folder that the gateway's page invites readers to open, and that the deny list spares
+    /// The folder that the gateway's page invites readers to open. Its folders are kept in the cache, and
+    /// the deny list spares it
     #[arg(long, value_name = "LINK", env = "SECTIONSTORE_COLLECTION")]
     collection: Option<Link>,
     /// Believe the X-Forwarded-For header of the reverse proxy at this address, or in this network
@@ -59,12 +66,19 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let Self { cache_mib, buffer_mib, .. } = self;
         let open = |file| DenyList::open(file, self.collection.clone());
         let deny = self.deny_list.clone().map(open).transpose()?.unwrap_or_default();
-        let (uploads, collection) = (self.uploads()?, self.collection.clone());
-        let (deny, trusted_proxies) = (deny.into(), self.trusted_proxy.clone());
-        let config = Config { cache_mib, buffer_mib, uploads, deny, collection, trusted_proxies };
+        let usual_cache_dir = || Some(self.access.map_dir()?.join("gateway-cache"));
+        let config = Config {
+            cache_mib: self.cache_mib,
+            cache_dir: self.cache_dir.clone().or_else(usual_cache_dir),
+            disk_cache_mib: self.disk_cache_mib,
+            buffer_mib: self.buffer_mib,
+            uploads: self.uploads()?,
+            deny: deny.into(),
+            collection: self.collection.clone(),
+            trusted_proxies: self.trusted_proxy.clone(),
+        };
         allow_many_connections();
         sectionstore_node::keep_some_free();
         std::thread::spawn(keep_giving_back);

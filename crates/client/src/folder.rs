@@ -61,6 +61,20 @@ pub(crate) enum Page {
     Index(Vec<Run>),
 }
 
+impl Page {
+    /// The pages directly below it: of the same folder, or the top ones of the folders that it lists.
+    pub fn runs(self) -> Vec<Run> {
+        let top = |entry: Entry| match entry.link {
+            Link::Folder(folder) => Some(Run::whole(folder)),
+            Link::File(_) => None,
+        };
+        match self {
+            Self::Entries(entries) => entries.into_iter().filter_map(top).collect(),
+            Self::Index(runs) => runs,
+        }
+    }
+}
+
 impl Run {
     /// All entries of a folder.
     pub fn whole(link: FolderLink) -> Self {

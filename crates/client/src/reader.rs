@@ -1,8 +1,9 @@
 //! Reading files and folders from a source of verified chunks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Context;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -23,6 +24,9 @@ const WINDOW_BYTES: usize = 16 << 20;
 /// systems allow a process only 256.
 const WALK_WIDTH: usize = 128;
 
+/// So many pages that have yet to be visited take about 12 MiB.
+const LONG_BACKLOG: usize = 100_000;
+
 /// The most that [`Reader::spans`] gives. They take 7 KiB, and cover 128 MiB as a rule.
 const SPANS_AT_ONCE: usize = 128;
 
@@ -40,6 +44,11 @@ pub trait Source: Send + Sync {
         range: Option<Range<u32>>,
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>>;
+
+    /// A chunk that is named as a manifest, or enough of it to show that it is too long for one.
+    fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.read(address, Some(0..manifest::MAX_BYTES as u32 + 1), 0)
+    }
 }
 
 /// Turns links into files and folders.
@@ -197,6 +206,31 @@ impl Reader {
         Ok(chunks)
     }
 
+    /// Reads every page of `folder` and of the folders in it, for a source that keeps them. It gives each
+    /// page's outcome, and goes on after a failure. Those nearest the top come first, `width` at a time.
+    pub fn visit_folders<'a>(
+        &'a self,
+        folder: FolderLink,
+        width: impl Fn() -> usize + Send + 'a,
+    ) -> BoxStream<'a, Result<(), Error>> {
+        let (seen, mut running) = (Seen::default(), FuturesUnordered::new());
+        let mut backlog = VecDeque::from([Run::whole(folder)]);
+        let next = move |cx: &mut Context| {
+            while running.len() < width() {
+                // Going deep first keeps the backlog from growing further.
+                let is_long = backlog.len() > LONG_BACKLOG;
+                let run = if is_long { backlog.pop_back() } else { backlog.pop_front() };
+                let Some(run) = run else { break };
+                running.push(async move { self.page(&run).await });
+            }
+            running.poll_next_unpin(cx).map_ok(|page| {
+                let runs = page.runs().into_iter();
+                backlog.extend(runs.filter(|run| seen.is_new(&Branch::Run(run.clone()))));
+            })
+        };
+        stream::poll_fn(next).boxed()
+    }
+
     /// The chunks that are named on the way to the byte at `offset`, by the link or by a manifest that
     /// a read from there must fetch anyway. For a file of up to 1,000 chunks, that is all of them.
     pub async fn chunks_around(&self, file: &FileLink, offset: u64) -> Result<Vec<Address>, Error> {
@@ -276,8 +310,7 @@ impl Reader {
         address: Address,
         check: impl FnOnce(Manifest) -> Result<T, Flaw>,
     ) -> Result<T, Error> {
-        // A link may name any chunk as a manifest. One byte too many is enough to refuse it.
-        let chunk = self.source.read(address, Some(0..manifest::MAX_BYTES as u32 + 1), 0).await?;
+        let chunk = self.source.read_manifest(address).await?;
         Manifest::decode(&chunk).and_then(check).map_err(|flaw| Error::Flawed(address, flaw))
     }
 }
@@ -298,6 +331,13 @@ impl<F: Fn(Address) -> Result<(), Error> + Send + Sync> Source for Filtered<F> {
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         match self.1(address) {
             Ok(()) => self.0.read(address, range, len),
+            Err(refusal) => Box::pin(async { Err(refusal) }),
+        }
+    }
+
+    fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
+        match self.1(address) {
+            Ok(()) => self.0.read_manifest(address),
             Err(refusal) => Box::pin(async { Err(refusal) }),
         }
     }

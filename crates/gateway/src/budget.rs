@@ -40,6 +40,10 @@ pub(crate) const GRACE: Duration = Duration::from_secs(2);
 /// What is fetched at once, for each node of the network: 25 times what a home link has in flight.
 /// With much more, nodes refuse chunks that they have already read, and hedges feed on the delay.
 const BYTES_PER_NODE: usize = 4 << 20;
+/// With less than this under way, the network is quiet. A home link sends it in a fifth of a second.
+const QUIET_BYTES_PER_NODE: usize = BYTES_PER_NODE / 8;
+/// About a round trip.
+const LOOK_FOR_QUIET_EVERY: Duration = Duration::from_millis(50);
 /// So much of large fetches may stand in the queue for turns, and the rest wait before it. A reader
 /// who goes block by block queues many times, and must not find a flood of chunks ahead each time.
 const LARGE_QUEUED_BYTES: usize = BYTES_PER_NODE / 4;
@@ -101,6 +105,19 @@ impl Budget {
 
     pub fn set_nodes(&self, nodes: usize) {
         self.nodes.store(nodes.max(LEAST_NODES), Relaxed);
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.nodes.load(Relaxed)
+    }
+
+    /// Waits until the network has little else to do for us. Reads that nobody waits for begin only then.
+    pub async fn until_quiet(&self) {
+        while self.is_overloaded()
+            || self.turns.available_permits() < BYTES_PER_NODE - QUIET_BYTES_PER_NODE
+        {
+            sleep(LOOK_FOR_QUIET_EVERY).await;
+        }
     }
 
     /// Whether a new request should be refused, unless it can be answered without any wait.

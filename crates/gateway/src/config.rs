@@ -1,5 +1,6 @@
 //! What a gateway's operator decides.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use sectionstore_client::{Grant, Link};
@@ -10,15 +11,20 @@ use crate::proxy::TrustedProxy;
 /// How a gateway runs.
 #[derive(Clone)]
 pub struct Config {
-    /// The size of the chunk cache. With 0, no chunk is kept once it has been sent.
+    /// The size of the cache in memory. With 0, no chunk is kept once it has been sent, on disk either,
+    /// and nothing is fetched before it is asked for.
     pub cache_mib: usize,
+    /// The folder of the cache on disk, if there is to be one.
+    pub cache_dir: Option<PathBuf>,
+    /// Its size. A quarter is for manifests.
+    pub disk_cache_mib: usize,
     /// The most that responses under way may hold. Uploads may hold a quarter as much again.
     pub buffer_mib: usize,
     /// Without this, the gateway only reads.
     pub uploads: Option<Uploads>,
     /// What it must not serve.
     pub deny: Arc<DenyList>,
-    /// The folder that its page invites readers to open.
+    /// The folder that its page invites readers to open, and whose folders it keeps at hand.
     pub collection: Option<Link>,
     /// Requests from these count under the address that they give in `X-Forwarded-For`.
     pub trusted_proxies: Vec<TrustedProxy>,
@@ -28,6 +34,9 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             cache_mib: 512,
+            cache_dir: None,
+            // A quarter of this holds the folders of 30 million files.
+            disk_cache_mib: 16 * 1024,
             buffer_mib: 1024,
             uploads: None,
             deny: Arc::default(),

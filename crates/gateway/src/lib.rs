@@ -1,6 +1,6 @@
 //! HTTP for the readers of a Sectionstore network. `docs/http.md` describes the routes.
 //!
-//! The gateway stores nothing and is trusted by no node. It sends only bytes that it has verified,
+//! The gateway keeps only a cache, and is trusted by no node. It sends only bytes that it has verified,
 //! and acknowledges an upload only once every chunk is saved.
 //!
 //! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
@@ -22,6 +22,7 @@ mod pages;
 mod place;
 mod problem;
 mod proxy;
+mod read_ahead;
 mod routes;
 mod shared;
 mod socket;
@@ -72,6 +73,7 @@ pub async fn serve(
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
         never = shared.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
+        never = shared.tend_cache() => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
         closed = shared.monitor.run() => closed,
     }

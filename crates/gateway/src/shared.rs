@@ -1,5 +1,6 @@
 //! The parts of a gateway that its routes have in common. Each route keeps the rest to itself.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use sectionstore_client::{Client, Source};
@@ -10,10 +11,13 @@ use crate::config::Config;
 use crate::deny::DenyList;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
+use crate::read_ahead::ReadAhead;
 
 #[derive(Clone)]
 pub(crate) struct Shared {
     pub cache: Arc<Cache>,
+    /// None without a cache.
+    pub read_ahead: Option<Arc<ReadAhead>>,
     pub deny: Arc<DenyList>,
     pub budget: Arc<Budget>,
     pub monitor: Arc<Monitor>,
@@ -25,8 +29,25 @@ impl Shared {
     pub fn new(source: Arc<dyn Source>, client: Client, config: &Config) -> Self {
         let (budget, metrics) =
             (Arc::new(Budget::new(config.buffer_mib)), Arc::new(Metrics::new()));
-        let cache = Arc::new(Cache::new(source, config.cache_mib, budget.clone(), metrics.clone()));
+        let cache = Arc::new(Cache::new(source, config, budget.clone(), metrics.clone()));
+        let (deny, collection) = (config.deny.clone(), config.collection.clone());
+        let read_ahead = (config.cache_mib > 0).then(|| {
+            ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), collection).into()
+        });
         let monitor = Arc::new(Monitor::new(client));
-        Self { cache, deny: config.deny.clone(), budget, monitor, metrics }
+        Self { cache, read_ahead, deny, budget, monitor, metrics }
+    }
+
+    /// Keeps the collection's folders in the cache, and denied chunks off its disk.
+    pub async fn tend_cache(&self) -> Infallible {
+        let Some(read_ahead) = &self.read_ahead else { return std::future::pending().await };
+        let purge = async {
+            self.cache.until_scanned().await;
+            self.deny.keep_purging(|chunk| self.cache.purge(chunk)).await
+        };
+        tokio::select! {
+            never = read_ahead.walks.keep_collection() => never,
+            never = purge => never,
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use sectionstore_client::testing::Memory;
 use sectionstore_lab::{Address, Network, wait_until};
+use sectionstore_protocol::chunk::footprint;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -141,4 +142,38 @@ fn curl_tells_malformed_from_not_found_from_unavailable() -> Result<()> {
         unavailable.status == "503" && unavailable.header("retry-after").parse::<u32>().is_ok()
     );
     Ok(())
+}
+
+#[test]
+fn a_gateway_that_was_killed_serves_from_its_disk_while_no_node_runs() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 64");
+    let (shell, pages) = (Shell::of(&network), [random(3 * CHUNK), random(2 * CHUNK + 1)]);
+    fs::create_dir_all(shell.path("scans/book"))?;
+    shell.write("scans/book/page-9.tiff", &pages[0]);
+    shell.write("scans/book/page-10.tiff", &pages[1]);
+    let root = shell.run("put scans")?;
+    let read = |url: &str, page: usize| {
+        shell.script(&format!("curl -sf -o page {url}/a/{root}/book/page-{}.tiff", 9 + page))?;
+        anyhow::ensure!(fs::read(shell.path("page"))? == pages[page], "wrong bytes");
+        Ok(())
+    };
+    let gateway = shell.spawn("gateway --listen 127.0.0.1:0 --map-dir map", "log");
+    let url = gateway.says("http://")?;
+    read(&url, 0)?;
+    let has_read_ahead = format!("sectionstore_read_ahead_bytes_total {}\n", pages[1].len());
+    let metrics = || shell.script(&format!("curl -sf {url}/metrics"));
+    wait_until("the next page", || Ok(metrics()?.contains(&has_read_ahead)))?;
+    network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+    read(&url, 1)?;
+    let chunks = [CHUNK; 5].into_iter().chain([1, 1, 1]);
+    // The last two stand for the folders, which take one block each.
+    let room: u64 = chunks.map(|len| footprint(len as u32)).sum();
+    let has_written = format!("sectionstore_disk_cache_bytes {room}\n");
+    wait_until("the writes", || Ok(metrics()?.contains(&has_written)))?;
+    drop(gateway);
+
+    let gateway = shell.spawn("gateway --listen 127.0.0.1:0 --map-dir map", "log2");
+    gateway.says("the cache in map/gateway-cache holds")?;
+    let url = gateway.says("http://")?;
+    read(&url, 0).and(read(&url, 1))
 }

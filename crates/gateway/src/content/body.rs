@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{Stream, stream};
+use futures_util::{Stream, TryStreamExt, stream};
 use sectionstore_client::Error;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -51,6 +51,19 @@ pub(crate) fn paced(first: Bytes, rest: impl Pieces, lease: Lease) -> impl Paced
             let piece = Bytes::from_owner(Piece { bytes, _lease: lease.clone(), _dropped });
             ((piece, waited), (Last::Given(Instant::now(), dropped), rest, lease))
         }))
+    })
+}
+
+/// Tells `sender` once `pieces` have given so many `bytes`. The server does not ask for their end.
+pub(crate) fn tell_at_the_end(
+    pieces: impl Paced,
+    mut bytes: u64,
+    mut sender: Option<oneshot::Sender<()>>,
+) -> impl Paced {
+    pieces.inspect_ok(move |(piece, _)| {
+        bytes -= piece.len() as u64;
+        // Whoever was to hear it may have lost interest.
+        sender.take_if(|_| bytes == 0).map(|sender| sender.send(()));
     })
 }
 

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use sectionstore_protocol::io::Source;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
+use crate::cache::without_network;
 
 /// A browser has six requests under way, and a mirroring tool a few more.
 const LEAST_GREEDY: usize = 16;
@@ -50,8 +50,7 @@ impl Fairness {
         let has_room = || !budget.is_overloaded() || self.sources().end_the_greedy(source);
         if !has_room() && !is_popular {
             // What is in the cache costs the network nothing, and is still served.
-            // The runtime must not make it yield for having done much, as that would look like a wait.
-            return tokio::task::unconstrained(answer).now_or_never();
+            return without_network(answer).await;
         }
         let (ended, _counted) = (self.sources().enter(source), Counted(self, source));
         let mut answer = std::pin::pin!(answer);

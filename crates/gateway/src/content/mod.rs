@@ -7,7 +7,7 @@ mod body;
 mod download;
 mod fairness;
 mod listing;
-mod media;
+pub(crate) mod media;
 mod misses;
 mod popularity;
 mod range;
@@ -40,6 +40,7 @@ use crate::deny::Admitted;
 use crate::html;
 use crate::place::Place;
 use crate::problem::Problem;
+use crate::read_ahead::Read;
 use crate::shared::Shared;
 
 /// A reader should hear "unavailable" before its own client gives up, commonly at 30 s.
@@ -112,9 +113,7 @@ impl Content {
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
-            Link::File(file) => {
-                self.file(file, &admitted, &place.path, &etag, request, began).await?
-            }
+            Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
             Link::Folder(folder) => self.folder(folder, admitted, whole_path, accepted).await?,
         };
         // Only a fetch shows that there is a record for this to match.
@@ -129,11 +128,12 @@ impl Content {
         &self,
         file: &FileLink,
         admitted: &Admitted,
-        path: &str,
+        place: &Place,
         etag: &str,
         request: &Parts,
         began: Instant,
     ) -> Result<Response, Problem> {
+        let path = &place.path;
         let asked = text(&request.headers, header::RANGE)
             .filter(|_| text(&request.headers, header::IF_RANGE).is_none_or(|tag| tag == etag));
         let part = asked.map_or(Ok(None), |asked| range::select(asked, file.bytes()))?;
@@ -154,6 +154,12 @@ impl Content {
         let (mime, first, rest) = opened.inspect_err(&note)?;
         let pieces = body::paced(first, rest, lease).inspect_err(note);
         let pieces = self.timed(pieces, end - start, began);
+        let delivered = self.shared.read_ahead.as_ref().filter(|_| !head).and_then(|read_ahead| {
+            let (place, file, source) = (place.clone(), file.clone(), source(request));
+            let read = Read { place, file, range: start..end, source, asked: began };
+            read_ahead.follow(read, text(&request.headers, header::USER_AGENT).unwrap_or_default())
+        });
+        let pieces = body::tell_at_the_end(pieces, end - start, delivered);
 
         let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
         let content_range = |_| format!("bytes {start}-{}/{}", end - 1, file.bytes());

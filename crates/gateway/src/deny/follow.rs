@@ -145,6 +145,7 @@ impl<'a> Follower<'a> {
         chunks.sort_unstable();
         let mut denied = list.denied_mut();
         (denied.chunks, denied.undecided) = (chunks, HashSet::new());
+        list.covered_anew.notify_one();
         Ok((mistakes, must_retry))
     }
 

@@ -13,17 +13,23 @@ use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::time::Duration;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::cover::{Line, Paths, Position};
 use sectionstore_client::{Entry, Error, FileLink, FolderLink, Link, Reader};
 use sectionstore_protocol::Address;
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use self::follow::Follower;
 use crate::metrics::Metrics;
 use crate::place::Place;
 use crate::problem::Problem;
+
+/// A million covered chunks take a tenth of a second each time.
+const PURGE_EVERY: Duration = Duration::from_secs(600);
 
 /// A deny list and its file. The default denies nothing.
 #[derive(Default)]
@@ -33,6 +39,8 @@ pub struct DenyList {
     /// The lines that the gateway started with.
     first_lines: Vec<Line>,
     denied: RwLock<Denied>,
+    /// Tells [`Self::keep_purging`] that other chunks are covered.
+    covered_anew: Notify,
 }
 
 #[derive(Default)]
@@ -73,13 +81,22 @@ impl DenyList {
         let lines = Vec::from_iter(places.into_keys().map(|at| Line::new(at.root, at.path)));
         let paths = Paths::new(&lines, collection.as_slice()).into();
         let denied = Denied { paths, ..Denied::default() }.into();
-        Ok(Self { file: Some(file), collection, first_lines: lines, denied })
+        Ok(Self { file: Some(file), collection, first_lines: lines, denied, ..Self::default() })
     }
 
     /// Takes up every change of the file.
     pub(crate) async fn keep_current(&self, reader: Reader, metrics: &Metrics) -> Infallible {
         let Some(file) = &self.file else { return std::future::pending().await };
         Follower::new(self, reader, metrics).watch(file).await
+    }
+
+    /// Gives each covered chunk to `purge`: after each change, and now and then for what was still on its
+    /// way to the disk.
+    pub(crate) async fn keep_purging(&self, purge: impl Fn(Address)) -> Infallible {
+        loop {
+            self.denied().chunks.iter().copied().for_each(&purge);
+            timeout(PURGE_EVERY, self.covered_anew.notified()).await.ok();
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -2,7 +2,9 @@
 
 mod capacity;
 mod deny;
+mod disk;
 mod pages;
+mod read_ahead;
 mod slow;
 
 use std::fs;
@@ -19,6 +21,7 @@ use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_util::task::AbortOnDropHandle;
 use tower::ServiceExt;
 
 use super::*;
@@ -34,6 +37,7 @@ struct Site {
     router: Router,
     budget: Arc<Budget>,
     monitor: Arc<Monitor>,
+    shared: Shared,
 }
 
 impl Site {
@@ -47,7 +51,19 @@ impl Site {
         let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
         let shared = Shared::new(memory.clone(), client, &config);
         let router = routes::router(&shared, Some(uploader), config.collection);
-        Self { memory, router, budget: shared.budget, monitor: shared.monitor }
+        Self {
+            memory,
+            router,
+            budget: shared.budget.clone(),
+            monitor: shared.monitor.clone(),
+            shared,
+        }
+    }
+
+    /// Runs what a gateway does for its cache in the background, until this is dropped.
+    fn tend_cache(&self) -> AbortOnDropHandle<Infallible> {
+        let shared = self.shared.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move { shared.tend_cache().await }))
     }
 
     /// Saves a file, and gives its path on the site.
