@@ -18,8 +18,8 @@ use crate::tree::{Below, Branch, Seen};
 use crate::window::Window;
 use crate::{Entry, Error, FileLink, Flaw, FolderLink, Link};
 
-/// Fills 1 Gbit/s at a round trip of 130 ms.
-const WINDOW_BYTES: usize = 16 << 20;
+/// Fills 1 Gbit/s when a chunk takes half a second, as it may from a few busy homes.
+const WINDOW_BYTES: usize = 64 << 20;
 /// The files and manifests that a walk works on at once. Each may hold a file open, and some
 /// systems allow a process only 256.
 const WALK_WIDTH: usize = 128;
@@ -65,7 +65,7 @@ impl Reader {
     }
 
     /// Sets the most that each transfer asks for ahead, which bounds its memory. The default is
-    /// 16 MiB, and one chunk always fits.
+    /// 64 MiB, and one chunk always fits.
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
         Self { window_bytes, ..self }

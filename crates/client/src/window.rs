@@ -2,7 +2,8 @@
 //!
 //! Every read and write has a deadline, so on a slow link a wide window would make them all late
 //! together. A window therefore starts narrow. It doubles with each round of chunks that are
-//! prompt, up to its limit, and halves with each round of those that are not.
+//! prompt, up to its limit, and halves with each round of those that are not. While they would be prompt
+//! even if they took four times as long, it grows fourfold.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -69,8 +70,10 @@ impl Room<'_> {
         let result = transfer.await;
         let (window, cost) = (self.window, self.permit.num_permits());
         let mut bytes = window.bytes.lock().expect("nothing panics under this lock");
-        if start.elapsed() < PROMPT {
-            let more = cost.min(window.most_bytes - *bytes);
+        let took = start.elapsed();
+        if took < PROMPT {
+            let growth = if 4 * took < PROMPT { 3 } else { 1 };
+            let more = (growth * cost).min(window.most_bytes - *bytes);
             window.free.add_permits(more);
             *bytes += more;
         } else {

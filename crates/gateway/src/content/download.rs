@@ -7,6 +7,9 @@
 //!
 //! It reads as far ahead as its reader has lately shown to be worthwhile, like TCP's slow start. But
 //! a typical record should take one round trip, so a reader is presumed fast while there is room.
+//!
+//! Each chunk comes from a few homes, so a large file is fast only if many chunks are under way at once.
+//! A reader who has proved fast gets that, but only from memory and a network that have little else to do.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -24,7 +27,7 @@ use crate::budget::{Budget, Loan};
 /// What a slow reader's file is fetched in: 0.6 s at 0.9 Mbit/s. Blocks start at multiples of this,
 /// so that readers of one record share them in the cache.
 const BLOCK_BYTES: u64 = 64 * 1024;
-/// The most that is read ahead: all of a typical record.
+/// The most that is read ahead for any reader: all of a typical record.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 /// A window that has grown to this shows a fast reader. A slow one's socket takes less at the start.
 const PROOF_BYTES: u64 = 512 * 1024;
@@ -34,6 +37,12 @@ const GROWTH: u64 = 2;
 /// the reader takes in half a second. Waiting for the network does not count, so a slow network
 /// widens it.
 const DECAY: Duration = Duration::from_millis(250);
+/// The most that is read ahead for a fast reader of a large file.
+const FAR_BYTES: u64 = 32 << 20;
+/// That is at most so many times what the reader has taken, which bounds the cost of one who leaves.
+const FAR_GROWTH: u64 = 16;
+/// And at most what it takes in this time.
+const FAR_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct Download {
     reader: Reader,
@@ -105,7 +114,9 @@ impl Download {
         let is_fast = self.window_bytes >= cost(&chunk).min(WINDOW_BYTES);
         if is_fresh && is_fast && chunk != block {
             // The next chunk must be on its way while this one is sent.
-            match borrow(&chunk, WINDOW_BYTES.min(2 * self.window_bytes)) {
+            let near = borrow(&chunk, WINDOW_BYTES.min(2 * self.window_bytes));
+            let is_within_far = held + cost(&chunk) <= self.far_bytes();
+            match near.or_else(|| is_within_far.then(|| self.budget.lend_far(cost(&chunk)))?) {
                 Some(loan) => return Some(self.fetch(span, chunk, Some(loan))),
                 None if held == 0 => {}
                 None => return None,
@@ -113,6 +124,16 @@ impl Download {
         }
         let loan = if held == 0 { None } else { Some(borrow(&block, self.window_bytes)?) };
         Some(self.fetch(span, block, loan))
+    }
+
+    /// How far beyond the window it is worth reading, if at all.
+    fn far_bytes(&self) -> u64 {
+        let taken = self.at - self.range.start;
+        if taken < PROOF_BYTES || self.window_bytes < WINDOW_BYTES / 2 {
+            return 0;
+        }
+        let by_speed = taken as f64 * FAR_TIME.div_duration_f64(self.waited);
+        FAR_BYTES.min(taken.saturating_mul(FAR_GROWTH)).min(by_speed as u64)
     }
 
     fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> Fetch {

@@ -118,3 +118,31 @@ async fn without_memory_to_borrow_files_and_listings_are_still_whole() {
         assert!(listed.eq(&names));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_file_is_read_far_ahead_only_for_a_fast_reader_and_while_there_is_room() {
+    let (site, bytes) = (site().await, random(64 * MIB));
+    let path = site.save(&bytes).await;
+    site.memory.state().delay = ROUND_TRIP;
+    site.budget.set_nodes(100);
+    let asked = Instant::now();
+    assert!(body(site.get(&path, &[]).await).await == bytes);
+    assert!(asked.elapsed() <= 4 * ROUND_TRIP, "{:?}", asked.elapsed());
+
+    // The most that is held for `readers` who each take 16 MiB at a speed.
+    let held = async |readers: usize, bytes_per_s: f64| {
+        let read = async |_| {
+            let mut pieces = site.get(&path, &[]).await.into_body().into_data_stream();
+            let (began, mut taken, mut most) = (Instant::now(), 0, 0);
+            while taken < 16 * MIB {
+                let piece = pieces.next().await.unwrap().unwrap();
+                (taken, most) = (taken + piece.len(), site.budget.leased_bytes().max(most));
+                sleep_until(began + Duration::from_secs_f64(taken as f64 / bytes_per_s)).await;
+            }
+            most as usize / MIB
+        };
+        join_all((0..readers).map(read)).await.into_iter().max().unwrap()
+    };
+    assert!(held(1, 1e6).await <= 4);
+    assert!(held(10, 1e12).await <= 100 + 10 * 4);
+}
