@@ -5,6 +5,10 @@ ten faults found could lose a saved chunk, both through leavers. All ten are fix
 
 The sweeps found none of them: `sim sweep` and `sim exodus` passed 300 seeds each from `--seed 77100000` at 88df693, before any fix. Their disks are seldom near full.
 
+After the fixes, 150 seeds of each from `--seed 77200000` found an older fault, outside custody: exodus seed 77200047 broke promise 5. Nodes of the root
+that came back together, with the only copies of a chunk, began each lookup in their own half and ended it at three of themselves. Members that they knew were running
+in the other half. They now ask two of those first. Test: `nodes_that_return_together_find_the_one_member`.
+
 ## Found and fixed
 
 | what happened | the fix | test |

@@ -13,6 +13,9 @@ use crate::map::{Correction, Map};
 use crate::wire::Notice;
 use crate::{Address, Contact, Network, PublicKey, Time};
 
+/// Members of its other half that a node asks first, if it expects news and knows nobody outside.
+const OTHER_HALF: usize = 2;
+
 /// Who the node is and what it has verified: all that goes into a [`Context`].
 pub struct Chain {
     pub network: Network,
@@ -144,6 +147,12 @@ impl Chain {
         if let Some(towards) = abroad.or(outside.map(|sibling| sibling.first())) {
             let nodes = routes.closest(section, navigator.book(), &towards);
             ask_first.extend(nodes.into_iter().map(|node| node.peer));
+        }
+        // The root has no outside. A lookup would begin in the node's own half, and could end there
+        // every time, at nodes that were away with it.
+        if at_least > 0 && ask_first.is_empty() {
+            ask_first = navigator.starting_points(&address.flip(section.prefix().depth()));
+            ask_first.truncate(OTHER_HALF);
         }
         navigator.refresh(now, out, address, at_least, ask_first);
     }

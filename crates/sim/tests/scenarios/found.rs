@@ -112,3 +112,20 @@ fn elders_that_were_let_go_before_their_handover_still_wait_for_their_successors
         assert!(old.iter().all(|node| world.standing(*node) != Some(Standing::Left)));
     }
 }
+
+/// Exodus seed 77200047. Each lookup began in their own half, and ended at three of themselves.
+#[test]
+fn nodes_that_return_together_find_the_one_member_that_they_knew_in_the_other_half() {
+    let mut world = sides(Setup::new(1).one_section(4), [14, 14]);
+    let old = world.nodes();
+    let mut plain = adults(&world);
+    plain.sort_by_key(|node| world.address(*node));
+    let (sleepers, survivor) = (plain[3..9].to_vec(), plain[17]);
+    remove(&mut world, &sleepers);
+    world.grow(10);
+    for node in old.into_iter().filter(|node| !sleepers.contains(node) && *node != survivor) {
+        see_off(&mut world, &[node]);
+    }
+    sleepers.iter().for_each(|node| world.restart(*node));
+    world.run_until("they are back", secs(180), |w| sleepers.iter().all(|n| w.is_adult(*n)));
+}
