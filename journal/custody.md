@@ -71,6 +71,9 @@ no room for repair. The median section's share of it, and the least:
 So the aim is met against the bound for the copies that are kept, and **missed against that for seven**, of which nine copies can reach 78% at best.
 The rest is the room for repair: a radius shrinks until its share takes 80% of the disk. No saved chunk waited more than a minute for room.
 
+**A node with many chunks** (`lab crowded --chunks 100000`, a release build of `7a026e5`, on a busy machine). With 120,153 chunks it was an adult again 0.44 s after
+a restart, with a warm page cache, and took 36 MiB. In a storm that left each of five nodes with 160,425 chunks, they peaked at 48 to 54 MiB. The aims were 3 s and 64 MiB.
+
 ### Do the shortcuts flatter it?
 
 A chunk on the bench weighs 64 MiB, an idle node's clock runs 60 times slower, and a dead node is removed after 15 s. We undid each in a case with many
