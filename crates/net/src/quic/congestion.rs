@@ -11,7 +11,8 @@
 //!
 //! Nor can BBR3 measure a link with short bursts and random loss. Each burst measures less than the
 //! pace that it was sent at, until a quarter of the link is left. So a path that shows no congestion
-//! may always send as fast as a home link, also when it is new.
+//! may always send as fast as the uplink has been [found](super::speed) to be, also when it is new.
+//! One that does not leave the house is then held only by a window.
 //!
 //! Every path also reports to the [`Gauge`].
 
@@ -22,7 +23,9 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
-use super::gauge::{BestTrip, Gauge, HOME_RATE, NEAR, QUEUED};
+use super::endpoint::PACKETS_PER_ACK;
+use super::gauge::{BestTrip, Gauge, NEAR, QUEUED};
+use super::speed::Train;
 
 /// Ten packets, the burst that any QUIC sender may begin with.
 const UNPACED_BYTES: u64 = 14_720;
@@ -30,9 +33,17 @@ const UNPACED_BYTES: u64 = 14_720;
 const UNPACED_RATE: u64 = 100_000_000;
 /// Saves a new connection two round trips where no home link is the limit.
 const INITIAL_WINDOW: u64 = 48_000;
-/// A path is congested if it loses more than this share, as for BBR3 itself.
-const LOSSY: f64 = 0.02;
-/// That share is averaged over about this many bytes. Random loss of 0.5% then seldom reaches it.
+/// A smaller window would be full before the peer acknowledges any of it, and wait for its timer.
+const LEAST_WINDOW: u64 = 2 * PACKETS_PER_ACK as u64 * 1472;
+/// The window of a near path that shows no congestion: 1 ms at 1 Gbit/s. It must stay below 128
+/// packets. A connection that finds so many waiting uses up tokio's budget for one poll, its socket
+/// then seems not ready, and iroh drops the acknowledgment. The sender would wait for a timeout.
+const NEAR_WINDOW: u64 = 128 * 1024;
+/// In bytes a second: no pace at all.
+const NEAR_RATE: u64 = 10_000_000_000;
+/// A path is congested if it loses more than this share. A bad home loses half of it at random.
+const LOSSY: f64 = 0.05;
+/// That share is averaged over about this many bytes. Random loss then seldom reaches it.
 const LOSS_MEMORY_BYTES: f64 = 400_000.0;
 /// It is also congested if its packets spend this long in queues.
 const DELAYED: Duration = Duration::from_millis(80);
@@ -49,7 +60,9 @@ impl ControllerFactory for Factory {
             in_flight: 0,
             best: BestTrip::new(now),
             is_far: false,
-            acked: (0, Duration::MAX),
+            acked: None,
+            train: Train::new(now, now),
+            burst_rate: self.0.burst_rate(),
             loss: 0.0,
             delay: Duration::ZERO,
             floor: None,
@@ -72,35 +85,53 @@ struct Path {
     best: BestTrip,
     /// Whether it is known to cross the uplink.
     is_far: bool,
-    /// The bytes of the acknowledgment at hand, and their shortest round trip.
-    acked: (u64, Duration),
+    /// The bytes of the acknowledgment at hand, and when the first and the last of them left.
+    acked: Option<(u64, Instant, Instant)>,
+    train: Train,
+    /// The gauge's, as of this burst.
+    burst_rate: f64,
     loss: f64,
     /// How long the last packets have spent in queues.
     delay: Duration,
-    /// The window for a home link's pace, unless the path is congested.
-    floor: Option<u64>,
+    /// None while the path is new or congested.
+    floor: Option<Floor>,
+}
+
+/// What a path may send whatever BBR3 thinks.
+#[derive(Clone, Copy, Debug)]
+struct Floor {
+    window: u64,
+    /// In bytes a second.
+    rate: u64,
 }
 
 impl Path {
     fn end_acks(&mut self, now: Instant) {
-        let (bytes @ 1.., trip) = std::mem::replace(&mut self.acked, (0, Duration::MAX)) else {
-            return;
-        };
+        let Some((bytes @ 1.., first, last)) = self.acked.take() else { return };
+        let trip = now - last;
         let best = self.best.after(now, trip);
         self.delay = trip - best;
         self.is_far = best >= NEAR;
         if self.is_far {
             self.gauge.acknowledged(now, bytes, self.delay);
+            if let Some(sample) = self.train.extend(now, first..=last, bytes) {
+                self.gauge.measured(sample);
+                self.burst_rate = self.gauge.burst_rate();
+            }
         }
         self.loss /= 1.0 + bytes as f64 / LOSS_MEMORY_BYTES;
         let is_clear = self.loss < LOSSY && self.delay < DELAYED;
-        self.floor = is_clear.then_some((2.0 * HOME_RATE * best.as_secs_f64()) as u64);
+        let (window, rate) = match self.is_far {
+            true => ((2.0 * self.burst_rate * best.as_secs_f64()) as u64, self.burst_rate as u64),
+            false => (NEAR_WINDOW, NEAR_RATE),
+        };
+        self.floor = is_clear.then_some(Floor { window, rate });
     }
 }
 
 impl Controller for Bbr {
     fn metrics(&self) -> ControllerMetrics {
-        let (mut metrics, Path { in_flight, delay, floor, .. }) =
+        let (mut metrics, Path { in_flight, delay, floor, burst_rate, .. }) =
             (self.inner.metrics(), &self.path);
         let measured = metrics.bandwidth_estimate.unwrap_or(0) / 8;
         metrics.congestion_window = self.window();
@@ -108,13 +139,16 @@ impl Controller for Bbr {
             metrics.pacing_rate.max(Some(UNPACED_RATE))
         } else {
             let reach = if *delay < QUEUED { measured + measured / 2 } else { measured };
-            let home = HOME_RATE as u64;
-            metrics.pacing_rate.min(Some(reach.max(home))).max(floor.and(Some(home)))
+            let most = reach.max(*burst_rate as u64);
+            metrics.pacing_rate.min(Some(most)).max(floor.map(|floor| floor.rate))
         };
         metrics
     }
 
     fn on_packet_sent(&mut self, now: Instant, bytes: u16, packet: u64) {
+        if self.path.in_flight == 0 {
+            self.path.burst_rate = self.path.gauge.burst_rate();
+        }
         self.path.in_flight += u64::from(bytes);
         self.inner.on_packet_sent(now, bytes, packet);
     }
@@ -142,8 +176,8 @@ impl Controller for Bbr {
         app_limited: bool,
         rtt: &RttEstimator,
     ) {
-        let (acked, trip) = self.path.acked;
-        self.path.acked = (acked + bytes, trip.min(now - sent));
+        let (acked, first, last) = self.path.acked.unwrap_or((0, sent, sent));
+        self.path.acked = Some((acked + bytes, first.min(sent), last.max(sent)));
         self.inner.on_ack(now, sent, bytes, packet, app_limited, rtt);
     }
 
@@ -180,7 +214,12 @@ impl Controller for Bbr {
     }
 
     fn window(&self) -> u64 {
-        self.inner.window().max(self.path.floor.unwrap_or(0))
+        let window = self.inner.window().max(LEAST_WINDOW);
+        match self.path.floor {
+            Some(floor) if self.path.is_far => window.max(floor.window),
+            Some(floor) => floor.window,
+            None => window,
+        }
     }
 
     fn initial_window(&self) -> u64 {

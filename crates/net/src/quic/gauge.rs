@@ -14,6 +14,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use super::speed::{Sample, Speed};
 use crate::sync::lock;
 
 /// In bytes a second, a home uplink: the rate before anything is measured.
@@ -45,6 +46,12 @@ const GROWTH: f64 = 0.002;
 /// A path's best round trip is forgotten after one or two of these, so that a longer route, or a
 /// queue that is not ours, slows us only for that long.
 const REMEMBER: Duration = Duration::from_secs(10);
+/// Whatever peers make of their acknowledgments, a burst's pace stays within 1 and 200 Mbit/s.
+const BURST_RATES: (f64, f64) = (125_000.0, 25_000_000.0);
+/// The share of lost bytes before anything is measured: that of a home link.
+const HOME_LOSS: f64 = 0.005;
+/// That share is averaged over about this many bytes, of which a home link loses fifteen packets.
+const LOSS_MEMORY_BYTES: f64 = 4_000_000.0;
 
 /// What all connections of one party know of its uplink.
 #[derive(Debug)]
@@ -61,6 +68,8 @@ struct State {
     last: Look,
     look: Count,
     spell: Count,
+    speed: Speed,
+    loss: f64,
 }
 
 /// What has become of our bytes for a while.
@@ -107,8 +116,9 @@ impl Default for Gauge {
     fn default() -> Self {
         let (last, look) = (Look::default(), Count::new(Instant::now()));
         let (rate, least_rate) = (HOME_RATE, LEAST_RATE);
+        let (peaks, spell, speed, loss) = ([0.0; 2], look, Speed::new(HOME_RATE), HOME_LOSS);
         Self(
-            State { rate, least_rate, peaks: [0.0; 2], clear_looks: 0, last, look, spell: look }
+            State { rate, least_rate, peaks, clear_looks: 0, last, look, spell, speed, loss }
                 .into(),
         )
     }
@@ -120,9 +130,26 @@ impl Gauge {
         lock(&self.0).rate
     }
 
+    /// How fast a path may send while it shows no congestion, in bytes a second.
+    pub fn burst_rate(&self) -> f64 {
+        let State { speed, peaks, .. } = &*lock(&self.0);
+        // Trains that share the link each show only their part of it.
+        speed.rate.max(peaks[0]).max(peaks[1]).clamp(BURST_RATES.0, BURST_RATES.1)
+    }
+
+    /// The share of our bytes that have lately been lost.
+    pub fn loss(&self) -> f64 {
+        lock(&self.0).loss
+    }
+
+    pub fn measured(&self, sample: Sample) {
+        lock(&self.0).speed.add(sample);
+    }
+
     /// `bytes` have arrived, and have spent `delay` in queues.
     pub fn acknowledged(&self, now: Instant, bytes: u64, delay: Duration) {
         let state = &mut *lock(&self.0);
+        state.loss /= 1.0 + bytes as f64 / LOSS_MEMORY_BYTES;
         for count in [&mut state.look, &mut state.spell] {
             count.arrived += bytes;
             count.longest_delay = count.longest_delay.max(delay);
@@ -141,6 +168,7 @@ impl Gauge {
 
     pub fn lost(&self, bytes: u64) {
         let mut state = lock(&self.0);
+        state.loss += bytes as f64 / LOSS_MEMORY_BYTES;
         state.look.lost += bytes;
         state.spell.lost += bytes;
     }

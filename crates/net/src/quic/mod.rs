@@ -2,7 +2,8 @@
 //!
 //! [`endpoint`] has the settings, and [`socket`] replaces an endpoint that is worn out.
 //! [`congestion`] paces each path, and reports to the [`gauge`], which finds the speed of the
-//! uplink. [`tail`] makes the loss of a burst's last packet show sooner.
+//! uplink. [`speed`] finds how fast a short burst may go.
+//! [`tail`] makes the loss of a burst's last packet show sooner.
 //! [`punch`] opens a home's router in time for the handshake.
 
 mod congestion;
@@ -10,4 +11,5 @@ pub mod endpoint;
 pub mod gauge;
 pub mod punch;
 pub mod socket;
+mod speed;
 pub mod tail;
