@@ -2,7 +2,8 @@
 //!
 //! A frame is a [`Header`], the encoded message, and the chunk bytes that were taken out of the
 //! message. Those are sent from the buffer that they are in, and received into the one that
-//! they stay in. The stream ends with the frame.
+//! they stay in. The stream ends with the frame, but for a long reply's, which is laid out for
+//! [`parity`](crate::parity).
 
 use bytes::Bytes;
 use sectionstore_protocol::codec;
@@ -109,10 +110,10 @@ impl Frame {
 }
 
 /// The message in the two parts that follow a header.
-pub fn assemble<M: Message>([message, payload]: [Vec<u8>; 2]) -> Result<M, Fault> {
-    let mut message: M = codec::decode(&message).map_err(|_| Fault::Malformed)?;
+pub fn assemble<M: Message>(message: &[u8], payload: Bytes) -> Result<M, Fault> {
+    let mut message: M = codec::decode(message).map_err(|_| Fault::Malformed)?;
     match message.payload() {
-        Some(place) if place.is_empty() => *place = payload.into(),
+        Some(place) if place.is_empty() => *place = payload,
         None if payload.is_empty() => {}
         _ => return Err(Fault::Malformed),
     }

@@ -25,6 +25,7 @@ pub struct Hub {
     pub socket: Socket,
     pub peers: Peers,
     pub dialler: Dialler,
+    pub gauge: Arc<Gauge>,
     pub upload: Pacer,
     /// The same, for replies that leave the house.
     pub uplink: Pacer,
@@ -52,7 +53,8 @@ impl Hub {
             socket,
             peers,
             dialler: Dialler::new(config.role),
-            uplink: upload.clone().yielding(gauge),
+            uplink: upload.clone().yielding(gauge.clone()),
+            gauge,
             upload,
             download: Pacer::new(config.download),
             lookout: Lookout::new(relays.clone()),

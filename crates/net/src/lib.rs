@@ -28,7 +28,7 @@
 //! | `tasks` | All that runs: dialling and listening, calls out and in, and staying at a relay. |
 //! | `hub` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
-//! | `stream`, `pacer`, `turns` | Moving one frame over one QUIC stream, under limits that are shared fairly. |
+//! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
 //! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
@@ -42,6 +42,7 @@ mod fault;
 mod frame;
 mod hub;
 mod pacer;
+mod parity;
 mod peers;
 mod quic;
 mod relays;

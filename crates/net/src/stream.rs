@@ -2,13 +2,26 @@
 
 use std::time::Duration;
 
-use iroh::endpoint::{RecvStream, SendStream, VarInt};
-use tokio::time::{Instant, timeout};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use iroh::endpoint::{Connection, RecvStream, SendStream, UnorderedRecvStream, VarInt};
+use sectionstore_protocol::wire::{Priority, Reply};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fault::{ABANDONED, Fault};
 use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, Transfer};
+use crate::parity::{Decoder, Encoder};
+use crate::quic::copies;
+use crate::sync::Scope;
 use crate::turns::Initiator;
+
+/// What is handed to QUIC this much later goes in another packet.
+const NEXT_PACKET: Duration = Duration::from_millis(1);
+/// Once a reply is complete, only parity and what that has made up for are still to come: within a
+/// few round trips, and no more than this.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const DRAINED_BYTES: usize = 32 * 1024;
 
 /// How long a peer may still keep one frame waiting. Time spent under our own limits is not
 /// counted against it.
@@ -50,18 +63,79 @@ impl Sender {
         self.has_arrived = true;
     }
 
-    /// Hands over the whole frame, as fast as `pacer` allows.
+    /// Hands over a request or a note, as fast as `pacer` allows.
     pub async fn send(&mut self, frame: &Frame, pacer: &Pacer, by: Initiator) -> Result<(), Fault> {
-        let Header { priority, .. } = frame.header;
-        let rank = -2 * priority as i32 + i32::from(frame.header.len() <= SMALL_BYTES);
+        self.write_frame(frame, pacer, by).await?;
+        self.finish()
+    }
+
+    /// The same, with two [`copies`] on `connection` if the request is short. Says whether it was.
+    pub async fn send_with_copies(
+        &mut self,
+        frame: &Frame,
+        pacer: &Pacer,
+        by: Initiator,
+        connection: &Connection,
+    ) -> Result<bool, Fault> {
+        self.write_frame(frame, pacer, by).await?;
+        let copy = copies::datagram(self.stream.id(), frame);
+        let has_copies = copy.clone().is_some_and(|copy| connection.send_datagram(copy).is_ok());
+        if let Some(copy) = copy.filter(|_| has_copies) {
+            sleep(NEXT_PACKET).await;
+            // If the connection has gone meanwhile, the stream says so.
+            connection.send_datagram(copy).ok();
+        }
+        self.finish().map(|()| has_copies)
+    }
+
+    /// Hands over a reply and its parity, as fast as `pacer` allows.
+    pub async fn send_reply(
+        &mut self,
+        header: Header,
+        reply: &Encoder,
+        pacer: &Pacer,
+        by: Initiator,
+    ) -> Result<(), Fault> {
+        let len = reply.data.iter().map(Bytes::len).sum::<usize>() + reply.parity_bytes;
+        let mut transfer = pacer.transfer(by, header.priority, len);
+        self.write(header, &reply.data, &mut transfer).await?;
+        if reply.parity_bytes > 0 {
+            // The first packets need not wait for this.
+            tokio::task::yield_now().await;
+            self.write(header, &[reply.parity()], &mut transfer).await?;
+        }
+        self.finish()
+    }
+
+    async fn write_frame(
+        &mut self,
+        frame: &Frame,
+        pacer: &Pacer,
+        by: Initiator,
+    ) -> Result<(), Fault> {
+        let Frame { header, parts } = frame;
+        let mut transfer = pacer.transfer(by, header.priority, Header::BYTES + header.len());
+        self.write(*header, parts, &mut transfer).await
+    }
+
+    async fn write(
+        &mut self,
+        header: Header,
+        parts: &[Bytes],
+        transfer: &mut Transfer<'_>,
+    ) -> Result<(), Fault> {
+        let rank = -2 * header.priority as i32 + i32::from(header.len() <= SMALL_BYTES);
         self.stream.set_priority(rank).map_err(|_| Fault::Abandoned)?;
-        let mut transfer = pacer.transfer(by, priority, Header::BYTES + frame.header.len());
-        for mut part in frame.parts.clone() {
+        for mut part in parts.iter().cloned() {
             while !part.is_empty() {
                 let piece = part.split_to(transfer.piece(part.len()).await);
                 self.stream.write_chunk(piece).await?;
             }
         }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), Fault> {
         self.stream.finish().map_err(|_| Fault::Abandoned)
     }
 
@@ -86,21 +160,81 @@ impl Drop for Sender {
     }
 }
 
-/// The receiving half of a stream. Dropping it tells the peer to stop.
+/// The receiving half of our own call. Dropping it tells the peer to stop.
+pub struct ReplyReceiver(UnorderedRecvStream);
+
+impl ReplyReceiver {
+    pub fn new(stream: RecvStream) -> Self {
+        Self(stream.into_unordered())
+    }
+
+    /// Reads a reply of this `priority` and at most `max_bytes`, as fast as `pacer` allows. It may
+    /// take as long as its call's timeout.
+    pub async fn reply(
+        &mut self,
+        priority: Priority,
+        max_bytes: usize,
+        pacer: &Pacer,
+        by: Initiator,
+    ) -> Result<Reply, Fault> {
+        let mut decoder = Decoder::new(max_bytes);
+        let header = loop {
+            match decoder.header() {
+                Some(header) if header.priority == priority => break header,
+                Some(_) => return Err(Fault::Malformed),
+                None => self.read(&mut decoder, Header::BYTES).await?,
+            }
+        };
+        let (mut transfer, mut granted) = (pacer.transfer(by, priority, header.len()), 0);
+        while granted < header.len() {
+            granted += transfer.piece(header.len() - granted).await;
+            while let wanted @ 1.. = granted.saturating_sub(decoder.received())
+                && !decoder.is_complete()
+            {
+                self.read(&mut decoder, wanted).await?;
+            }
+        }
+        while !decoder.is_complete() {
+            self.read(&mut decoder, usize::MAX).await?;
+        }
+        decoder.finish()
+    }
+
+    async fn read(&mut self, decoder: &mut Decoder, max: usize) -> Result<(), Fault> {
+        let chunk = self.0.read_chunk(max).await?.ok_or(Fault::Malformed)?;
+        decoder.insert(chunk.offset, &chunk.bytes)
+    }
+
+    /// Lets the rest of the stream arrive in the background. Stopping it would cost more packets,
+    /// and the peer would take the call to have failed.
+    pub fn drain(mut self, scope: &Scope) {
+        let mut rest = Box::pin(async move {
+            let mut left = DRAINED_BYTES;
+            while let Ok(Some(chunk)) = self.0.read_chunk(left).await {
+                left -= chunk.bytes.len();
+                if left == 0 {
+                    break;
+                }
+            }
+        });
+        if rest.as_mut().now_or_never().is_none() {
+            scope.spawn(timeout(DRAIN_TIMEOUT, rest).map(drop));
+        }
+    }
+}
+
+/// The receiving half of what a peer sends unasked, which must keep moving. Dropping it tells the
+/// peer to stop.
 pub struct Receiver {
     stream: RecvStream,
-    patience: Option<Patience>,
+    /// If there is one, it is read and the stream is not.
+    copy: Option<Bytes>,
+    patience: Patience,
 }
 
 impl Receiver {
-    /// For a reply, which may take as long as its call's timeout.
-    pub fn patient(stream: RecvStream) -> Self {
-        Self { stream, patience: None }
-    }
-
-    /// For what a peer sends unasked, which must keep moving.
-    pub fn wary(stream: RecvStream) -> Self {
-        Self { stream, patience: Some(Patience(Patience::BASE)) }
+    pub fn new(stream: RecvStream, copy: Option<Bytes>) -> Self {
+        Self { stream, copy, patience: Patience(Patience::BASE) }
     }
 
     /// Reads the header of a frame that may be `max_bytes` long.
@@ -129,7 +263,8 @@ impl Receiver {
         if self.read(&mut Vec::new(), 1).await? != 0 {
             return Err(Fault::Malformed);
         }
-        frame::assemble(parts)
+        let [message, payload] = parts;
+        frame::assemble(&message, payload.into())
     }
 
     /// Tells the peer to stop, with `code`.
@@ -150,14 +285,12 @@ impl Receiver {
 
     /// Appends what has arrived, up to `max` bytes. Gives 0 at the end of the stream.
     async fn read(&mut self, buffer: &mut Vec<u8>, max: usize) -> Result<usize, Fault> {
-        let next = async {
-            let bytes = self.stream.read_chunk(max).await?.unwrap_or_default();
-            buffer.extend_from_slice(&bytes);
-            Ok(bytes.len())
+        let bytes = match &mut self.copy {
+            Some(copy) => copy.split_to(max.min(copy.len())),
+            None => self.patience.wait(self.stream.read_chunk(max)).await??.unwrap_or_default(),
         };
-        match &mut self.patience {
-            Some(patience) => patience.wait(next).await?.inspect(|read| patience.earn(*read)),
-            None => next.await,
-        }
+        buffer.extend_from_slice(&bytes);
+        self.patience.earn(bytes.len());
+        Ok(bytes.len())
     }
 }

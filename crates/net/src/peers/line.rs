@@ -11,10 +11,12 @@ use iroh::TransportAddr;
 use iroh::endpoint::Connection;
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Origin;
+use sectionstore_protocol::wire::Priority;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::quic::endpoint::NODE_WINDOW;
+use crate::quic::gauge::NEAR;
 use crate::quic::tail::Tail;
 use crate::relays;
 use crate::sync::lock;
@@ -24,6 +26,8 @@ const CROSSING: Duration = Duration::from_secs(2);
 /// For each call that we end early, noq keeps about 100 bytes until the connection closes. So it is
 /// closed after this many. The peer dials again, and sends its other calls again.
 const MAX_FAILED_CALLS: usize = 2048;
+/// What other connections lose counts as much as this many packets of its own.
+const USUAL_PACKETS: f64 = 1000.0;
 
 /// Held by the one message of a key, or of a source, that waits for the machine's queue.
 pub type Turn = tokio::sync::Mutex<()>;
@@ -149,6 +153,18 @@ impl Line {
         let paths = self.connection.paths();
         let path = paths.iter().max_by_key(|path| path.is_selected());
         path.map_or(Duration::ZERO, |path| path.rtt())
+    }
+
+    /// Whether someone waits for a call of this priority, and would notice another round trip.
+    pub fn is_far_reader(&self, priority: Priority) -> bool {
+        priority == Priority::Reader && self.rtt() >= NEAR
+    }
+
+    /// The share of our packets that it loses. While it has sent few, that is about the `usual` share.
+    pub fn loss(&self, usual: f64) -> f64 {
+        let stats = self.connection.stats();
+        (stats.lost_packets as f64 + usual * USUAL_PACKETS)
+            / (stats.sent_packets as f64 + USUAL_PACKETS)
     }
 
     /// How many packets have arrived.

@@ -13,8 +13,8 @@ use iroh::{Endpoint, RelayMap, RelayMode};
 use sectionstore_protocol::{Network, wire};
 
 use super::congestion;
+use super::copies::DATAGRAM_BUFFER_BYTES;
 use super::gauge::Gauge;
-use super::tail::DATAGRAM_BUFFER_BYTES;
 use crate::config::{Config, Role};
 use crate::relays::{Known, pin};
 use crate::tls;

@@ -3,10 +3,12 @@
 //! [`endpoint`] has the settings, and [`socket`] replaces an endpoint that is worn out.
 //! [`congestion`] paces each path, and reports to the [`gauge`], which finds the speed of the
 //! uplink. [`speed`] finds how fast a short burst may go.
+//! [`copies`] hides the loss of a request.
 //! [`tail`] makes the loss of a burst's last packet show sooner.
 //! [`punch`] opens a home's router in time for the handshake.
 
 mod congestion;
+pub mod copies;
 pub mod endpoint;
 pub mod gauge;
 pub mod punch;

@@ -2,23 +2,18 @@
 //!
 //! QUIC learns of a loss from the acknowledgment of a later packet, and sends the bytes again one
 //! round trip late. The last packet of a burst has none after it. noq then waits for a timeout, asks
-//! what has arrived, and sends the bytes two and a half round trips late. A short read is several
-//! bursts, so at 0.5% loss those are its slowest 1%. An empty datagram is the later packet.
+//! what has arrived, and sends the bytes two and a half round trips late. An empty datagram is the later
+//! packet, for a frame that neither parity nor a copy follows.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use iroh::endpoint::Connection;
-use sectionstore_protocol::wire::Priority;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tracing::debug;
 
-use super::gauge::NEAR;
-
-/// Room for a datagram or two with no content. Nobody reads them, and each pushes out an older one.
-pub const DATAGRAM_BUFFER_BYTES: usize = 64;
 /// Longer than the gaps that a home link's pace leaves within a burst.
 const QUIET: Duration = Duration::from_millis(8);
 
@@ -27,11 +22,9 @@ const QUIET: Duration = Duration::from_millis(8);
 pub struct Tail(Notify);
 
 impl Tail {
-    /// A frame has been handed to QUIC. It is followed only if someone would notice the wait.
-    pub fn expect(&self, priority: Priority, rtt: Duration) {
-        if priority == Priority::Reader && rtt >= NEAR {
-            self.0.notify_one();
-        }
+    /// A frame has been handed to QUIC.
+    pub fn expect(&self) {
+        self.0.notify_one();
     }
 
     /// Sends a datagram whenever such frames have left.
@@ -79,7 +72,7 @@ mod tests {
         let (ours, theirs) = tokio::join!(us.connect(address, &alpn), accepted);
         let (ours, tail) = (ours.unwrap(), Tail::default());
 
-        tail.expect(Priority::Reader, Duration::from_millis(60));
+        tail.expect();
         tokio::select! {
             never = tail.follow(&ours) => match never {},
             datagram = timeout(Duration::from_secs(30), theirs.read_datagram()) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use iroh::endpoint::{RecvStream, SendStream};
+use iroh::endpoint::RecvStream;
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -13,10 +13,12 @@ use tracing::debug;
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
 use crate::hub::Hub;
+use crate::parity::Encoder;
 use crate::peers::crowd::{Crowd, Delivery};
 use crate::peers::line::{InUse, Line};
 use crate::peers::link::Link;
 use crate::peers::room::Claim;
+use crate::quic::copies::Copies;
 use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::quic::gauge::NEAR;
 use crate::stream::{Receiver, Sender};
@@ -37,11 +39,14 @@ pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
     };
     // QUIC frees a note's stream once it is read, so those that wait for the machine count here.
     let (mut calls, mut notes) = (JoinSet::new(), JoinSet::new());
+    let mut copies = Copies::default();
     let error = loop {
         tokio::select! {
             biased;
             Some(_) = calls.join_next() => {}
             Some(_) = notes.join_next() => {}
+            // Before the streams, so that a copy is found by the stream that came with it.
+            Ok(datagram) = line.connection.read_datagram() => copies.keep(&datagram),
             next = line.connection.accept_uni(), if notes.len() < NOTE_STREAMS as usize => {
                 match next {
                     Ok(stream) => caller().begin_note(stream, &mut notes),
@@ -50,7 +55,10 @@ pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
             }
             next = line.connection.accept_bi(), if calls.len() < CALL_STREAMS as usize => {
                 match next {
-                    Ok((to, from)) => caller().begin_call(to, from, &mut calls),
+                    Ok((to, from)) => {
+                        let from = Receiver::new(from, copies.take(to.id()));
+                        caller().begin_call(Sender::new(to), from, &mut calls);
+                    }
                     Err(error) => break error,
                 }
             }
@@ -75,13 +83,12 @@ struct Caller {
 impl Caller {
     fn begin_note(self, from: RecvStream, tasks: &mut JoinSet<()>) {
         match self.claim_task() {
-            Ok(claim) => _ = tasks.spawn(self.note(Receiver::wary(from), claim)),
+            Ok(claim) => _ = tasks.spawn(self.note(Receiver::new(from, None), claim)),
             Err(fault) => self.count(fault),
         }
     }
 
-    fn begin_call(self, to: SendStream, from: RecvStream, tasks: &mut JoinSet<()>) {
-        let (to, from) = (Sender::new(to), Receiver::wary(from));
+    fn begin_call(self, to: Sender, from: Receiver, tasks: &mut JoinSet<()>) {
         match self.claim_task() {
             Ok(claim) => _ = tasks.spawn(self.call(to, from, claim)),
             Err(fault) => self.fail(to, from, fault),
@@ -113,8 +120,13 @@ impl Caller {
             let sent = async {
                 let is_near = self.line.rtt() < NEAR;
                 let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
-                to.send(&frame, pacer, self.initiator()).await?;
-                self.line.tail.expect(frame.header.priority, self.line.rtt());
+                let is_far_reader = self.line.is_far_reader(header.priority);
+                let loss = if is_far_reader { self.line.loss(self.hub.gauge.loss()) } else { 0.0 };
+                let reply = Encoder::new(&frame, loss);
+                to.send_reply(frame.header, &reply, pacer, self.initiator()).await?;
+                if is_far_reader && reply.parity_bytes == 0 {
+                    self.line.tail.expect();
+                }
                 // QUIC holds the bytes until the caller has them.
                 to.ended().await
             };

@@ -21,7 +21,7 @@ use crate::peers::crowd::Delivery;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
-use crate::stream::{Receiver, Sender};
+use crate::stream::{ReplyReceiver, Sender};
 use crate::sync::lock;
 use crate::turns::Initiator;
 
@@ -79,14 +79,16 @@ fn is_glance(request: &Request) -> bool {
 
 async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault> {
     let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
-    let (mut to, mut from) = (Sender::new(to), Receiver::patient(from));
-    to.send(frame, &hub.upload, Initiator::Member(hub.key)).await?;
-    line.tail.expect(frame.header.priority, line.rtt());
-    let header = from.header(hub.max_message_bytes).await?;
-    if header.priority != frame.header.priority {
-        return Err(Fault::Malformed);
+    let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from));
+    let (priority, us) = (frame.header.priority, Initiator::Member(hub.key));
+    let is_far_reader = line.is_far_reader(priority);
+    if !is_far_reader {
+        to.send(frame, &hub.upload, us).await?;
+    } else if !to.send_with_copies(frame, &hub.upload, us, &line.connection).await? {
+        line.tail.expect();
     }
-    let reply = from.message(header, &hub.download, Initiator::Member(hub.key)).await?;
+    let reply = from.reply(priority, hub.max_message_bytes, &hub.download, us).await?;
+    from.drain(&hub.scope);
     // A peer may answer a long call that it never reads, and we would keep its bytes.
     if frame.header.len() <= SMALL_BYTES {
         to.answered();

@@ -96,6 +96,39 @@ async fn an_oversized_frame_is_refused_on_its_header_alone() {
     until(|| node.transport.stats().malformed == 3).await;
 }
 
+/// The datagram that copies the call on the stream with this number.
+fn copy(stream: u64, frame: &[u8]) -> bytes::Bytes {
+    [&stream.to_le_bytes(), frame].concat().into()
+}
+
+#[tokio::test]
+async fn a_request_whose_stream_brings_nothing_is_read_from_its_copy_and_only_once() {
+    let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
+    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let call = codec::encode(&Call { known: Mark::default(), request: read(100) });
+    let request = frame(Priority::Reader as u8, call.len(), 0, &call);
+    let (mut to, mut from) = connection.open_bi().await.unwrap();
+    for stream in [0, 0, 7] {
+        connection.send_datagram(copy(stream, &request)).unwrap();
+    }
+    to.finish().unwrap();
+    assert!(node.serve_during(from.read_to_end(200)).await.unwrap().ends_with(&bytes(100)));
+    assert_eq!(node.transport.stats().requests, 1);
+}
+
+#[tokio::test]
+async fn malformed_copies_never_reach_the_machine() {
+    let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
+    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    for (stream, frame) in (0..).zip(bad_frames()) {
+        let (to, mut from) = connection.open_bi().await.unwrap();
+        connection.send_datagram(copy(stream, &frame)).unwrap();
+        drop(to);
+        assert!(from.read_to_end(100).await.is_err(), "{frame:?}");
+    }
+    assert!(node.transport.try_next().is_none());
+}
+
 #[tokio::test]
 async fn a_malformed_or_oversized_reply_is_an_error() {
     let (rogue, mut caller) = (rogue(1).await, Party::node(0).await);
