@@ -50,6 +50,8 @@ measure() {
     fi
     for port in $ports; do curl -s "127.0.0.1:$port/metrics"; done |
         awk '/^sectionstore_(served|fetched|hedges|cache_m)/ { sum[$1] += $2 } END { for (m in sum) printf "%s %.0f\n", m, sum[m] }'
+    for pid in "${pids[@]}"; do cat "/proc/$pid/stat"; done |
+        awk -v hz="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { print "gateway_cpu_seconds", ticks / hz }'
     kill "${pids[@]}"
     [ -z "$faults" ] || wait "$faults"
 }

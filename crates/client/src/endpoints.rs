@@ -1,4 +1,4 @@
-//! A client's transports. Each reads its socket on one task, which a gateway would saturate.
+//! A client's transports. Each reads its socket on one thread, which a gateway would saturate.
 //!
 //! A node is always called from the same one, so it has no more connections for that.
 
@@ -9,8 +9,8 @@ use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::relays::Relays;
 use tokio::runtime::Handle;
 
-/// Decrypting and hashing what one endpoint receives keeps about this many threads busy.
-const THREADS_EACH: usize = 3;
+/// An endpoint fills its own thread. Hashing and passing on what it receives takes about one more.
+const THREADS_EACH: usize = 2;
 /// Enough to fill 10 Gbit/s.
 const MOST: usize = 4;
 

@@ -17,6 +17,7 @@ use crate::relays::lookout::Lookout;
 use crate::relays::sources::Sources;
 use crate::stats::Stats;
 use crate::sync::{Scope, lock};
+use crate::thread::Batching;
 
 pub struct Hub {
     pub config: Config,
@@ -33,6 +34,7 @@ pub struct Hub {
     pub relays: Known,
     pub lookout: Lookout,
     pub sources: Sources,
+    pub batching: Batching,
     pub scope: Scope,
     /// Our notes that are on their way.
     pub notes: TaskTracker,
@@ -41,7 +43,11 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub async fn bind(config: Config, relays: Known) -> Result<(Arc<Self>, Queues), BindError> {
+    pub async fn bind(
+        config: Config,
+        relays: Known,
+        batching: Batching,
+    ) -> Result<(Arc<Self>, Queues), BindError> {
         let gauge = Arc::<Gauge>::default();
         let socket = Socket::bind(config.clone(), relays.clone(), gauge.clone()).await?;
         let max_message_bytes = wire::max_message_bytes(config.network.params());
@@ -60,6 +66,7 @@ impl Hub {
             lookout: Lookout::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
+            batching,
             scope: Scope::default(),
             notes: TaskTracker::new(),
             counted: Mutex::default(),

@@ -31,6 +31,7 @@
 //! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
+//! | `thread` | Where a client's tasks run. |
 //! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
 //!
 //! A call leaves by `tasks/outbound`, which has `tasks/dial` make a line if there is none, and
@@ -50,6 +51,7 @@ mod stats;
 mod stream;
 mod sync;
 mod tasks;
+mod thread;
 mod tls;
 mod transport;
 mod turns;

@@ -7,15 +7,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use sectionstore_protocol::io::{CallId, CallResult, NetOp, Origin, RequestId};
+use sectionstore_protocol::io::{CallError, CallId, CallResult, NetOp, Origin, RequestId};
 use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::wire::{Call, Note, Reply, Response};
 use sectionstore_protocol::{Peer, PublicKey, SecretKey};
+use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 
-use crate::config::Config;
+use crate::config::{Config, Role};
 use crate::hub::Hub;
 use crate::peers::Queues;
 use crate::peers::crowd::{Asker, Delivery};
@@ -24,6 +26,7 @@ use crate::relays::{self, Known};
 use crate::stats::Stats;
 use crate::sync::lock;
 use crate::tasks::{self, outbound};
+use crate::thread::{Batching, Thread};
 
 /// How long last notes, and then goodbyes, wait for peers that may be dead.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -39,13 +42,17 @@ pub enum Incoming {
     Note(PublicKey, Note),
 }
 
-/// One party's socket and connections. It must be used inside a tokio runtime.
+/// One party's socket and connections. It must be used inside a tokio runtime. If that has
+/// several threads, a client's packets are handled on a further one of its own.
 pub struct Transport {
     hub: Arc<Hub>,
     queues: Queues,
     running: JoinSet<(CallId, CallResult)>,
     calls: HashMap<CallId, AbortHandle>,
     askers: HashMap<RequestId, Asker>,
+    /// Where the hub's tasks run.
+    runtime: Handle,
+    _thread: Option<Thread>,
 }
 
 impl Transport {
@@ -63,14 +70,30 @@ impl Transport {
     }
 
     async fn bind_knowing(config: Config, relays: Known) -> Result<Self, BindError> {
-        let (hub, queues) = Hub::bind(config, relays).await?;
-        tasks::start(&hub);
+        let (listen, here) = (config.listen, Handle::current());
+        let batching = Batching::default();
+        let thread = if config.role == Role::Client && here.metrics().num_workers() > 1 {
+            Some(
+                Thread::start(batching.clone())
+                    .await
+                    .map_err(|error| BindError::new(listen, &error))?,
+            )
+        } else {
+            None
+        };
+        let runtime = thread.as_ref().map_or(here, |thread| thread.handle.clone());
+        let bound = AbortOnDropHandle::new(runtime.spawn(async {
+            Hub::bind(config, relays, batching).await.inspect(|(hub, _)| tasks::start(hub))
+        }));
+        let (hub, queues) = bound.await.map_err(|error| BindError::new(listen, &error))??;
         Ok(Self {
             hub,
             queues,
             running: JoinSet::new(),
             calls: HashMap::new(),
             askers: HashMap::new(),
+            runtime,
+            _thread: thread,
         })
     }
 
@@ -121,12 +144,13 @@ impl Transport {
             }
             NetOp::Notify { to, note } => {
                 lock(&self.hub.counted).notes += 1;
+                let _runtime = self.runtime.enter();
                 outbound::notify(&self.hub, to, note);
             }
         }
     }
 
-    /// Starts a [`NetOp::Call`] whose response passes through `then`, on the call's own task.
+    /// Starts a [`NetOp::Call`] whose response passes through `then`, on a task of the caller's runtime.
     pub fn call<F: Future<Output = Response> + Send>(
         &mut self,
         id: CallId,
@@ -137,8 +161,12 @@ impl Transport {
     ) {
         lock(&self.hub.counted).calls += 1;
         let called = outbound::call(self.hub.clone(), to, call, timeout);
+        let called = AbortOnDropHandle::new(self.runtime.spawn(called));
         let finished = async move {
-            let Reply { mark, response } = called.await?;
+            let Reply { mark, response } = called.await.unwrap_or_else(|error| {
+                assert!(error.is_cancelled(), "a call has panicked: {error}");
+                Err(CallError::Unreachable)
+            })?;
             Ok(Reply { mark, response: then(response).await })
         };
         self.calls.insert(id, self.running.spawn(async move { (id, finished.await) }));

@@ -87,6 +87,7 @@ async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault>
     } else if !to.send_with_copies(frame, &hub.upload, us, &line.connection).await? {
         line.tail.expect();
     }
+    let _batching = is_far_reader.then(|| hub.batching.begin());
     let reply = from.reply(priority, hub.max_message_bytes, &hub.download, us).await?;
     from.drain(&hub.scope);
     // A peer may answer a long call that it never reads, and we would keep its bytes.
