@@ -66,6 +66,9 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |
 | [tails.md](tails.md) | What a lost last packet costs. |
+| [parity.md](parity.md) | Forward error correction, so that a read does not wait for a lost packet. |
+| [bursts.md](bursts.md) | Finding an uplink's speed from short bursts. |
+| [packets.md](packets.md) | What a packet costs a gateway, and why reads on loopback stalled. |
 
 | The gateway and the commands | |
 |---|---|

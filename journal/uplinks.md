@@ -51,7 +51,8 @@ data. We changed several things at once, so what each gave is not known:
 1. **The least delay of all paths** seemed the right sign of a queue at our own uplink. But a connection that begins during
    a queue takes it for its best round trip, and then hides it for all. Now most *bytes* must be late.
 2. **The floor followed the gauge**, to spare slow links. A newcomer's full *down*link delays its acknowledgments, its gauge
-   fell, and later it sent readers one stripe every 58 ms. (The cause is our reading of that trace.) Now the floor is a constant.
+   fell, and later it sent readers one stripe every 58 ms. (The cause is our reading of that trace.) So the floor became a constant, until it got
+   [a measurement of its own](bursts.md).
 3. **One late look halved the rate.** In the emulator, calm, that left half of the nodes under 2.0 MB/s and some under 1.2. It takes two.
 4. **Twice the measured pace** overflowed the router with readers' bursts alone. The losses then switched the floor off in 27% of
    the samples. At 1.5 times, and 1 once a queue shows, it was off in 0.5%.
