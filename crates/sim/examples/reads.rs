@@ -4,10 +4,12 @@
 //!
 //! In each row, one client reads 20 chunks a second from 40 nodes, for two minutes in each of six seeds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use sectionstore_sim::{Bandwidth, Conditions, Kind, Setup, World, millis};
+use sectionstore_protocol::network::Params;
+use sectionstore_sim::{Bandwidth, Conditions, Fate, Kind, Setup, World, millis};
 
 const SEEDS: u32 = 6;
 const READS: usize = 2400;
@@ -44,6 +46,7 @@ fn main() {
 /// The time of each read, and the bytes sent for all.
 fn run(seed: u32, links: Links, len: usize, faults: bool) -> (Vec<Duration>, u64) {
     let mut setup = Setup::new(seed).one_section(13);
+    setup.params.spares = Params::default().spares;
     if let Links::Fast = links {
         setup.conditions = Conditions { delay: millis(1), jitter: millis(1), ..Conditions::HOME };
         setup.bandwidth = Bandwidth { up: 125_000_000, down: 1_250_000_000 };
@@ -54,6 +57,14 @@ fn run(seed: u32, links: Links, len: usize, faults: bool) -> (Vec<Duration>, u64
         for (node, mbit) in nodes.iter().zip(MIXED.iter().cycle()) {
             world.set_bandwidth(*node, Bandwidth { up: mbit * 125_000, ..Bandwidth::HOME });
         }
+        // A tenth are 50 ms further, and a tenth 140 ms. Each ten give that to other uplinks.
+        let further = |(at, node)| match (at + at / 10 * 3) % 10 {
+            1 => Some((node, millis(50))),
+            4 => Some((node, millis(140))),
+            _ => None,
+        };
+        let far = BTreeMap::from_iter(nodes.iter().copied().enumerate().filter_map(further));
+        world.filter(move |sent| far.get(&sent.from).copied().map_or(Fate::Deliver, Fate::Delay));
     }
     let client = world.add_client();
     world.set_bandwidth(client, Bandwidth::UNLIMITED);
