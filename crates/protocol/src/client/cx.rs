@@ -25,9 +25,6 @@ use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
 const QUIET: Duration = Duration::from_secs(2);
 /// Lets a whole chunk through at 0.4 Mbit/s. Nobody waits for it, thanks to the hedge.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
-/// A read counts as at least a stripe of a node's work, so that short reads and those of unknown
-/// length also go round a node that has many of them.
-const MIN_READ_BYTES: u32 = 32 << 10;
 
 /// What moves an operation on.
 #[derive(Debug)]
@@ -212,12 +209,7 @@ impl Cx<'_> {
 
     /// Asks one for the operation's chunk or a range of it, of about `len` bytes.
     pub fn read(&mut self, from: PublicKey, range: Option<Range<u32>>, len: u32) -> CallId {
-        self.send(
-            from,
-            Request::Read { address: self.op.address, range },
-            len.max(MIN_READ_BYTES),
-            READ_TIMEOUT,
-        )
+        self.send(from, Request::Read { address: self.op.address, range }, len, READ_TIMEOUT)
     }
 
     fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
@@ -228,6 +220,11 @@ impl Cx<'_> {
         self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
         self.shared.callers.insert(id, self.id);
         id
+    }
+
+    /// Whether all that `key` sends goes through a relay. That is slow, stalls, and costs the relay's owner.
+    pub fn is_relayed(&self, key: &PublicKey) -> bool {
+        self.shared.navigator.book().get(key).is_some_and(|contact| contact.peer.reach.is_relayed())
     }
 
     /// Ends a call whose result is no longer wanted.

@@ -10,6 +10,7 @@ mod confirm;
 mod credit;
 mod cx;
 mod holder;
+mod link;
 mod op;
 mod outcome;
 mod proof;

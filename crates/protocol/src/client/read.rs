@@ -215,7 +215,7 @@ impl Read {
             Ok(Reply { response, .. }) => match response.verified(address, self.range.as_ref()) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
-                    speeds.delivered(now, sent.to, sent.load, now - sent.at);
+                    speeds.delivered(now, sent.to, sent.load, bytes.len(), now - sent.at);
                     speeds.completed(now - sent.at);
                     for loser in cx.op.calls.values().filter(|other| other.at < sent.at) {
                         speeds.overtaken(now, loser.to, loser.load, now - loser.at);
@@ -278,8 +278,13 @@ impl Read {
         cx.shared.rng.shuffle(&mut ranked);
         ranked.sort_by_cached_key(|(handicap, key)| {
             let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
-            let expected = speeds.expect(now, key, self.len) * *handicap;
-            (speeds.is_banned(now, key), speeds.is_suspected(now, key), expected)
+            let expected = speeds.fear(now, key, self.len) * *handicap;
+            (
+                speeds.is_banned(now, key),
+                speeds.is_suspected(now, key),
+                cx.is_relayed(key),
+                expected,
+            )
         });
         ranked.into_iter().map(|(_, key)| key).collect()
     }

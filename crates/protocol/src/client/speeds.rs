@@ -1,9 +1,8 @@
 //! How fast each node serves us: whom a read asks, and when it asks another.
 //!
-//! One number describes a node: its time for each KiB of a [`Load`]. That is no true model of a
-//! link, but it corrects itself. A node that is given too much looks slower and is given less, until
-//! all finish together. A node that has been left out is probed now and then, and the older
-//! its number is, the less that counts against a new sample.
+//! Each node has an estimate of its [`Link`], and a count of what it owes us. One that has never delivered
+//! is taken to be typical. One that has been left out is probed now and then, and the older its
+//! estimate is, the less that counts against a new sample.
 //!
 //! A node that has fallen silent is *suspected* until it answers, and one that has sent wrong bytes
 //! is *banned*. Reads turn to those last. Both expire, so the table stays small.
@@ -11,22 +10,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::link::Link;
 use crate::{PublicKey, Time};
 
-/// A round trip counts as this much of a load. It is what a home link could send meanwhile.
-const ROUND_TRIP_KIB: u32 = 150;
-/// A KiB before anything is measured: a stripe over a new connection on a home link takes 300 ms.
-const FIRST_PER_KIB: Duration = Duration::from_millis(1);
+/// The round trip and a KiB's time before anything is measured: a home link, and a new connection.
+const FIRST_LINK: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(1));
+/// A read counts as at least this much of what a node owes, so that short reads also go round a node
+/// that has many of them.
+const LEAST_OWED_KIB: u32 = 32;
 /// The same for a read from one node: a new connection and a few hundred KiB.
 const FIRST_LATENCY: Duration = Duration::from_millis(250);
-/// 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
-const FAST: Duration = Duration::from_micros(80);
+/// A MiB at 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
+const FAST: (u32, Duration) = (1024, Duration::from_millis(94));
 /// Averages are of about this many samples, so that one lost packet counts little.
 const SAMPLES: u32 = 8;
-/// Older samples count for nothing against a new one.
-const FADE: Duration = Duration::from_secs(60);
-/// Without a new sample, a node's speed is forgotten after this. Its connection is closed by then.
-const MEMORY: Duration = Duration::from_secs(300);
+/// The part of its certainty that an estimate loses with each sample, so that it follows a change: a
+/// node's, and the typical one.
+const DRIFT: (f64, f64) = (0.003, 0.01);
+/// Without a sample for this long, an estimate is no more certain than a guess.
+const FADE: Duration = Duration::from_secs(300);
+/// It is still a better guess than the typical one, as a home's link seldom changes. In a large network
+/// most nodes are asked seldom.
+const MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// A node that was overtaken is taken to have needed this many times as long as it was given.
+const OVERTAKEN: f64 = 1.5;
 /// The least time between two calls to a node of which the second is a probe, and the same if it is
 /// suspected. A probe is a leaf, so this bounds what a slow home's link pays for them.
 const PROBE_EVERY: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(1));
@@ -56,8 +63,10 @@ const SLACK: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
     kib: u32,
-    /// With the round trip, and all that the node owed us already.
-    total_kib: u32,
+    /// What the node had yet to send for earlier calls.
+    queued_kib: u32,
+    /// What it had delivered in all.
+    delivered_kib: u32,
 }
 
 /// Where a node stands in a chunk's order.
@@ -75,10 +84,9 @@ struct Node {
     owed_kib: u32,
     /// When it last answered, or began to owe.
     moved: Time,
-    per_kib: Duration,
+    delivered_kib: u32,
+    link: Option<Link>,
     measured: Time,
-    /// How many samples `per_kib` stands for, up to [`SAMPLES`].
-    samples: u32,
     /// When it will have sent all that it owes, and when it was last asked.
     free_at: Time,
     asked_at: Option<Time>,
@@ -88,21 +96,12 @@ struct Node {
     banned_until: Time,
 }
 
-impl Node {
-    /// How much its speed still counts, from 1 down to 0.
-    fn freshness(&self, now: Time) -> f64 {
-        let faded = (now - self.measured).div_duration_f64(FADE).min(1.0);
-        if self.samples == 0 { 0.0 } else { 1.0 - faded }
-    }
-}
-
 #[derive(Debug)]
 pub(super) struct Speeds {
     nodes: BTreeMap<PublicKey, Node>,
     sweep_at: usize,
-    mean_per_kib: Duration,
-    /// How many samples that stands for, up to [`SAMPLES`].
-    mean_samples: u32,
+    /// The link of the nodes that have lately delivered, as if they were one.
+    typical: Link,
     /// Moving averages over the reads from one node, as TCP keeps them for round trips.
     latency: Duration,
     deviation: Duration,
@@ -115,8 +114,7 @@ impl Default for Speeds {
         Self {
             nodes: BTreeMap::new(),
             sweep_at: SLACK,
-            mean_per_kib: FIRST_PER_KIB,
-            mean_samples: 0,
+            typical: Link::guess(FIRST_LINK.0, FIRST_LINK.1),
             latency: FIRST_LATENCY,
             deviation: FIRST_LATENCY / 4,
             credit: MAX_CREDIT,
@@ -128,15 +126,25 @@ impl Default for Speeds {
 impl Speeds {
     /// Whether one node is fast enough for any read.
     pub fn are_fast(&self) -> bool {
-        self.mean_per_kib < FAST
+        self.typical.time(FAST.0) < FAST.1
     }
 
     /// How long `key` would take over `bytes` more. One that is overdue is taken to be far off.
     pub fn expect(&self, now: Time, key: &PublicKey, bytes: u32) -> Duration {
-        let (per_kib, load) = (self.per_kib(now, key), self.load(now, key, bytes));
+        self.time_over(self.link(now, key), now, key, bytes)
+    }
+
+    /// The same if it is as slow as it may well be. A read waits for its slowest source, so this is what
+    /// to choose by.
+    pub fn fear(&self, now: Time, key: &PublicKey, bytes: u32) -> Duration {
+        self.time_over(self.link(now, key).cautious(), now, key, bytes)
+    }
+
+    fn time_over(&self, link: Link, now: Time, key: &PublicKey, bytes: u32) -> Duration {
+        let load = self.load(now, key, bytes);
         let owed_kib = self.nodes.get(key).map_or(0, |node| node.owed_kib);
-        let overdue = self.silence(now, key).saturating_sub(per_kib * (ROUND_TRIP_KIB + owed_kib));
-        per_kib * load.total_kib + 2 * overdue
+        let overdue = self.silence(now, key).saturating_sub(link.time(owed_kib));
+        link.time(load.queued_kib + load.kib) + 2 * overdue
     }
 
     /// For how long `key` has owed us bytes and said nothing.
@@ -214,18 +222,19 @@ impl Speeds {
             });
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }
-        let (load, per_kib) = (self.load(now, &key, bytes), self.per_kib(now, &key));
+        let (load, per_kib) = (self.load(now, &key, bytes), self.link(now, &key).per_kib());
         let node = self.node(key);
         if node.owed_kib == 0 {
             (node.moved, node.free_at) = (now, now);
         }
-        node.owed_kib += load.kib;
-        (node.free_at, node.asked_at) = (node.free_at.max(now) + per_kib * load.kib, Some(now));
+        node.owed_kib += load.kib.max(LEAST_OWED_KIB);
+        (node.free_at, node.asked_at) =
+            (node.free_at.max(now) + per_kib * load.kib.max(LEAST_OWED_KIB), Some(now));
         load
     }
 
     pub fn end(&mut self, key: PublicKey, load: Load) {
-        self.node(key).owed_kib -= load.kib;
+        self.node(key).owed_kib -= load.kib.max(LEAST_OWED_KIB);
     }
 
     /// `key` has answered a call, with anything.
@@ -234,15 +243,22 @@ impl Speeds {
         (node.moved, node.suspected_until) = (now, now);
     }
 
-    /// `key` has delivered right bytes.
-    pub fn delivered(&mut self, now: Time, key: PublicKey, load: Load, took: Duration) {
-        let per_kib = took / load.total_kib;
-        self.learn(now, key, per_kib);
-        // One node that has been frozen for seconds says little about the rest.
-        let capped = per_kib.min(4 * self.mean_per_kib.max(FAST));
-        let old = self.mean_samples;
-        self.mean_per_kib = (self.mean_per_kib * old + capped) / (old + 1);
-        self.mean_samples = SAMPLES.min(old + 1);
+    /// `key` has delivered so many right `bytes`.
+    pub fn delivered(
+        &mut self,
+        now: Time,
+        key: PublicKey,
+        load: Load,
+        bytes: usize,
+        took: Duration,
+    ) {
+        let own = bytes.div_ceil(1024) as u32;
+        let kib = self.waited_for(key, load) + own;
+        let node = self.node(key);
+        node.delivered_kib = node.delivered_kib.wrapping_add(own);
+        self.learn(now, key, kib, took);
+        self.typical = self.typical.doubted(DRIFT.1);
+        self.typical.learn(kib, took);
         self.credit = (self.credit + 1).min(MAX_CREDIT);
     }
 
@@ -254,7 +270,8 @@ impl Speeds {
 
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
     pub fn overtaken(&mut self, now: Time, key: PublicKey, load: Load, waited: Duration) {
-        self.learn(now, key, 2 * waited / load.total_kib);
+        let kib = self.waited_for(key, load) + load.kib;
+        self.learn(now, key, kib, waited.mul_f64(OVERTAKEN));
         if now - self.node(key).moved >= waited {
             self.failed(now, key);
         }
@@ -262,7 +279,7 @@ impl Speeds {
 
     /// `key` has refused to read, which counts as a slow delivery.
     pub fn refused(&mut self, now: Time, key: PublicKey) {
-        self.learn(now, key, SAMPLES * self.mean_per_kib);
+        self.learn(now, key, LEAST_OWED_KIB, SAMPLES * self.typical.time(LEAST_OWED_KIB));
     }
 
     /// `key` has not answered.
@@ -279,24 +296,33 @@ impl Speeds {
         self.nodes.entry(key).or_default()
     }
 
-    fn learn(&mut self, now: Time, key: PublicKey, per_kib: Duration) {
-        let node = self.node(key);
-        let old = (f64::from(node.samples) * node.freshness(now)).round() as u32;
-        node.per_kib = (node.per_kib * old + per_kib) / (old + 1);
-        (node.measured, node.samples) = (now, SAMPLES.min(old + 1));
+    /// The KiB that a call has waited behind. It may have overtaken some of those that were queued.
+    fn waited_for(&mut self, key: PublicKey, load: Load) -> u32 {
+        load.queued_kib.min(self.node(key).delivered_kib.wrapping_sub(load.delivered_kib))
     }
 
-    fn per_kib(&self, now: Time, key: &PublicKey) -> Duration {
-        let known = self.nodes.get(key).filter(|n| n.samples > 0 && now - n.measured < MEMORY);
-        known.map_or(self.mean_per_kib, |node| node.per_kib)
+    fn learn(&mut self, now: Time, key: PublicKey, kib: u32, took: Duration) {
+        let mut link = self.link(now, &key).doubted(DRIFT.0);
+        link.learn(kib, took);
+        let node = self.node(key);
+        (node.link, node.measured) = (Some(link), now);
+    }
+
+    fn link(&self, now: Time, key: &PublicKey) -> Link {
+        let known = self.nodes.get(key).and_then(|node| Some((node.link?, now - node.measured)));
+        known.map_or(self.typical.doubted(1.0), |(link, age)| {
+            link.doubted(age.div_duration_f64(FADE).min(1.0))
+        })
     }
 
     /// What a node owes is partly on its way already, and only the rest holds a new call up.
     fn load(&self, now: Time, key: &PublicKey, bytes: u32) -> Load {
-        let (kib, per_kib) = (bytes.div_ceil(1024), self.per_kib(now, key));
+        let (kib, per_kib) = (bytes.div_ceil(1024), self.link(now, key).per_kib());
         let queued =
             |node: &Node| node.owed_kib.min((node.free_at - now).div_duration_f64(per_kib) as u32);
-        Load { kib, total_kib: ROUND_TRIP_KIB + self.nodes.get(key).map_or(0, queued) + kib }
+        let (queued_kib, delivered_kib) =
+            self.nodes.get(key).map_or((0, 0), |node| (queued(node), node.delivered_kib));
+        Load { kib, queued_kib, delivered_kib }
     }
 }
 

@@ -34,8 +34,11 @@ use crate::{PublicKey, Time};
 const UNSTRIPED_LEAVES: u32 = 2;
 /// The members beyond the spares that may be sources. They often have extra copies.
 pub(super) const BEYOND: usize = 3;
-/// A further source must save more time than this many leaves take, as it costs a call.
-const LEAVES_FOR_A_CALL: u32 = 1;
+/// A further source must save more time than this many leaves take, as it costs a call and may be late.
+const LEAVES_FOR_A_CALL: u32 = 2;
+/// A stripe of no more than this many leaves is hedged early, at this many times what was expected. Those
+/// come from the slowest homes, which are late the most, and cost little to fetch again.
+const SHORT: (usize, f64) = (5, 1.125);
 /// A read of fewer leaves sends no probe, which would be a large part of its bytes.
 const PROBING_LEAVES: usize = 16;
 /// Until some source has sent bytes, the chunk may not exist. So many calls may repeat a source's
@@ -56,6 +59,12 @@ struct Ask {
     /// Whether the read counts on it: it is no probe, and has not been hedged.
     is_relied_on: bool,
     is_probe: bool,
+}
+
+impl Ask {
+    fn is_short(&self) -> bool {
+        self.leaves.len() <= SHORT.0
+    }
 }
 
 #[derive(Debug)]
@@ -149,7 +158,9 @@ impl Stripes {
         });
         cx.shared.rng.shuffle(&mut sources);
         sources.into_iter().partition(|(key, place)| {
-            !speeds.is_suspected(now, key) && speeds.is_likely_to_have(key, *place)
+            !speeds.is_suspected(now, key)
+                && speeds.is_likely_to_have(key, *place)
+                && !cx.is_relayed(key)
         })
     }
 
@@ -223,9 +234,11 @@ impl Stripes {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
                     speeds.note_copy(sent.to, ask.place, true);
-                    speeds.delivered(now, sent.to, sent.load, now - sent.at);
-                    if !ask.is_probe {
+                    speeds.delivered(now, sent.to, sent.load, bytes.len(), now - sent.at);
+                    if !ask.is_short() {
                         speeds.note_hedge_lost(!ask.is_relied_on);
+                    }
+                    if !ask.is_probe {
                         self.delivered.0 += now - sent.at;
                         self.delivered.1 += ask.expected;
                     }
@@ -257,14 +270,16 @@ impl Stripes {
     /// Asks idle sources for the stripes that are late, if that may help. Says when to look again.
     fn hedge(&mut self, cx: &mut Cx, sources: &[Source]) -> Option<Time> {
         let (now, mut again) = (cx.shared.now, Vec::new());
-        // This read's own deliveries are the best guide. They may show that all is slower than expected.
+        // This read's own deliveries may show that all is slower than expected. They cannot show that all
+        // is faster, as the first to come are those that were early.
         let (took, expected) = self.delivered;
-        let pace = if expected.is_zero() { 1.0 } else { took.div_duration_f64(expected) };
+        let pace = if expected.is_zero() { 1.0 } else { took.div_duration_f64(expected).max(1.0) };
         let mut idle = Vec::from_iter(sources.iter().copied().filter(|(key, _)| !owes(cx, key)));
         let relied_on = self.asks.iter().filter(|(_, ask)| ask.is_relied_on);
         for id in Vec::from_iter(relied_on.map(|(id, _)| *id)) {
             let (ask, sent) = (&self.asks[&id], cx.op.calls[&id]);
-            let patience = ask.expected.mul_f64(pace * cx.shared.speeds.lateness()).max(MIN_HEDGE);
+            let lateness = if ask.is_short() { SHORT.1 } else { cx.shared.speeds.lateness() };
+            let patience = ask.expected.mul_f64(pace * lateness).max(MIN_HEDGE);
             let waited = now - sent.at;
             if waited < patience {
                 again.push(sent.at + patience);
@@ -295,7 +310,7 @@ impl Stripes {
 /// How many of `leaves` to ask of each of at most `calls` sources. Each leaf in turn goes to the one
 /// that would deliver it first.
 fn cut(cx: &Cx, leaves: usize, sources: &[Source], calls: usize) -> Vec<(Source, usize)> {
-    let expect = |key, leaves| cx.shared.speeds.expect(cx.shared.now, key, leaves * LEAF_BYTES);
+    let expect = |key, leaves| cx.shared.speeds.fear(cx.shared.now, key, leaves * LEAF_BYTES);
     let mut shares = Vec::from_iter(sources.iter().map(|source| {
         let (start, one) = (expect(&source.0, 0), expect(&source.0, 1));
         (*source, 0, start, one - start)

@@ -1,0 +1,127 @@
+//! What a reader has learnt of one node's link: a round trip, and a time for each KiB.
+//!
+//! A call shows only their sum, so a Kalman filter tells them apart: short reads mostly teach the round
+//! trip, and long ones the rate. Both vary by factors and not by amounts, so it works on their logarithms.
+
+use std::time::Duration;
+
+/// The variances before a node's first delivery. Rates differ more among homes than round trips do.
+const FIRST_VARIANCES: [f64; 2] = [0.25, 1.0];
+/// The variance of one delivery's time around the truth: about a quarter either way.
+const NOISE: f64 = 0.05;
+/// The standard deviations that a cautious estimate adds.
+const CAUTION: f64 = 2.0;
+/// No run of wild samples takes an estimate beyond these.
+const BOUNDS: (Duration, Duration) = (Duration::from_nanos(100), Duration::from_secs(10));
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Link {
+    /// The round trip, and the time for a KiB.
+    times: [Duration; 2],
+    /// The variances of their logarithms.
+    variances: [f64; 2],
+    covariance: f64,
+}
+
+impl Link {
+    pub fn guess(trip: Duration, per_kib: Duration) -> Self {
+        Self { times: [trip, per_kib], variances: FIRST_VARIANCES, covariance: 0.0 }
+    }
+
+    pub fn per_kib(&self) -> Duration {
+        self.times[1]
+    }
+
+    /// From a call to the last of `kib` that the node sends.
+    pub fn time(&self, kib: u32) -> Duration {
+        self.times[0] + self.times[1] * kib
+    }
+
+    /// The link with a rate as low as it may well be. The round trip stays, or a node that is little
+    /// known would get no stripe at all, and stay so.
+    #[must_use]
+    pub fn cautious(mut self) -> Self {
+        self.times[1] = self.times[1].mul_f64(1.0 + CAUTION * self.variances[1].max(0.0).sqrt());
+        self
+    }
+
+    /// The same link, with a `part` of the certainty gone, from 0 to 1.
+    #[must_use]
+    pub fn doubted(mut self, part: f64) -> Self {
+        for (variance, first) in self.variances.iter_mut().zip(FIRST_VARIANCES) {
+            *variance += (first - *variance) * part;
+        }
+        self.covariance *= 1.0 - part;
+        self
+    }
+
+    pub fn learn(&mut self, kib: u32, took: Duration) {
+        let expected = self.time(kib);
+        let trip_share = self.times[0].div_duration_f64(expected);
+        let shares = [trip_share, 1.0 - trip_share];
+        let gains =
+            [0, 1].map(|at| self.variances[at] * shares[at] + self.covariance * shares[1 - at]);
+        let spread = gains[0] * shares[0] + gains[1] * shares[1] + NOISE;
+        let error = log(took.div_duration_f64(expected));
+        for (at, gain) in gains.into_iter().enumerate() {
+            let time = self.times[at].mul_f64(exp(error * gain / spread));
+            self.times[at] = time.clamp(BOUNDS.0, BOUNDS.1);
+            self.variances[at] -= gain * gain / spread;
+        }
+        self.covariance -= gains[0] * gains[1] / spread;
+    }
+}
+
+/// Near the natural logarithm around 1, but never beyond 2 either way, so that no outlier counts much.
+/// Unlike the library's, it gives the same on every machine, as the simulator needs.
+fn log(ratio: f64) -> f64 {
+    2.0 * (ratio - 1.0) / (ratio + 1.0)
+}
+
+/// Its inverse, up to a factor of 7.
+fn exp(log: f64) -> f64 {
+    let log = log.clamp(-1.5, 1.5);
+    (2.0 + log) / (2.0 - log)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn link(trip_millis: u64, per_kib_micros: u64) -> Link {
+        Link::guess(Duration::from_millis(trip_millis), Duration::from_micros(per_kib_micros))
+    }
+
+    #[test]
+    fn a_far_node_is_told_from_a_slow_one() {
+        for truth in [link(200, 80), link(60, 4000)] {
+            let mut learnt = link(60, 400);
+            for kib in [128, 16, 256, 32].repeat(10) {
+                learnt = learnt.doubted(0.003);
+                learnt.learn(kib, truth.time(kib));
+            }
+            for kib in [16, 512] {
+                let ratio = learnt.time(kib).div_duration_f64(truth.time(kib));
+                assert!((0.8..1.25).contains(&ratio), "{learnt:?} for {truth:?}");
+            }
+            assert!(learnt.cautious().time(128) < learnt.doubted(1.0).cautious().time(128));
+        }
+    }
+
+    proptest! {
+        /// A node chooses how long it takes.
+        #[test]
+        fn no_run_of_deliveries_makes_it_overflow_or_panic(
+            samples in vec((0..100_000u32, 0..30_000_000u64), 0..300),
+        ) {
+            let mut learnt = link(60, 400);
+            for (kib, micros) in samples {
+                learnt.learn(kib, Duration::from_micros(micros));
+                prop_assert!(learnt.cautious().time(u32::MAX) >= learnt.time(u32::MAX));
+            }
+        }
+    }
+}
