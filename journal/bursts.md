@@ -33,12 +33,13 @@ The list was sorted and not matched to the nodes, but the counts agree.
 and dropped 267 packets even on equal links. No margin is needed, because a burst's first twenty packets leave unpaced. The margin was one factor in
 `Gauge::burst_rate`, in the scratch build.
 
-**No gain in p99 is shown.** These runs are a gateway's first minute, in which it still learns which homes are slow; we did not trace their slowest reads.
+**No gain in p99 is shown** by these runs, whose slowest reads we did not trace. Once the reader learnt each source's round trip and rate apart (22fb929),
+the same transport gave 175 ms and 346, with 1,523 packets dropped. That reader was not run on the old transport.
 
 ## Limits
 
 - Each path may use the whole speed, so three stripes to different readers at once can still overflow a slow home's router.
 - Repair's own rate still does not go under 4 Mbit/s, so several transfers of repair overfill a link of 2.
-- A peer that acknowledges early can raise the estimate, to 200 Mbit/s at most, and one that supplies nine trains in ten can lower it, to 1 Mbit/s. It is
+- A peer that acknowledges early can raise the estimate, to 200 Mbit/s at most, and one that supplies seven trains in eight can lower it, to 1 Mbit/s. It is
   only a floor: BBR3 may still find more on each path, and a congested path loses it.
 - Up to 5% of loss without a queue, as behind a policer, no longer slows a path below the estimate.

@@ -24,7 +24,11 @@ The runs are those of [parity.md](parity.md#what-was-measured), all with parity.
 We had expected most from the thread. Alone it gains little, as it still wakes for every packet; but only a thread of our own can pause. The pause applies
 only while a far reader's reply is awaited, and only when the thread has nothing to do.
 
-**The figure depends on the load**, as a wake-up is shared by more packets when there are more. On a machine that other work kept busy, the old code took 14.
+**Batches of 3 ms** took 18.3 s against 22.5 beside them, on equal and on mixed homes, and reads were no slower. We kept 1 ms for another reason, which we
+did not measure: at 250 reads a second, 3 ms of packets would overflow a socket where `net.core.rmem_max` has its usual 208 KiB.
+
+**The aim of 9 s is missed.** The figure depends on the load, as a wake-up is shared by more packets when there are more. At 40 reads a second, from homes ten
+times as fast, it was 14.7. At 250 on loopback, where the kernel passes ten packets at once, it is 5.4. On a machine that other work kept busy, even the old code took 14.
 Part of it is also the emulator's, whose device is woken in the gateway's name. Larger packets are no option, as a home's path has an MTU of 1,500.
 
 ## Reads on loopback that took 25 to 40 ms
@@ -37,5 +41,5 @@ Part of it is also the emulator's, whose device is woken in the gateway's name. 
   a connection that finds 128 packets waiting uses up tokio's budget for one poll. Its socket then reports that it is not ready, and iroh drops the packet
   instead of trying again. That packet is the acknowledgment of the whole burst.
 
-With a window of 128 KiB, which is under 110 packets, the same trace had no such line. That limits one connection to 130 MB/s at a round trip of 1 ms, and to
+With a window of 128 KiB, which is under 110 packets, the same trace had no such line, and p99 is 19 to 22 ms at a median of 10. The window limits one connection to 130 MB/s at a round trip of 1 ms, and to
 27 MB/s just under 5. A far path can still meet the fault when its receiver is held up for that many packets. The right repair is in iroh.
