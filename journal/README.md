@@ -63,6 +63,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [turns.md](turns.md) | Sharing a bandwidth limit among sources. |
 | [congestion.md](congestion.md) | BBR3 against Cubic on home links. |
 | [striping.md](striping.md) | Reading one chunk from all of its copies. |
+| [sources.md](sources.md) | Which sources a read asks for how much, when homes are unequal. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |
 | [tails.md](tails.md) | What a lost last packet costs. |

@@ -47,7 +47,7 @@ impl Link {
 
     /// The same link, with a `part` of the certainty gone, from 0 to 1.
     #[must_use]
-    pub fn doubted(mut self, part: f64) -> Self {
+    pub fn faded(mut self, part: f64) -> Self {
         for (variance, first) in self.variances.iter_mut().zip(FIRST_VARIANCES) {
             *variance += (first - *variance) * part;
         }
@@ -100,14 +100,14 @@ mod tests {
         for truth in [link(200, 80), link(60, 4000)] {
             let mut learnt = link(60, 400);
             for kib in [128, 16, 256, 32].repeat(10) {
-                learnt = learnt.doubted(0.003);
+                learnt = learnt.faded(0.003);
                 learnt.learn(kib, truth.time(kib));
             }
             for kib in [16, 512] {
                 let ratio = learnt.time(kib).div_duration_f64(truth.time(kib));
                 assert!((0.8..1.25).contains(&ratio), "{learnt:?} for {truth:?}");
             }
-            assert!(learnt.cautious().time(128) < learnt.doubted(1.0).cautious().time(128));
+            assert!(learnt.cautious().time(128) < learnt.faded(1.0).cautious().time(128));
         }
     }
 

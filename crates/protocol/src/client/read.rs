@@ -278,7 +278,7 @@ impl Read {
         cx.shared.rng.shuffle(&mut ranked);
         ranked.sort_by_cached_key(|(handicap, key)| {
             let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
-            let expected = speeds.fear(now, key, self.len) * *handicap;
+            let expected = speeds.expect_at_worst(now, key, self.len) * *handicap;
             (
                 speeds.is_banned(now, key),
                 speeds.is_suspected(now, key),

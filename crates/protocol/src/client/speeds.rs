@@ -136,7 +136,7 @@ impl Speeds {
 
     /// The same if it is as slow as it may well be. A read waits for its slowest source, so this is what
     /// to choose by.
-    pub fn fear(&self, now: Time, key: &PublicKey, bytes: u32) -> Duration {
+    pub fn expect_at_worst(&self, now: Time, key: &PublicKey, bytes: u32) -> Duration {
         self.time_over(self.link(now, key).cautious(), now, key, bytes)
     }
 
@@ -257,7 +257,7 @@ impl Speeds {
         let node = self.node(key);
         node.delivered_kib = node.delivered_kib.wrapping_add(own);
         self.learn(now, key, kib, took);
-        self.typical = self.typical.doubted(DRIFT.1);
+        self.typical = self.typical.faded(DRIFT.1);
         self.typical.learn(kib, took);
         self.credit = (self.credit + 1).min(MAX_CREDIT);
     }
@@ -302,7 +302,7 @@ impl Speeds {
     }
 
     fn learn(&mut self, now: Time, key: PublicKey, kib: u32, took: Duration) {
-        let mut link = self.link(now, &key).doubted(DRIFT.0);
+        let mut link = self.link(now, &key).faded(DRIFT.0);
         link.learn(kib, took);
         let node = self.node(key);
         (node.link, node.measured) = (Some(link), now);
@@ -310,8 +310,8 @@ impl Speeds {
 
     fn link(&self, now: Time, key: &PublicKey) -> Link {
         let known = self.nodes.get(key).and_then(|node| Some((node.link?, now - node.measured)));
-        known.map_or(self.typical.doubted(1.0), |(link, age)| {
-            link.doubted(age.div_duration_f64(FADE).min(1.0))
+        known.map_or(self.typical.faded(1.0), |(link, age)| {
+            link.faded(age.div_duration_f64(FADE).min(1.0))
         })
     }
 

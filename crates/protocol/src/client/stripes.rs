@@ -9,7 +9,7 @@
 //! and the loser is cancelled; but only among sources that owe this read nothing. So when all are slow
 //! together, or the reader's own link is full, nothing is fetched twice.
 //!
-//! A read relies on no source that it has reason to doubt. To find out when that has changed, it asks
+//! A read relies on no source that may well fail it. To find out when that has changed, it asks
 //! one of them for a few bytes that another is asked for too. Nothing waits for that *probe*.
 //!
 //! Striping gives bytes or gives up. Looking further is left to the plain
@@ -117,10 +117,10 @@ impl Stripes {
         if let Some(all) = self.leaves.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() {
             return ControlFlow::Break(Some(all.concat().into()));
         }
-        let (trusted, doubted) = self.sources(cx);
+        let (trusted, unreliable) = self.sources(cx);
         // With nobody else left, it relies on whoever may have the chunk.
         let is_idle = self.asks.values().all(|ask| ask.is_probe);
-        let sources = if trusted.is_empty() && is_idle { &doubted } else { &trusted };
+        let sources = if trusted.is_empty() && is_idle { &unreliable } else { &trusted };
         for leaves in self.unasked() {
             let calls = self.blind_calls.filter(|_| self.delivered.0.is_zero());
             let asked = self.share_out(cx, leaves, sources, calls.map_or(usize::MAX, |n| n.min(2)));
@@ -128,7 +128,7 @@ impl Stripes {
         }
         if self.blind_calls.is_none() {
             self.blind_calls = Some(BLIND_CALLS);
-            self.probe(cx, &doubted);
+            self.probe(cx, &unreliable);
         }
         if self.asks.values().all(|ask| ask.is_probe) || self.gives_up_at <= cx.shared.now {
             return ControlFlow::Break(None);
@@ -205,13 +205,13 @@ impl Stripes {
         self.range.start.max(edge(leaves.start))..end
     }
 
-    /// Probes one of the `doubted`, or else one that has been too slow to be given a stripe.
-    fn probe(&mut self, cx: &mut Cx, doubted: &[Source]) {
+    /// Probes one of the `unreliable`, or else one that has been too slow to be given a stripe.
+    fn probe(&mut self, cx: &mut Cx, unreliable: &[Source]) {
         if self.leaves.len() < PROBING_LEAVES {
             return;
         }
         let (trusted, _) = self.sources(cx);
-        let mut unused = doubted.iter().chain(&trusted).filter(|(key, _)| !owes(cx, key));
+        let mut unused = unreliable.iter().chain(&trusted).filter(|(key, _)| !owes(cx, key));
         if let Some(&source) =
             unused.find(|(key, _)| cx.shared.speeds.is_due_a_probe(cx.shared.now, key))
         {
@@ -310,7 +310,8 @@ impl Stripes {
 /// How many of `leaves` to ask of each of at most `calls` sources. Each leaf in turn goes to the one
 /// that would deliver it first.
 fn cut(cx: &Cx, leaves: usize, sources: &[Source], calls: usize) -> Vec<(Source, usize)> {
-    let expect = |key, leaves| cx.shared.speeds.fear(cx.shared.now, key, leaves * LEAF_BYTES);
+    let expect =
+        |key, leaves| cx.shared.speeds.expect_at_worst(cx.shared.now, key, leaves * LEAF_BYTES);
     let mut shares = Vec::from_iter(sources.iter().map(|source| {
         let (start, one) = (expect(&source.0, 0), expect(&source.0, 1));
         (*source, 0, start, one - start)
