@@ -38,6 +38,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [maps.md](maps.md) | Finding any section, and proving it. |
 | [tables.md](tables.md) | One table of speeds, and one routing table. |
 | [confirmation.md](confirmation.md) | Knowing without clocks that a generation is current. |
+| [stale-reports.md](stale-reports.md) | Why `status` and `audit` confirm the map, and a starting node still gives out its own. |
 
 | Chunks | |
 |---|---|

@@ -1,10 +1,14 @@
 //! What the commands that talk to a network have in common.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use sectionstore_client::{Client, Grant, Ticket};
+use sectionstore_protocol::Prefix;
+use serde::Serialize;
 
+use crate::console::note;
 use crate::signals::Interrupts;
 use crate::{secret, words};
 
@@ -72,6 +76,36 @@ pub struct Permission {
 impl Permission {
     pub fn grant(&self) -> Result<Grant> {
         words::parse("grant", &self.grant)
+    }
+}
+
+/// The prefixes of the sections that no quorum has confirmed. A lost quorum breaks no promise, and
+/// it is when reports are needed most, so they name these sections and do not fail.
+#[derive(Serialize)]
+pub struct Unconfirmed(Vec<String>);
+
+impl Unconfirmed {
+    pub fn new(prefixes: &BTreeSet<Prefix>) -> Self {
+        Self(prefixes.iter().map(Prefix::to_string).collect())
+    }
+
+    /// Brings the client's whole map up to date, as far as quorums answer.
+    pub async fn ask(client: &Client) -> Result<Self> {
+        Ok(Self::new(&client.confirmed_survey().await?.complete()?.unconfirmed))
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        (!self.0.is_empty()).then(|| {
+            format!(
+                "the map of /{} may be out of date, as too few elders answer to confirm it: try \
+                 again later",
+                self.0.join(", /")
+            )
+        })
+    }
+
+    pub fn warn(&self) {
+        self.warning().inspect(|warning| note(format_args!("warning: {warning}")));
     }
 }
 

@@ -83,12 +83,17 @@ enum Command {
 }
 
 impl Command {
-    /// A machine may run thousands of nodes, so only commands that move files get more threads.
+    /// A machine may run thousands of nodes, so only commands that move files or call every
+    /// section get more threads.
     fn runtime(&self) -> runtime::Builder {
         match self {
-            Self::Put(_) | Self::Get(_) | Self::Gateway(_) | Self::Relay(_) | Self::Audit(_) => {
-                runtime::Builder::new_multi_thread()
-            }
+            Self::Put(_)
+            | Self::Get(_)
+            | Self::Gateway(_)
+            | Self::Relay(_)
+            | Self::Audit(_)
+            | Self::Status(_)
+            | Self::Checkpoint(_) => runtime::Builder::new_multi_thread(),
             _ => {
                 let mut builder = runtime::Builder::new_current_thread();
                 builder.thread_keep_alive(IDLE_THREAD);

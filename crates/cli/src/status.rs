@@ -8,7 +8,7 @@ use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::access::{Access, Permission, raise_alarm};
+use crate::access::{Access, Permission, Unconfirmed, raise_alarm};
 use crate::console::{Console, count, note};
 
 #[derive(clap::Args)]
@@ -29,6 +29,8 @@ struct Shown {
     prefix: String,
     generation: u64,
     hash: String,
+    /// Whether a quorum of its elders has said, during this command, that it is current.
+    confirmed: bool,
     elders: BTreeSet<String>,
     adults: BTreeSet<String>,
     newcomers: BTreeSet<String>,
@@ -53,23 +55,31 @@ impl Status {
     }
 
     async fn show_ticket(&self, client: &Client, console: Console) -> Result<()> {
+        let unconfirmed = Unconfirmed::ask(client).await?;
         let Ticket { peers, relays, .. } = client.ticket().await?;
-        console.word("ticket", Ticket { peers, relays, ..self.access.ticket()? })
+        let ticket = Ticket { peers, relays, ..self.access.ticket()? }.to_string();
+        unconfirmed.warn();
+        console.report(&json!({ "ticket": ticket, "unconfirmed": unconfirmed }), &ticket)
     }
 
     /// Prints the sections that answer, and fails if there are others.
     async fn show_map(&self, client: &Client, console: Console) -> Result<()> {
-        let Survey { sections, unreached } = client.survey().await?;
-        let sections: Vec<_> = sections.iter().map(Shown::from).collect();
+        let Survey { sections, unreached, unconfirmed } = client.confirmed_survey().await?;
+        let show =
+            |section: &Section| Shown::new(section, !unconfirmed.contains(&section.prefix()));
+        let sections: Vec<_> = sections.iter().map(show).collect();
+        let unconfirmed = Unconfirmed::new(&unconfirmed);
+        unconfirmed.warn();
+        let mut json = json!({ "sections": sections, "unconfirmed": unconfirmed });
         let prefixes: Vec<_> = unreached.keys().map(ToString::to_string).collect();
         let Some(cause) = unreached.into_values().next() else {
-            return console.report(&json!({ "sections": sections }), self.table(client, &sections));
+            return console.report(&json, self.table(client, &sections));
         };
         if sections.is_empty() {
             return Err(cause.into());
         }
-        let partial = json!({ "sections": sections, "unreachable": prefixes });
-        console.report(&partial, self.table(client, &sections))?;
+        json["unreachable"] = json!(prefixes);
+        console.report(&json, self.table(client, &sections))?;
         bail!("the map lacks /{}: {cause}", prefixes.join(", /"))
     }
 
@@ -82,9 +92,11 @@ impl Status {
             count(sections.len(), "section"),
             "section"
         );
-        for Shown { prefix, generation, hash, elders, adults, newcomers, remark, .. } in sections {
+        for section in sections {
+            let Shown { prefix, generation, hash, elders, adults, newcomers, remark, .. } = section;
+            let doubt = if section.confirmed { "" } else { "  UNCONFIRMED: may be out of date" };
             let sizes = format!("{:>6}  {:>6}  {:>9}", elders.len(), adults.len(), newcomers.len());
-            text += &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{remark}\n");
+            text += &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{doubt}{remark}\n");
             let roles = [("elder", elders), ("adult", &(adults - elders)), ("newcomer", newcomers)];
             for (role, members) in roles.iter().filter(|_| self.members) {
                 text.extend(members.iter().map(|address| format!("  {address}  {role}\n")));
@@ -94,8 +106,8 @@ impl Status {
     }
 }
 
-impl From<&Section> for Shown {
-    fn from(section: &Section) -> Self {
+impl Shown {
+    fn new(section: &Section, confirmed: bool) -> Self {
         let with_role = |role| {
             let members = section.members.iter().filter(|(_, member)| member.role == role);
             members.map(|(address, _)| address.to_string()).collect()
@@ -105,6 +117,7 @@ impl From<&Section> for Shown {
             prefix: section.prefix().to_string(),
             generation: section.generation,
             hash: section.head().to_string(),
+            confirmed,
             elders: section.authority.seats.iter().map(|seat| seat.address.to_string()).collect(),
             adults: with_role(Role::Adult),
             newcomers: with_role(Role::Newcomer),
@@ -134,6 +147,10 @@ impl Checkpoint {
     pub async fn run(self, console: Console) -> Result<()> {
         let grant = self.permission.grant()?;
         let save = async |client: &Client| {
+            if let Some(warning) = Unconfirmed::ask(client).await?.warning() {
+                raise_alarm(client).await?;
+                bail!(warning);
+            }
             let ticket = client.checkpoint(&grant).await?;
             raise_alarm(client).await.map(|()| ticket)
         };

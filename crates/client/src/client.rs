@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,12 +17,13 @@ use sectionstore_protocol::client::{
     Client as Machine, OpId, Outcome, Proof, ReadError, WriteError, WriteOptions,
 };
 use sectionstore_protocol::contact::Book;
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Mark, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::{Map, Rivals};
 use sectionstore_protocol::wire::{Call, Reply};
 use sectionstore_protocol::{Address, Grant, Network, Peer, Prefix, PublicKey, Ticket, Time};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::driver::{Command, Driver, Work, answer};
 use crate::endpoints::Endpoints;
@@ -32,6 +34,10 @@ use crate::{Error, Publisher, Reader, Sink, Source, Stats};
 
 /// Each lookup may open a connection. This many cover 400 sections in a few round trips.
 const LOOKUPS_AT_ONCE: usize = 64;
+/// Each opens a connection to every elder, and too many handshakes at once would all be late.
+const CONFIRMATIONS_AT_ONCE: usize = 32;
+/// A confirmation that takes longer is waiting for silent elders, and lets the next one begin.
+const CONFIRMATION_TURN: Duration = Duration::from_secs(2);
 /// One live peer is enough. With half of the nodes gone, one ticket in 256 has none.
 const TICKET_PEERS: usize = 8;
 
@@ -42,6 +48,15 @@ pub struct Survey {
     pub sections: Vec<Section>,
     /// The other prefixes, each of which may be several sections, and why they were not.
     pub unreached: BTreeMap<Prefix, Error>,
+    /// The fetched sections that no quorum has confirmed, and that may be out of date.
+    pub unconfirmed: BTreeSet<Prefix>,
+}
+
+impl Survey {
+    /// Fails if a part of the address space was not reached.
+    pub fn complete(mut self) -> Result<Self, Error> {
+        self.unreached.pop_first().map_or(Ok(self), |(_, cause)| Err(cause))
+    }
 }
 
 /// A connection to a network. Clones share their sockets and one verified map.
@@ -135,14 +150,58 @@ impl Client {
     /// Every section, each fetched afresh, in the order of their prefixes. They tile the address
     /// space.
     pub async fn sections(&self) -> Result<Vec<Section>, Error> {
-        let Survey { sections, mut unreached } = self.survey().await?;
-        unreached.pop_first().map_or(Ok(sections), |(_, cause)| Err(cause))
+        Ok(self.survey().await?.complete()?.sections)
     }
 
-    /// Fetches every section afresh, and makes do with those that can be reached.
+    /// Fetches every section afresh, and makes do with those that can be reached. Each comes from
+    /// one node, which may be behind, so all are unconfirmed.
     pub async fn survey(&self) -> Result<Survey, Error> {
-        let mut fresh = BTreeSet::new();
-        let mut failed = BTreeMap::new();
+        self.survey_rest(&mut BTreeSet::new(), BTreeMap::new()).await
+    }
+
+    /// A survey in which each section's elders are asked to confirm it, as for a write. A section
+    /// that they confirm is no older than this call, here and in whatever this client gives later.
+    /// One that has no quorum costs five seconds.
+    pub async fn confirmed_survey(&self) -> Result<Survey, Error> {
+        let (mut fresh, mut failed) = Default::default();
+        let (mut asked, mut confirmed) = (BTreeSet::new(), BTreeSet::new());
+        // Elders may tell of splits and merges, and then there are more sections to fetch.
+        for _ in 0..=Prefix::MAX_DEPTH {
+            let mut survey = self.survey_rest(&mut fresh, failed).await?;
+            survey.unconfirmed.retain(|prefix| !confirmed.contains(prefix));
+            let new = Vec::from_iter(survey.unconfirmed.difference(&asked).copied());
+            if new.is_empty() {
+                return Ok(survey);
+            }
+            let turns = Semaphore::new(CONFIRMATIONS_AT_ONCE);
+            let marks =
+                try_join_all(new.iter().map(|prefix| self.confirm(*prefix, &turns))).await?;
+            confirmed.extend(marks.into_iter().flatten().map(|mark| mark.prefix));
+            asked.extend(new);
+            failed = survey.unreached;
+        }
+        Err(Error::Lookup(LookupError::Behind))
+    }
+
+    /// What a quorum confirms for the first address of `prefix`, which may be another prefix by now.
+    async fn confirm(&self, prefix: Prefix, turns: &Semaphore) -> Result<Option<Mark>, Error> {
+        let turn = turns.acquire().await;
+        let mut op = pin!(self.op(move |machine, now| machine.confirm(now, prefix.first())));
+        let early = timeout(CONFIRMATION_TURN, &mut op).await;
+        drop(turn);
+        let outcome = if let Ok(outcome) = early { outcome } else { op.await };
+        match outcome? {
+            Outcome::Confirmed(mark) => Ok(mark),
+            other => unreachable!("a confirmation ended in {other:?}"),
+        }
+    }
+
+    /// Fetches the sections that are neither `fresh` nor have `failed`.
+    async fn survey_rest(
+        &self,
+        fresh: &mut BTreeSet<Prefix>,
+        mut failed: BTreeMap<Prefix, Error>,
+    ) -> Result<Survey, Error> {
         // Each round learns of the siblings of the sections that it finds, a level further down.
         for _ in 0..=Prefix::MAX_DEPTH {
             let map = self.map().await?;
@@ -156,7 +215,8 @@ impl Client {
             // Another lookup may have got further, and then the failure is moot.
             failed.retain(|prefix, _| stale.remove(prefix));
             if stale.is_empty() {
-                return Ok(Survey { sections, unreached: failed });
+                let unconfirmed = sections.iter().map(|section| section.prefix()).collect();
+                return Ok(Survey { sections, unreached: failed, unconfirmed });
             }
             let mut found = stream::iter(stale)
                 .map(|prefix| async move { (prefix, self.locate(prefix.first()).await) })

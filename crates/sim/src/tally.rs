@@ -75,6 +75,7 @@ impl Tally {
                 Outcome::Read(result) => format!("read: {:?}", result.as_ref().map(drop)),
                 Outcome::Written(result) => format!("write: {:?}", result.as_ref().map(drop)),
                 Outcome::Located(result) => format!("lookup: {:?}", result.as_ref().map(drop)),
+                Outcome::Confirmed(mark) => format!("confirmation: {}", mark.is_some()),
             };
             self.add(end.replace("Ok(())", "ok"), 1);
         }

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use self::fixity::Report;
-use crate::access::{Access, raise_alarm};
+use crate::access::{Access, Unconfirmed, raise_alarm};
 use crate::console::{self, Console, count};
 use crate::transfer::FileLimit;
 
@@ -44,6 +44,7 @@ pub struct Args {
 #[derive(Serialize)]
 struct Json<'a> {
     sound: bool,
+    unconfirmed: &'a Unconfirmed,
     histories: Value,
     copies: Option<Value>,
     files: Option<&'a Report<'a>>,
@@ -62,6 +63,7 @@ impl Args {
     async fn audit(&self, client: &Client, console: Console) -> Result<()> {
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
+        let unconfirmed = Unconfirmed::ask(client).await?;
         let histories = audit::histories(client).await?;
         bar.set_message("counting copies");
         let inventory = match &self.link {
@@ -85,12 +87,17 @@ impl Args {
         }
         let json = Json {
             sound: verdict.is_ok(),
+            unconfirmed: &unconfirmed,
             histories: histories_json(&histories),
             copies: copies.as_ref().map(copies_json),
             files: files.as_ref(),
         };
         let parts = [copies.as_ref().map(copies_text), files.as_ref().map(Report::text)];
-        let text = histories_text(&histories) + &String::from_iter(parts.into_iter().flatten());
+        let mut text = histories_text(&histories) + &String::from_iter(parts.into_iter().flatten());
+        if let Some(warning) = unconfirmed.warning() {
+            text = format!("UNCONFIRMED: {warning}\n{text}");
+        }
+        unconfirmed.warn();
         console.report(&json, text).and(verdict)
     }
 }

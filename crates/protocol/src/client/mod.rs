@@ -133,6 +133,12 @@ impl Client {
         self.start(now, address, Kind::Locate)
     }
 
+    /// Asks the elders of the section of `address`, which must have been located, whether it is
+    /// current, and follows them if it is not. Ends in [`Outcome::Confirmed`].
+    pub fn confirm(&mut self, now: Time, address: Address) -> OpId {
+        self.start(now, address, Kind::Confirm)
+    }
+
     /// What a write of `address` is waiting for. None if there is none, or if it is waiting for its
     /// own bytes to arrive. This takes time for each operation in flight.
     pub fn held_up_by(&self, address: &Address) -> Option<WriteError> {

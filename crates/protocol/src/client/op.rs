@@ -15,6 +15,7 @@ pub(super) enum Kind {
     Read(Box<Read>),
     Write(Box<Write>),
     Locate,
+    Confirm,
 }
 
 /// An operation in flight.
@@ -59,6 +60,14 @@ impl Op {
                 cx.refresh();
                 None
             }
+            (Kind::Confirm, Input::Confirmed(confirmed)) => {
+                Some(Outcome::Confirmed(confirmed.map(|confirmed| confirmed.section.mark())))
+            }
+            (Kind::Confirm, _) => {
+                let nonce = cx.shared.nonces.draw();
+                cx.confirm(nonce);
+                None
+            }
         }
     }
 
@@ -73,6 +82,7 @@ impl Op {
             Kind::Read(_) => Outcome::Read(Err(ReadError::Unavailable)),
             Kind::Write(_) => Outcome::Written(Err(WriteError::Lookup(error))),
             Kind::Locate => Outcome::Located(Err(error)),
+            Kind::Confirm => Outcome::Confirmed(None),
         }
     }
 }

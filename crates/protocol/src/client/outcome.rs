@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::proof::Proof;
 use crate::chunk::BadChunk;
-use crate::history::Section;
+use crate::history::{Mark, Section};
 use crate::lookup::LookupError;
 use crate::network::{HOLDERS, RECEIPTS};
 
@@ -22,6 +22,8 @@ pub enum Outcome {
     Written(Result<Proof, WriteError>),
     /// The section, as one of its nodes has just proved it.
     Located(Result<Section, LookupError>),
+    /// A generation that was current at some moment of the operation. None if no quorum said so.
+    Confirmed(Option<Mark>),
 }
 
 /// Why a read gave no bytes.

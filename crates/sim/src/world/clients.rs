@@ -259,6 +259,7 @@ impl World {
             Outcome::Read(result) => format_args!("read {:?}", result.as_ref().map(Bytes::len)),
             Outcome::Written(result) => format_args!("write {:?}", result.as_ref().map(drop)),
             Outcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.mark())),
+            Outcome::Confirmed(mark) => format_args!("confirmation {:?}", *mark),
         };
         self.tell(format_args!("{host:?} {address:?} after {:.3?}: {summary}", self.now - began));
         require(self.judge(op, &outcome));
