@@ -42,8 +42,6 @@ pub(crate) const GRACE: Duration = Duration::from_secs(2);
 const BYTES_PER_NODE: usize = 4 << 20;
 /// With less than this under way, the network is quiet. A home link sends it in a fifth of a second.
 const QUIET_BYTES_PER_NODE: usize = BYTES_PER_NODE / 8;
-/// What reading far ahead may bring the loans up to.
-const FAR_BYTES_PER_NODE: usize = BYTES_PER_NODE / 4;
 /// About a round trip.
 const LOOK_FOR_QUIET_EVERY: Duration = Duration::from_millis(50);
 /// So much of large fetches may stand in the queue for turns, and the rest wait before it. A reader
@@ -150,11 +148,11 @@ impl Budget {
         Some(Loan { permit, lent_kib: self.lent_kib.clone() })
     }
 
-    /// Lends `bytes` for reading far ahead, as long as all loans together are little for memory and
-    /// network alike. So large files never bring about an overload, and slow down when others come.
+    /// Lends `bytes` for reading far ahead, as long as all loans together are little for the memory, and
+    /// would leave the network quiet. So large files never bring about an overload, and slow down when others come.
     pub fn lend_far(&self, bytes: u64) -> Option<Loan> {
         let (lent, limit) = self.loans_kib();
-        let most = (limit / 2).min(self.nodes() * FAR_BYTES_PER_NODE / 1024);
+        let most = (limit / 2).min(self.nodes() * QUIET_BYTES_PER_NODE / 1024);
         (lent + bytes.div_ceil(1024) as usize <= most).then(|| self.lend(bytes, true))?
     }
 

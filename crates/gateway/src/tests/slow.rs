@@ -144,5 +144,5 @@ async fn a_large_file_is_read_far_ahead_only_for_a_fast_reader_and_while_there_i
         join_all((0..readers).map(read)).await.into_iter().max().unwrap()
     };
     assert!(held(1, 1e6).await <= 4);
-    assert!(held(10, 1e12).await <= 100 + 10 * 4);
+    assert!(held(10, 1e12).await <= 50 + 10 * 4);
 }
