@@ -58,3 +58,23 @@ impl Bucket {
         self.bytes.update(Relaxed, Relaxed, |had| self.burst_bytes.min(had + bytes as i64));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn real_reads_earn_a_fifth_and_quiet_times_save_up_no_more_than_the_bursts() {
+        let allowances = Allowances::new();
+        let left = || [&allowances.files, &allowances.folders].map(|b| b.bytes.load(Relaxed));
+        allowances.earn(1 << 40);
+        assert_eq!(left(), [32 << 20, 16 << 20]);
+        allowances.files.spend(32 << 20);
+        allowances.folders.spend(16 << 20);
+        assert!(!allowances.files.covers(0));
+        allowances.earn(3000);
+        assert_eq!(left(), [500, 100]);
+        allowances.refund(3000);
+        assert_eq!(left(), [4000, 200]);
+    }
+}

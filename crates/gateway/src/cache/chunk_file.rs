@@ -56,3 +56,20 @@ pub(super) fn chunk_len(file_bytes: u64) -> u32 {
 fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "its bytes do not match its name")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_any_chunk_size_reads_back_and_shows_its_length() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let most = 1024 * u32::from(Params::MAX_CHUNK_KIB);
+        for len in [0, 1, chunk::LEAF_BYTES, chunk::LEAF_BYTES + 1, 1 << 20, most] {
+            let bytes = vec![7; len as usize];
+            write(file.path(), &bytes).unwrap();
+            assert_eq!(chunk_len(file.as_file().metadata().unwrap().len()), len);
+            assert!(read(file.path(), Address::of_chunk(&bytes), None).unwrap() == bytes);
+        }
+    }
+}

@@ -381,3 +381,24 @@ impl Tier {
         self.dir.join(&name[..2]).join(name)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn it_leaves_a_tenth_of_a_disk_that_is_too_small() {
+        let dir = tempfile::tempdir().unwrap();
+        let free = || {
+            let disk = rustix::fs::statvfs(dir.path()).unwrap();
+            (disk.f_bavail * disk.f_frsize) as f64
+        };
+        let before = free();
+        let disk = Disk::open(Some(dir.path()), 1 << 55, &Arc::new(Metrics::new()));
+        disk.until_scanned().await;
+        let capacity = disk.0.unwrap().store.chunks.index.capacity() as f64;
+        // Others may be writing to the same disk.
+        let (least, most) = (before.min(free()), before.max(free()));
+        assert!((0.8 * least..0.95 * most).contains(&capacity), "{capacity} of {before}");
+    }
+}

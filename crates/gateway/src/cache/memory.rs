@@ -186,3 +186,40 @@ fn cut(whole: &Bytes, part: &Part) -> Bytes {
     // A slice would let a slow reader of a few bytes hold all of an evicted chunk.
     if part.len() == whole.len() { whole.clone() } else { Bytes::copy_from_slice(part) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEN: u32 = 1000;
+    const WEIGHT: u64 = LEN as u64 + ENTRY_BYTES;
+
+    fn chunk(number: u8) -> (Address, Bytes) {
+        let bytes = Bytes::from(vec![number; LEN as usize]);
+        (Address::of_chunk(&bytes), bytes)
+    }
+
+    #[tokio::test]
+    async fn the_three_pools_together_keep_to_the_bound() {
+        let memory = Memory::new(32 * WEIGHT);
+        for (address, bytes) in (0..100).map(chunk) {
+            memory.keep((address, Part::Whole), bytes);
+        }
+        assert_eq!(memory.bytes(), 32 * WEIGHT);
+        for (address, bytes) in (100..200).map(chunk) {
+            memory.keep_read_ahead(address, bytes.clone());
+            memory.keep((address, Part::Manifest), bytes);
+            assert_eq!(memory.bytes(), 32 * WEIGHT);
+        }
+        assert_eq!((memory.queue().weight, memory.manifests.weight()), (16 * WEIGHT, 4 * WEIGHT));
+    }
+
+    #[tokio::test]
+    async fn a_chunk_that_was_read_ahead_waits_until_all_of_it_is_used_and_counts_once() {
+        let (memory, (address, bytes)) = (Memory::new(32 * WEIGHT), chunk(0));
+        memory.keep_read_ahead(address, bytes.clone());
+        let used = |range| Some(memory.take_read_ahead(&(address, Part::Range(range)))?.1);
+        assert_eq!([used(0..600), used(0..600), used(0..600)], [Some(600), Some(400), None]);
+        assert_eq!((memory.get(&(address, Part::Whole)), memory.bytes()), (Some(bytes), WEIGHT));
+    }
+}

@@ -1,5 +1,6 @@
 //! The cache on disk.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use sectionstore_client::Entry;
@@ -77,6 +78,8 @@ async fn what_was_read_three_times_outlasts_a_restart_and_a_crawl() {
     }
     drop(site);
     let site = start(config(dir.path()), &memory).await;
+    let kept = || BTreeSet::from_iter(files(dir.path(), "chunks"));
+    let before = kept();
     for number in 200..200 + 3 * ROOM {
         read(&site, number).await;
     }
@@ -86,7 +89,7 @@ async fn what_was_read_three_times_outlasts_a_restart_and_a_crawl() {
         read(&site, number).await;
     }
     assert_eq!((memory.state().reads, site.shared.metrics.disk_hits.get()), (0, 5));
-    assert_eq!(files(dir.path(), "chunks").len(), ROOM);
+    assert!(before.len() == ROOM && kept() == before, "the crawl has written to the disk");
 }
 
 #[tokio::test]
@@ -245,11 +248,12 @@ async fn the_collections_folders_outlast_a_restart_and_any_number_of_scans() {
     let page = memory.publisher().put_stream(&b"page"[..]).await.unwrap();
     let entry = |name: String, link| Entry { name, link };
     let book = |n| memory.save_folder([entry(format!("{n}.txt"), page.clone())]);
-    let root = memory.save_folder((0..20).map(|n| entry(format!("book-{n}"), book(n))));
+    // More than the memory has room for.
+    let root = memory.save_folder((0..100).map(|n| entry(format!("book-{n}"), book(n))));
     let config = || Config { collection: Some(root.clone()), ..config(dir.path()) };
     let site = start(config(), &memory).await;
     let tending = site.tend_cache();
-    until(|| files(dir.path(), "manifests").len() == 21).await;
+    until(|| files(dir.path(), "manifests").len() == 101).await;
     for number in (0..2 * ROOM).flat_map(|number| [number; 3]) {
         read(&site, number).await;
     }
@@ -257,7 +261,7 @@ async fn the_collections_folders_outlast_a_restart_and_any_number_of_scans() {
     let site = start(config(), &memory).await;
     assert_eq!(text(site.get(&format!("/a/{root}/book-7/7.txt"), &[]).await).await, "page");
     let _tending = site.tend_cache();
-    until(|| site.shared.metrics.disk_hits.get() == 21).await;
+    until(|| site.shared.metrics.disk_hits.get() == 101).await;
     assert_eq!(memory.state().reads, 1);
 }
 
@@ -271,4 +275,34 @@ async fn a_chunk_that_is_named_as_a_manifest_is_not_kept_cut_short() {
     drop(site);
     start(config(dir.path()), &memory).await;
     assert!(files(dir.path(), "manifests").is_empty());
+}
+
+#[tokio::test]
+async fn any_read_gives_what_the_network_would_whichever_tier_answers() {
+    use sectionstore_client::Source;
+
+    let (dir, memory) = (tempdir().unwrap(), Memory::new(CHUNK));
+    let lens = [1, 1024, 16_384, 16_385, 32_768, 32_769, 32_770, 50_000, CHUNK];
+    let chunks = lens.map(|len| (Address::of_chunk(&random(len)), bytes::Bytes::from(random(len))));
+    memory.state().chunks.extend(chunks.clone());
+    let edges = Vec::from_iter(lens.iter().flat_map(|&len| [len - 1, len, len + 1]));
+    let mut rng = fastrand::Rng::with_seed(1);
+    for round in 0..40 {
+        // Every other gateway finds what the last one has left on disk.
+        let site = start(config(&dir.path().join((round / 2).to_string())), &memory).await;
+        let ahead = crate::cache::background::Files(site.shared.cache.clone());
+        for _ in 0..60 {
+            let address = rng.choice(&chunks).unwrap().0;
+            let mut edge = || if rng.bool() { 0 } else { *rng.choice(&edges).unwrap() as u32 };
+            let range = Some(edge()..edge()).filter(|range| !range.is_empty());
+            let (is_manifest, is_ahead) = (rng.u8(..4) == 0, rng.u8(..4) == 0);
+            let read = async |source: &dyn Source| match is_manifest {
+                true => source.read_manifest(address).await.ok(),
+                false => source.read(address, range.clone(), 0).await.ok(),
+            };
+            let got = read(if is_ahead { &ahead } else { &*site.shared.cache }).await;
+            let is_declined = is_ahead && got.is_none();
+            assert!(is_declined || got == read(&*memory).await, "{is_manifest} {range:?}");
+        }
+    }
 }

@@ -272,3 +272,25 @@ async fn a_vast_tree_is_read_only_as_far_as_the_allowance_or_the_cache_goes() {
         assert!((most / 2..most).contains(&memory.state().read_bytes));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_is_cached_or_on_its_way_is_not_fetched_again() {
+    let site = site(Config::default()).await;
+    let book = book(&site.memory, "p", 3, MIB);
+    leaf(&site, (&book, "p"), [3, 2], LOOK).await;
+    assert_eq!(site.shared.metrics.read_ahead_bytes.get(), 0);
+    // This reader turns the page while it is being read ahead.
+    let book = self::book(&site.memory, "q", 2, MIB);
+    leaf(&site, (&book, "q"), [1, 2], ROUND_TRIP / 2).await;
+    assert_eq!(site.memory.state().read_bytes / MIB, 4);
+    assert_eq!(site.shared.metrics.read_ahead_used_bytes.get(), MIB as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_is_cancelled_once_its_last_reader_has_left() {
+    let site = site(Config::default()).await;
+    let path = site.save(b"record").await;
+    assert!(tokio::time::timeout(ROUND_TRIP / 2, site.get(&path, &[])).await.is_err());
+    sleep(LOOK).await;
+    assert_eq!((site.memory.state().reads, site.shared.metrics.fetched_bytes.get()), (1, 0));
+}
