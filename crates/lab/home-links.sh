@@ -64,19 +64,19 @@ case $1 in
     ip link set lo up
     # shellcheck disable=SC2086
     sectionstore dev --detach --dir "$DIR/net" --nodes "$NODES" --cache-mib 0 $DEV >/dev/null 2>&1
-    SECTIONSTORE_TOKEN=$(jq -r .token "$DIR/net/dev.json") \
-        load "$(jq -r '.gateways[0].url' "$DIR/net/dev.json")" --phases calm:0 >/dev/null
+    TICKET=$DIR/net/dev.json && uploads=$(jq -r '.gateways[0].url' "$TICKET") token=$(jq -r .token "$TICKET")
     for figure in "${@:2}"; do
         if [ "$figure" = storm ]; then
             head -c "${STORM_MB}M" /dev/urandom >"$DIR/ballast"
             sectionstore put "$DIR/ballast" --ticket "$DIR/net/dev.json" --grant "$DIR/net/dev.json" \
                 --map-dir "$DIR/map" >/dev/null 2>&1
         fi
-        command=("$0" --measure)
-        if [[ ! $figure =~ ^(calm|ranges|slow|crowd|faults|storm)$ ]]; then
-            command=(env DIR="$DIR/readers" "$(dirname "$0")/readers.sh") && export TICKET=$DIR/net/dev.json READER
-            [ -e "$DIR/readers" ] || SECTIONSTORE_TOKEN=$(jq -r .token "$TICKET") \
-                "${command[@]}" save "$(jq -r '.gateways[0].url' "$TICKET")"
+        if [[ $figure =~ ^(calm|ranges|slow|crowd|faults|storm)$ ]]; then
+            command=("$0" --measure)
+            [ -e "$DIR/records" ] || SECTIONSTORE_TOKEN=$token load "$uploads" --phases calm:0 >/dev/null
+        else
+            command=(env DIR="$DIR/readers" TICKET="$TICKET" READER="$READER" "$(dirname "$0")/readers.sh")
+            [ -e "$DIR/readers" ] || SECTIONSTORE_TOKEN=$token "${command[@]}" save "$uploads"
         fi
         sleep 15 # for the spares to get their copies
         echo "== $figure"
