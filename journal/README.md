@@ -75,6 +75,8 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | The gateway and the commands | |
 |---|---|
 | [gateway.md](gateway.md) | The cache, and reserving memory. |
+| [disk-cache.md](disk-cache.md) | A cache on disk of plain files, and why not foyer. |
+| [read-ahead.md](read-ahead.md) | Folders, the next page and large files, within a fifth more bytes. |
 | [slow-readers.md](slow-readers.md) | A slow reader owns 96 KiB of a gateway, and borrows the rest. |
 | [overload.md](overload.md) | A gateway past its capacity. |
 | [page.md](page.md) | The network's page. |
