@@ -613,6 +613,8 @@ for at once**, time after time. Tests: `a_link_with_a_wrong_length`, `after_one_
 deleted files. Under overload most `put`s gave up. A publisher that could not reach a few nodes failed one write in seven, two holders that refused only
 publishers blocked writes for ever, and refused writes filled the disks.** [write-path.md](write-path.md) has the fixes and the tests.
 
+**Nodes aborted inside the QUIC library** once we asked peers for fewer acknowledgments (`lab run --seed 15106` at e4a449a). See [packets.md](packets.md).
+
 ## Under attack
 
 [hostile-input.md](hostile-input.md) has the details. All but the first two were found by reading.

@@ -1,7 +1,7 @@
 # What a packet costs a gateway
 
-Each of a client's transports has a thread of its own, which takes far packets in batches of a millisecond, and peers acknowledge ten packets at once.
-That halves a gateway's processor time on home links. A near path has a fixed window of 128 KiB, because iroh drops the acknowledgment of a larger burst.
+Each of a client's transports has a thread of its own, which takes far packets in batches of a millisecond.
+That saves much of a gateway's processor time on home links. Asking peers for fewer acknowledgments saved more, but crashed nodes, and is gone again. A near path has a fixed window of 128 KiB, because iroh drops the acknowledgment of a larger burst.
 
 ## Processor time
 
@@ -26,6 +26,11 @@ only while a far reader's reply is awaited, and only when the thread has nothing
 
 **Batches of 3 ms** took 18.3 s against 22.5 beside them, on equal and on mixed homes, and reads were no slower. We kept 1 ms for another reason, which we
 did not measure: at 250 reads a second, 3 ms of packets would overflow a socket where `net.core.rmem_max` has its usual 208 KiB.
+
+**Fewer acknowledgments (bfe0d0f) crashed nodes**, so every figure here with ten packets for each is from a build that we do not ship. Two of the nodes of
+`lab run --seed 15106` aborted under packet loss, and one of 60 that started at once on a busy machine. All three panicked in noq 1.6, writing a number of two bytes
+where one or none was left. By our reading that is the ACK_FREQUENCY frame. It is the only frame that is resent with no check of the room, and the second of two loss
+probes may be no longer than the first, which can be a bare ping. We have no test that provokes it. Try it again with a noq that checks.
 
 **The aim of 9 s is missed.** The figure depends on the load, as a wake-up is shared by more packets when there are more. At 40 reads a second, from homes ten
 times as fast, it was 14.7. At 250 on loopback, where the kernel passes ten packets at once, it is 5.4. On a machine that other work kept busy, even the old code took 14.

@@ -23,7 +23,6 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
-use super::endpoint::PACKETS_PER_ACK;
 use super::gauge::{BestTrip, Gauge, NEAR, QUEUED};
 use super::speed::Train;
 
@@ -33,8 +32,6 @@ const UNPACED_BYTES: u64 = 14_720;
 const UNPACED_RATE: u64 = 100_000_000;
 /// Saves a new connection two round trips where no home link is the limit.
 const INITIAL_WINDOW: u64 = 48_000;
-/// A smaller window would be full before the peer acknowledges any of it, and wait for its timer.
-const LEAST_WINDOW: u64 = 2 * PACKETS_PER_ACK as u64 * 1472;
 /// The window of a near path that shows no congestion: 1 ms at 1 Gbit/s. It must stay below 128
 /// packets. A connection that finds so many waiting uses up tokio's budget for one poll, its socket
 /// then seems not ready, and iroh drops the acknowledgment. The sender would wait for a timeout.
@@ -214,7 +211,7 @@ impl Controller for Bbr {
     }
 
     fn window(&self) -> u64 {
-        let window = self.inner.window().max(LEAST_WINDOW);
+        let window = self.inner.window();
         match self.path.floor {
             Some(floor) if self.path.is_far => window.max(floor.window),
             Some(floor) => floor.window,

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{
-    AckFrequencyConfig, BindOpts, MtuDiscoveryConfig, NetReportConfig, PortmapperConfig,
-    QuicTransportConfig, presets,
+    BindOpts, MtuDiscoveryConfig, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets,
 };
 use iroh::{Endpoint, RelayMap, RelayMode};
 use sectionstore_protocol::{Network, wire};
@@ -39,12 +38,6 @@ const MIN_STREAM_WINDOW: u64 = 4096;
 
 /// A first packet that gets no answer is sent again after three times this, and then ever later.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
-
-/// Peers are asked to acknowledge this many packets at once, not two: sending a packet costs more
-/// than receiving one. A gap is still reported at once.
-pub const PACKETS_PER_ACK: u32 = 10;
-/// And fewer after this long, not 25 ms. The gauge must not take that wait for a queue.
-const ACK_DELAY: Duration = Duration::from_millis(10);
 
 /// Just over half the way from QUIC's least packet to Ethernet's. So a connection tries 1,452 bytes
 /// at once, and then 1,325. The usual search in four steps was half of a short one's bytes.
@@ -120,10 +113,9 @@ fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
     let limited = limited.and_then(|bytes| u32::try_from(bytes).ok());
     let mut probes = MtuDiscoveryConfig::default();
     probes.minimum_change(MTU_STEP);
-    let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).max_ack_delay(Some(ACK_DELAY));
+    // Asking for fewer acknowledgments would save processor time, but noq 1.6 panics when it resends
+    // that request in a probe that is too short for it. See journal/packets.md.
     QuicTransportConfig::builder()
-        .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(congestion::Factory(gauge.clone())))
         .mtu_discovery_config(Some(probes))
         .initial_rtt(INITIAL_RTT)
