@@ -60,6 +60,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 |---|---|
 | [transport.md](transport.md) | Why iroh, and what we had to mend around it. |
 | [relays.md](relays.md) | Reaching nodes behind home routers. |
+| [routers.md](routers.md) | Reading from such homes without an open connection: a hole is punched before the handshake. |
 | [lanes.md](lanes.md) | Plain TCP between near machines: what it gained, and why it was removed. |
 | [turns.md](turns.md) | Sharing a bandwidth limit among sources. |
 | [congestion.md](congestion.md) | BBR3 against Cubic on home links. |

@@ -77,7 +77,7 @@ once it has sent something. The price, not measured: a starved node checks the r
 
 ## Where a relayed peer is
 
-Every connection to a home begins at a relay. Without more, all of those would be one source, whose handshakes a single attacker
+Every connection to a home began at a relay, and all but [a client's](routers.md) still do. Without more, all of those would be one source, whose handshakes a single attacker
 could use up, and nearly everyone would join in the zone "unknown". The options, by reasoning alone:
 
 | | |
