@@ -8,7 +8,8 @@ use bytes::Bytes;
 use sectionstore_protocol::chunk::{self, Chunk, Slice};
 use sectionstore_protocol::client::{Client, Saved};
 use sectionstore_protocol::map::Map;
-use sectionstore_protocol::relays::{Relay, Relays};
+use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::Notices;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{self, Call, Note, Priority, Reply};
 use sectionstore_protocol::{
@@ -49,12 +50,14 @@ static DATA: LazyLock<(Address, Vec<u8>)> = LazyLock::new(|| {
     (Address::of_chunk(&bytes), bytes)
 });
 
-/// A network, and the one list of relays that its steward has signed.
-static RELAYS: LazyLock<(Network, Relays)> = LazyLock::new(|| {
+/// A network, and the one notice that its steward has signed.
+static RELAYS: LazyLock<(Network, Notices)> = LazyLock::new(|| {
     let cast = Cast::new(Default::default());
     let steward = cast.secret(&cast.network.genesis().steward);
     let list = vec![Relay { socket: "192.0.2.1:4920".parse().unwrap(), key: steward.public() }];
-    (cast.network.clone(), Relays::issue(&cast.network, steward, None, list).unwrap())
+    let mut notices = Notices::default();
+    notices.amend_steward(&cast.network, steward, |notice| notice.relays = list).unwrap();
+    (cast.network.clone(), notices)
 });
 
 pub fn run(input: &[u8]) {
@@ -96,7 +99,6 @@ fn words(input: &[u8]) -> Option<()> {
         reads::<Link>,
         reads::<Address>,
         reads::<Relay>,
-        reads::<Relays>,
         reads::<PublicKey>,
         reads::<Prefix>,
     ];
@@ -175,10 +177,11 @@ fn http_range(input: &[u8]) -> Option<()> {
     Some(())
 }
 
-/// What is behind its word's checksum, and in a swap. Only the one that was signed is taken.
+/// What is in a ticket, and in a swap. Only the one that was signed is taken.
 fn relay_list(input: &[u8]) -> Option<()> {
-    let (relays, (network, signed)): (Relays, _) = (codec::decode(input).ok()?, &*RELAYS);
-    assert_eq!(relays.replaces(None, network), relays == *signed);
+    let (relays, (network, signed)): (Notices, _) = (codec::decode(input).ok()?, &*RELAYS);
+    let taken = Notices::newest(network, [&relays]);
+    assert!(taken == *signed || taken == Notices::default());
     Some(())
 }
 
@@ -263,9 +266,10 @@ fn outsiders() -> Vec<Vec<u8>> {
 /// The simulated network has none.
 fn relays() -> Vec<Vec<u8>> {
     let (relays, mark) = (&RELAYS.1, Default::default());
-    let call = Call { known: mark, request: wire::Request::Relays(Some(relays.clone())) };
-    let reply = Reply { mark, response: wire::Response::Relays(Some(relays.clone())) };
+    let swap = || Box::new(relays.swap(Some(&Default::default())));
+    let call = Call { known: mark, request: wire::Request::Notices(swap()) };
+    let reply = Reply { mark, response: wire::Response::Notices(swap()) };
     let frames = [Frame::new(Priority::Agreement, call), Frame::new(Priority::Agreement, reply)];
-    let words = [relays.to_string(), relays.list[0].to_string()].map(String::into_bytes);
+    let words = [relays.steward().relays[0].to_string()].map(String::into_bytes);
     [&frames.map(|frame| frame.parts.concat())[..], &words, &[codec::encode(relays)]].concat()
 }

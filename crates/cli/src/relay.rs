@@ -70,7 +70,7 @@ impl Args {
 
         console.word("relay", named)?;
         note(format_args!("Relaying at {address}. Ctrl-C stops it."));
-        if !ticket.relays.is_some_and(|relays| relays.list.contains(&named)) {
+        if !ticket.notices.steward().relays.contains(&named) {
             note(format_args!(
                 "Nodes use it once the steward has named the word above, with the other relays':\n  \
                  {} steward relays RELAY...",

@@ -56,8 +56,8 @@ impl Status {
 
     async fn show_ticket(&self, client: &Client, console: Console) -> Result<()> {
         let unconfirmed = Unconfirmed::ask(client).await?;
-        let Ticket { peers, relays, .. } = client.ticket().await?;
-        let ticket = Ticket { peers, relays, ..self.access.ticket()? }.to_string();
+        let Ticket { peers, notices, .. } = client.ticket().await?;
+        let ticket = Ticket { peers, notices, ..self.access.ticket()? }.to_string();
         unconfirmed.warn();
         console.report(&json!({ "ticket": ticket, "unconfirmed": unconfirmed }), &ticket)
     }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::chunk::Chunk;
@@ -21,7 +21,9 @@ use sectionstore_protocol::history::{Mark, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::{Map, Rivals};
 use sectionstore_protocol::wire::{Call, Reply};
-use sectionstore_protocol::{Address, Grant, Network, Peer, Prefix, PublicKey, Ticket, Time};
+use sectionstore_protocol::{
+    Address, Grant, Network, Notices, Peer, Prefix, PublicKey, Ticket, Time,
+};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -78,13 +80,13 @@ impl Client {
         let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
         let loaded = map_file.clone();
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
+        let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let mut config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
-        config.relays.extend(ticket.relays.clone());
+        config.notices = machine.notices().clone();
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..Endpoints::wanted() {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
         }
-        let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), Proofs::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
@@ -241,6 +243,30 @@ impl Client {
         self.look(|driver| driver.machine.book().clone()).await
     }
 
+    /// The newest notices that this client has seen. This asks nobody.
+    pub async fn notices(&self) -> Result<Notices, Error> {
+        self.look(|driver| driver.notices().clone()).await
+    }
+
+    /// Hands `notices` to a few adults all over the network, who pass them on. Gives how many have
+    /// taken them, or have later ones, and fails if none has.
+    pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
+        self.look(move |driver| driver.endpoints.any().learn(&notices)).await?;
+        // A section that does not answer must not keep the notice from the rest.
+        let mut survey = self.survey().await?;
+        let peers = self.spread_of(&survey.sections).await?;
+        let swaps = self.look(|driver| {
+            Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))
+        });
+        let taken = join_all(swaps.await?).await.into_iter().filter(|taken| *taken).count();
+        let cause = survey.unreached.pop_first().map(|(_, cause)| cause);
+        if taken > 0 {
+            Ok(taken)
+        } else {
+            Err(cause.unwrap_or(Error::Lookup(LookupError::NoAnswer)))
+        }
+    }
+
     /// The certified contradictions seen so far. Each is an alarm for the network's steward.
     pub async fn rivals(&self) -> Result<Vec<Rivals>, Error> {
         self.look(|driver| driver.machine.map().rivals().cloned().collect()).await
@@ -253,15 +279,19 @@ impl Client {
 
     /// A ticket that names adults of today, from all over the address space, and no checkpoint.
     pub async fn ticket(&self) -> Result<Ticket, Error> {
-        let sections = self.sections().await?;
+        let peers = self.spread_of(&self.sections().await?).await?;
+        let notices = self.notices().await?.brief();
+        Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: vec![], notices })
+    }
+
+    /// A few adults of `sections`, evenly spread.
+    async fn spread_of(&self, sections: &[Section]) -> Result<Vec<Peer>, Error> {
         let book = self.book().await?;
         let adults: Vec<Peer> = (sections.iter().flat_map(|section| section.adults()))
             .filter_map(|(_, member)| Some(book.get(&member.key)?.peer.clone()))
             .collect();
         let count = adults.len().min(TICKET_PEERS);
-        let peers = (0..count).map(|i| adults[i * adults.len() / count].clone()).collect();
-        let relays = self.look(|driver| driver.endpoints.relays()).await?;
-        Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: vec![], relays })
+        Ok((0..count).map(|i| adults[i * adults.len() / count].clone()).collect())
     }
 
     /// Saves the map of today in the network, and gives a fresh ticket that starts from it.
@@ -306,7 +336,7 @@ impl Client {
 
     async fn look<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Driver) -> T + Send + 'static,
+        look: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (done, result) = oneshot::channel();
         self.send(|driver| answer(done, look(driver)))?;

@@ -7,8 +7,8 @@ use sectionstore_net::Incoming;
 use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
-use sectionstore_protocol::{PublicKey, Time};
-use tokio::sync::{mpsc, oneshot};
+use sectionstore_protocol::{Notices, PublicKey, Time};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -35,6 +35,7 @@ pub(crate) enum Work {
 pub(crate) struct Driver {
     pub machine: Machine,
     pub endpoints: Endpoints,
+    notices: watch::Receiver<Notices>,
     proofs: Proofs,
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
@@ -43,6 +44,7 @@ pub(crate) struct Driver {
     last_call: u64,
     map_file: Option<MapFile>,
     saved_proof_bytes: u64,
+    has_unsaved_notices: bool,
     saving: JoinSet<()>,
     closing: bool,
 }
@@ -57,6 +59,7 @@ impl Driver {
     ) -> Self {
         Self {
             machine,
+            notices: endpoints.any().notices(),
             endpoints,
             proofs,
             epoch: Instant::now(),
@@ -65,6 +68,7 @@ impl Driver {
             last_call: u64::MAX,
             map_file,
             saved_proof_bytes: 0,
+            has_unsaved_notices: false,
             saving: JoinSet::new(),
             closing: false,
         }
@@ -82,6 +86,7 @@ impl Driver {
                     None => self.close(),
                 },
                 incoming = self.endpoints.next() => self.receive(incoming),
+                Ok(()) = self.notices.changed() => self.follow_notices(),
                 () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
                     self.machine.handle_timeout(self.now());
                     if next_save <= Instant::now() {
@@ -152,6 +157,18 @@ impl Driver {
         }
     }
 
+    /// The newest that any transport has learnt.
+    pub fn notices(&mut self) -> &Notices {
+        self.follow_notices();
+        self.machine.notices()
+    }
+
+    fn follow_notices(&mut self) {
+        let notices = self.notices.borrow_and_update().clone();
+        self.has_unsaved_notices |= notices != *self.machine.notices();
+        self.machine.handle_notices(self.now(), &notices);
+    }
+
     fn receive(&mut self, incoming: Incoming) {
         match incoming {
             Incoming::Result(id, result) => match self.calls.remove(&id) {
@@ -190,10 +207,10 @@ impl Driver {
         self.saving.try_join_next();
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
-            && proof_bytes != self.saved_proof_bytes
+            && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_notices)
             && self.saving.is_empty()
         {
-            self.saved_proof_bytes = proof_bytes;
+            (self.saved_proof_bytes, self.has_unsaved_notices) = (proof_bytes, false);
             let saved = self.machine.saved();
             self.saving.spawn_blocking(move || file.save(&saved));
         }

@@ -6,7 +6,6 @@ use futures_util::future::{join_all, select_all};
 use sectionstore_net::{Incoming, Transport};
 use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::NetOp;
-use sectionstore_protocol::relays::Relays;
 use tokio::runtime::Handle;
 
 /// An endpoint fills its own thread. Hashing and passing on what it receives takes about one more.
@@ -30,9 +29,9 @@ impl Endpoints {
         Handle::current().metrics().num_workers().div_ceil(THREADS_EACH).min(MOST)
     }
 
-    /// The latest list that they have heard of.
-    pub fn relays(&self) -> Option<Relays> {
-        self.all[0].relays()
+    /// Any one of them. They share the notices that they learn.
+    pub fn any(&self) -> &Transport {
+        &self.all[0]
     }
 
     pub fn execute(&mut self, op: NetOp) {

@@ -2,8 +2,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use sectionstore_protocol::relays::Relays;
-use sectionstore_protocol::{Network, Peer, SecretKey};
+use sectionstore_protocol::{Network, Notices, Peer, SecretKey};
 
 /// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
 const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
@@ -28,8 +27,10 @@ pub struct Config {
     pub role: Role,
     /// The socket to bind. `[::]` means IPv4 as well. From loopback, only loopback is dialled.
     pub listen: SocketAddr,
-    /// The network's lists of relays that we have seen. The latest that is authentic counts.
-    pub relays: Vec<Relays>,
+    /// The notices that we have seen. Only what is authentic counts.
+    pub notices: Notices,
+    /// Whether to fetch the lists that notices name. A reader that stops after one file has no use for them.
+    pub fetches_lists: bool,
     /// Whether to ask the home's router to forward the port, by UPnP, PCP or NAT-PMP.
     pub map_port: bool,
     /// Bytes sent each second, or no limit.
@@ -49,7 +50,8 @@ impl Config {
             key,
             role: Role::Node,
             listen,
-            relays: Vec::new(),
+            notices: Notices::default(),
+            fetches_lists: true,
             map_port: false,
             upload: None,
             download: None,
@@ -59,7 +61,11 @@ impl Config {
 
     /// A client without limits, which listens where it can reach `peers`.
     pub fn client(network: Network, key: SecretKey, peers: &[Peer]) -> Self {
-        Self { role: Role::Client, ..Self::node(network, key, listen_near(peers)) }
+        Self {
+            role: Role::Client,
+            fetches_lists: false,
+            ..Self::node(network, key, listen_near(peers))
+        }
     }
 }
 

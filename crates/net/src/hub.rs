@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use sectionstore_protocol::{PublicKey, wire};
+use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
 use crate::config::Config;
@@ -32,6 +33,8 @@ pub struct Hub {
     pub uplink: Pacer,
     pub download: Pacer,
     pub relays: Known,
+    /// Turns to fetch a later notice. Many peers show the same one at once.
+    pub pulls: Semaphore,
     pub lookout: Lookout,
     pub sources: Sources,
     pub batching: Batching,
@@ -66,6 +69,7 @@ impl Hub {
             lookout: Lookout::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
+            pulls: Semaphore::new(2),
             batching,
             scope: Scope::default(),
             notes: TaskTracker::new(),

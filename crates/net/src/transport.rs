@@ -8,10 +8,10 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, CallResult, NetOp, Origin, RequestId};
-use sectionstore_protocol::relays::Relays;
 use sectionstore_protocol::wire::{Call, Note, Reply, Response};
-use sectionstore_protocol::{Peer, PublicKey, SecretKey};
+use sectionstore_protocol::{Notices, Peer, PublicKey, SecretKey};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,7 +25,7 @@ use crate::quic::endpoint::BindError;
 use crate::relays::{self, Known};
 use crate::stats::Stats;
 use crate::sync::lock;
-use crate::tasks::{self, outbound};
+use crate::tasks::{self, gossip, outbound};
 use crate::thread::{Batching, Thread};
 
 /// How long last notes, and then goodbyes, wait for peers that may be dead.
@@ -62,7 +62,7 @@ impl Transport {
         Self::bind_knowing(config, relays).await
     }
 
-    /// Another like it, under `key` and on any port. The two share what they learn of relays.
+    /// Another like it, under `key` and on any port. The two share the notices that they learn.
     pub async fn sibling(&self, key: SecretKey) -> Result<Self, BindError> {
         let listen = SocketAddr::new(self.hub.config.listen.ip(), 0);
         let config = Config { key, listen, ..self.hub.config.clone() };
@@ -118,9 +118,21 @@ impl Transport {
         relays::home(&self.hub.socket.endpoint()?)
     }
 
-    /// The latest list of the network's relays that we have seen.
-    pub fn relays(&self) -> Option<Relays> {
-        self.hub.relays.latest()
+    /// The newest notices that we have seen, now and whenever they change.
+    pub fn notices(&self) -> watch::Receiver<Notices> {
+        self.hub.relays.changes()
+    }
+
+    /// Takes what is later and authentic in `notices`, and passes it on to all who are connected.
+    pub fn learn(&self, notices: &Notices) {
+        self.hub.relays.learn(notices);
+    }
+
+    /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.
+    pub fn swap_notices(&self, peer: Peer) -> impl Future<Output = bool> + use<> {
+        let swap = gossip::swap(self.hub.clone(), peer);
+        let swapped = AbortOnDropHandle::new(self.runtime.spawn(swap));
+        async { swapped.await.is_ok_and(|has_all| has_all == Some(true)) }
     }
 
     /// Names the members of the node's section, whom no stranger can then crowd out.

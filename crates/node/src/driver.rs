@@ -9,7 +9,7 @@ use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
-use sectionstore_protocol::{Address, Time};
+use sectionstore_protocol::{Address, Notices, Time};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -84,6 +84,7 @@ struct Driver<T> {
     address: Address,
     tap: T,
     transport: Transport,
+    notices: watch::Receiver<Notices>,
     disk: Disk,
     status: watch::Sender<Status>,
     space: watch::Receiver<Space>,
@@ -106,7 +107,7 @@ impl<T: Tap> Driver<T> {
         let space = find_space(config).await?;
         let used = chunks.iter().chain(&set_aside).map(|(_, len)| footprint(*len)).sum();
         let limits = Limits { capacity: Some(space.borrow().capacity(used)), ..config.limits };
-        let transport = bind(config, &store, port).await?;
+        let transport = bind(config, &store, port, &journal.notices).await?;
         let (mut store, port) = (store, transport.port());
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
 
@@ -120,7 +121,6 @@ impl<T: Tap> Driver<T> {
             key: identity.key.public().to_string(),
             sockets: reach.sockets.clone(),
             relay: reach.relay,
-            relays: transport.relays(),
             capacity: space.borrow().allowed(),
             net: transport.stats(),
             ..Status::default()
@@ -132,6 +132,7 @@ impl<T: Tap> Driver<T> {
             tap: tap(&boot),
             node: Node::new(Time::default(), boot),
             address,
+            notices: transport.notices(),
             transport,
             disk: Disk::new(store.journal, store.chunks),
             status: watch::Sender::new(status),
@@ -176,6 +177,7 @@ impl<T: Tap> Driver<T> {
                     self.node.handle_disk(self.now(), id, result);
                 }
                 () = &mut timer, if deadline.is_some() => self.node.handle_timeout(self.now()),
+                Ok(()) = self.notices.changed() => self.follow_notices(),
                 _ = refresh.tick() => {
                     self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
                     ticks += 1;
@@ -237,6 +239,15 @@ impl<T: Tap> Driver<T> {
                 error!("ALARM: {alarm}; tell the steward");
                 self.report(|status| status.rivals = Some(alarm));
             }
+        }
+    }
+
+    fn follow_notices(&mut self) {
+        let notices = self.notices.borrow_and_update().clone();
+        self.node.handle_notices(self.now(), &notices);
+        if notices.versions() != self.status.borrow().notices {
+            info!(versions = ?notices.versions(), "there is a later notice");
+            self.report(|_| {});
         }
     }
 
@@ -326,7 +337,9 @@ impl<T: Tap> Driver<T> {
     fn report(&mut self, change: impl FnOnce(&mut Status)) {
         self.status.send_modify(|status| {
             (status.custody, status.net) = (self.node.custody(), self.transport.stats());
-            (status.owed, status.relays) = (self.node.owed(), self.transport.relays());
+            let notices = self.node.notices();
+            (status.owed, status.notices) = (self.node.owed(), notices.versions());
+            status.relays = notices.steward().relays.iter().map(|relay| relay.socket).collect();
             status.seconds_up = self.epoch.elapsed().as_secs();
             change(status);
         });

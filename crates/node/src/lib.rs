@@ -9,7 +9,6 @@ mod config;
 mod disk;
 mod driver;
 mod memory;
-mod relays;
 mod sockets;
 mod status;
 mod tap;

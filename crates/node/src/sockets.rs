@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 
 use sectionstore_net::{self as net, BindError, Transport, listen_near};
-use sectionstore_protocol::Reach;
+use sectionstore_protocol::{Notices, Reach};
 use sectionstore_store::Store;
 use tracing::warn;
 
-use crate::{Config, relays};
+use crate::Config;
 
 /// More would not fit a contact.
 const MAX_SOCKETS: usize = 6;
@@ -17,15 +17,16 @@ pub async fn bind(
     config: &Config,
     store: &Store,
     remembered: Option<u16>,
+    stored: &Notices,
 ) -> Result<Transport, BindError> {
     let Store { network, identity, .. } = store;
     let listen = config.listen.unwrap_or_else(|| listen_near(&identity.invite.ticket.peers));
-    let known = [identity.invite.ticket.relays.clone(), relays::load(&config.dir)];
+    let notices = Notices::newest(network, [stored, &identity.invite.ticket.notices]);
     let at = |port| {
         let mut listen = listen;
         listen.set_port(port);
         Transport::bind(net::Config {
-            relays: known.iter().flatten().cloned().collect(),
+            notices: notices.clone(),
             map_port: config.map_port,
             upload: config.limits.upload,
             download: config.limits.download,

@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use sectionstore_net::Stats;
 use sectionstore_protocol::node::{Health, Stall, Standing};
-use sectionstore_protocol::relays::Relays;
+use sectionstore_protocol::notice::Versions;
 use sectionstore_protocol::wire::custody;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::warn;
-
-use crate::relays;
 
 const FILE: &str = "status.json";
 
@@ -33,7 +31,9 @@ pub struct Status {
     /// The relay at which it can be dialled.
     pub relay: Option<SocketAddrV4>,
     /// The network's relays, as far as it knows.
-    pub relays: Option<Relays>,
+    pub relays: Vec<SocketAddrV4>,
+    /// The newest notices that it has seen.
+    pub notices: Versions,
     /// How long it has run, without the time that its machine has slept.
     pub seconds_up: u64,
     /// The most bytes of chunks that its owner allows. `custody` says if the disk has less.
@@ -87,21 +87,13 @@ impl Status {
     }
 }
 
-/// Keeps the file, and that of the relays, up to date until the sender is dropped. A slow disk skips versions.
+/// Keeps the file up to date until the sender is dropped. A slow disk skips versions.
 pub(crate) async fn publish(dir: PathBuf, mut status: watch::Receiver<Status>) {
-    let (mut failing, mut saved) = (false, None);
+    let mut failing = false;
     loop {
         let (dir, latest) = (dir.clone(), status.borrow_and_update().clone());
-        let relays = latest.relays.clone();
-        let unsaved = relays.clone().filter(|_| relays != saved);
-        let written = spawn_blocking(move || {
-            latest.write(&dir)?;
-            unsaved.map_or(Ok(()), |relays| relays::save(&dir, &relays))
-        });
+        let written = spawn_blocking(move || latest.write(&dir));
         let error = written.await.unwrap_or_else(|error| Err(error.into())).err();
-        if error.is_none() {
-            saved = relays;
-        }
         if let Some(error) = error.as_ref().filter(|_| !failing) {
             warn!("cannot write {FILE}: {error}");
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::word;
 use crate::crypto::Statement;
-use crate::relays::Relays;
+use crate::notice::{Issuer, Notices, StewardKey};
 use crate::{Address, Genesis, Network, Peer, PublicKey, SecretKey, Signature, Zone};
 
 /// All that a reader needs to reach a network and verify what it says. Not secret.
@@ -16,8 +16,9 @@ pub struct Ticket {
     pub peers: Vec<Peer>,
     /// The chunks, in order, of a checkpoint to start from. Empty to start from the genesis.
     pub checkpoint: Vec<Address>,
-    /// The network's relays when the ticket was made, if it had named any.
-    pub relays: Option<Relays>,
+    /// The root's and the steward's when the ticket was made. They name the stable contacts, who
+    /// know live nodes when all of `peers` have gone, and the relays.
+    pub notices: Notices,
 }
 word!(Ticket, "ticket");
 
@@ -28,12 +29,16 @@ pub struct Invitation {
     pub key: PublicKey,
     /// The zone, if the steward gave one.
     pub zone: Option<Zone>,
-    /// The steward's.
+    /// The only node key that may use it, if the steward named one.
+    pub node: Option<PublicKey>,
+    /// The steward's key.
+    pub issuer: Issuer,
+    /// By that key.
     pub signature: Signature,
 }
 
 #[derive(Serialize)]
-struct Invited(PublicKey, Option<Zone>);
+struct Invited(PublicKey, Option<Zone>, Option<PublicKey>);
 
 impl Statement for Invited {
     const PURPOSE: &'static str = "invite";
@@ -46,14 +51,16 @@ impl Invitation {
         network.address_of(&self.key)
     }
 
-    /// Whether this network's steward signed it.
+    /// Whether a steward of this network signed it. It may have been revoked since.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
-        network.verify(&network.genesis().steward, &Invited(self.key, self.zone), &self.signature)
+        let statement = Invited(self.key, self.zone, self.node);
+        self.issuer.verify(network) && network.verify(&self.issuer.key, &statement, &self.signature)
     }
 }
 
-/// What a volunteer pastes to join. Secret: whoever has it can take the address while it is free.
+/// What a volunteer pastes to join. Secret, unless it names its node: whoever has it can take the
+/// address while it is free.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invite {
     /// Where to join.
@@ -62,7 +69,11 @@ pub struct Invite {
     pub key: SecretKey,
     /// The zone, if the steward gave one.
     pub zone: Option<Zone>,
-    /// The steward's.
+    /// The only node key that may use it, if the steward named one.
+    pub node: Option<PublicKey>,
+    /// The steward's key.
+    pub issuer: Issuer,
+    /// By that key.
     pub signature: Signature,
 }
 word!(Invite, "invite");
@@ -71,18 +82,31 @@ impl Invite {
     /// Makes an invite around `key`, which must be fresh.
     pub fn issue(
         network: &Network,
-        steward: &SecretKey,
+        steward: &StewardKey,
         ticket: Ticket,
         key: SecretKey,
         zone: Option<Zone>,
     ) -> Self {
-        let signature = network.sign(steward, &Invited(key.public(), zone));
-        Self { ticket, key, zone, signature }
+        Self::issue_for(network, steward, ticket, key, zone, None)
+    }
+
+    /// The same, and with `node` it admits only the node that has that key.
+    pub fn issue_for(
+        network: &Network,
+        steward: &StewardKey,
+        ticket: Ticket,
+        key: SecretKey,
+        zone: Option<Zone>,
+        node: Option<PublicKey>,
+    ) -> Self {
+        let signature = network.sign(&steward.secret, &Invited(key.public(), zone, node));
+        Self { ticket, key, zone, node, issuer: steward.issuer, signature }
     }
 
     /// The part that is shown to others.
     pub fn invitation(&self) -> Invitation {
-        Invitation { key: self.key.public(), zone: self.zone, signature: self.signature }
+        let Self { zone, node, issuer, signature, .. } = *self;
+        Invitation { key: self.key.public(), zone, node, issuer, signature }
     }
 }
 
@@ -90,6 +114,7 @@ impl Invite {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     key: SecretKey,
+    issuer: Issuer,
     signature: Signature,
 }
 word!(Grant, "grant");
@@ -110,20 +135,23 @@ impl Statement for Stamped {
 
 impl Grant {
     /// Makes a grant around `key`, which must be fresh.
-    pub fn issue(network: &Network, steward: &SecretKey, key: SecretKey) -> Self {
-        Self { signature: network.sign(steward, &Granted(key.public())), key }
+    pub fn issue(network: &Network, steward: &StewardKey, key: SecretKey) -> Self {
+        let signature = network.sign(&steward.secret, &Granted(key.public()));
+        Self { key, issuer: steward.issuer, signature }
     }
 
-    /// Whether this network's steward signed it.
+    /// Whether a steward of this network signed it. It may have been revoked since.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
-        network.verify_steward(&Granted(self.key.public()), &self.signature)
+        self.issuer.verify(network)
+            && network.verify_cached(&self.issuer.key, &Granted(self.key.public()), &self.signature)
     }
 
     /// Stamps the chunk at `address`.
     pub fn stamp(&self, network: &Network, address: Address) -> Stamp {
         Stamp {
             publisher: self.key.public(),
+            issuer: self.issuer,
             grant: self.signature,
             signature: network.sign(&self.key, &Stamped(address)),
         }
@@ -135,17 +163,20 @@ impl Grant {
 pub struct Stamp {
     /// The key of the publisher's grant.
     pub publisher: PublicKey,
-    /// The steward's signature on that key.
+    /// The steward's key.
+    pub issuer: Issuer,
+    /// Its signature on the publisher's key.
     pub grant: Signature,
     /// The publisher's signature on the address.
     pub signature: Signature,
 }
 
 impl Stamp {
-    /// Whether a publisher of this network stamped `address`.
+    /// Whether a publisher of this network stamped `address`. No revocation changes that.
     #[track_caller]
     pub fn verify(&self, network: &Network, address: Address) -> bool {
-        network.verify_steward(&Granted(self.publisher), &self.grant)
+        self.issuer.verify(network)
+            && network.verify_cached(&self.issuer.key, &Granted(self.publisher), &self.grant)
             && network.verify(&self.publisher, &Stamped(address), &self.signature)
     }
 }
@@ -154,7 +185,7 @@ impl Stamp {
 mod tests {
     use super::*;
     use crate::Params;
-    use crate::testing::{Cast, assert_tamper_proof, key};
+    use crate::testing::{Cast, assert_tamper_proof, impostor, key};
 
     #[test]
     fn an_invitation_is_refused_if_altered_or_not_from_this_networks_steward() {
@@ -164,7 +195,13 @@ mod tests {
         assert!(!Invitation { zone: None, ..invitation }.verify(&cast.network));
         assert!(!invitation.verify(&cast.other_network()));
         for signer in [key("invite", 1), key("node", 0)] {
-            let own = Invite::issue(&cast.network, &signer, cast.ticket(), key("invite", 1), None);
+            let own = Invite::issue(
+                &cast.network,
+                &impostor(&cast.network, &signer),
+                cast.ticket(),
+                key("invite", 1),
+                None,
+            );
             assert!(!own.invitation().verify(&cast.network));
         }
     }
@@ -179,10 +216,14 @@ mod tests {
 
         let invite = cast.invite(1, None);
         let forged = [
-            Grant::issue(network, &key("grant", 0), key("grant", 0)),
-            Grant::issue(network, &key("node", 0), key("grant", 0)),
-            Grant::issue(&cast.other_network(), &key("steward", 0), key("grant", 0)),
-            Grant { key: invite.key, signature: invite.signature },
+            Grant::issue(network, &impostor(network, &key("grant", 0)), key("grant", 0)),
+            Grant::issue(
+                network,
+                &StewardKey { secret: key("node", 0), ..cast.steward().clone() },
+                key("grant", 0),
+            ),
+            Grant::issue(&cast.other_network(), cast.steward(), key("grant", 0)),
+            Grant { key: invite.key, signature: invite.signature, ..grant.clone() },
         ];
         // Twice, as verdicts on grants are cached.
         for grant in forged.iter().chain(&forged) {
@@ -195,7 +236,7 @@ mod tests {
     fn a_grant_that_is_known_vouches_for_no_other() {
         let (cast, address) = (Cast::new(Params::default()), Address([1; 32]));
         let stamp = cast.grant().stamp(&cast.network, address);
-        let thief = Grant { key: [9; 32].into(), signature: stamp.grant };
+        let thief = Grant { key: [9; 32].into(), signature: stamp.grant, ..cast.grant() };
         let forged =
             [thief.stamp(&cast.network, address), Stamp { grant: stamp.signature, ..stamp }];
         for _ in 0..2 {

@@ -68,7 +68,7 @@ pub fn tree(bytes: &[u8]) -> Vec<u8> {
 /// Its file holds the tree and the stamp too, fills whole blocks, and needs an inode and a name.
 pub fn footprint(len: u32) -> u64 {
     /// The stamp, a checksum and the file's version.
-    const TRAILER: u64 = 172;
+    const TRAILER: u64 = 272;
     /// The usual block of ext4, XFS, Btrfs and APFS.
     const BLOCK: u64 = 4096;
     /// On ext4: an inode of 256 bytes, and an entry of 72 in a directory that may be half empty.

@@ -10,7 +10,7 @@ use crate::chunk::{Chunk, Slice};
 use crate::consensus::Logged;
 use crate::contact::NodeInfo;
 use crate::history::{Certified, Entry, Section};
-use crate::{Address, Contact, Hash, Invite, SecretKey};
+use crate::{Address, Contact, Hash, Invite, Notices, SecretKey};
 
 /// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub enum Record {
     Contacts(Vec<Contact>),
     /// Replaces the nodes of the routing table.
     Routes(Vec<NodeInfo>),
+    /// Replaces the notices, with their lists.
+    Notices(Notices),
 }
 
 /// What a starting node is given of its journal. The entries stay on disk.
@@ -52,6 +54,7 @@ pub struct Journal {
     pub gaps: BTreeSet<Hash>,
     pub contacts: Vec<Contact>,
     pub routes: Vec<NodeInfo>,
+    pub notices: Notices,
 }
 
 /// Work for the disk. Each gets exactly one [`DiskResult`], unless the node dies first.

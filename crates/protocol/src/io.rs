@@ -9,7 +9,7 @@ use crate::contact::Book;
 use crate::disk::DiskOp;
 use crate::history::{Mark, Member, Section};
 use crate::wire::{Call, Note, Notice, Reply, Request, Response};
-use crate::{Address, Network, Peer, PublicKey, SecretKey};
+use crate::{Address, Network, Notices, Peer, PublicKey, SecretKey};
 
 /// A reading of the driver's monotonic clock. No safety rule depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -218,6 +218,8 @@ pub struct Context<'a> {
     pub section: &'a Section,
     /// How to reach that section's members.
     pub book: &'a Book,
+    /// The newest that the node has seen. Other members may have others.
+    pub notices: &'a Notices,
     /// Where work goes.
     pub out: &'a mut Outbox,
 }

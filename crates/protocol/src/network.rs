@@ -85,11 +85,15 @@ impl Params {
 }
 
 /// The start of all history. Its hash is the network's id, so whoever names a network has
-/// named its steward and its founder.
+/// named its keys and its founder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
-    /// Signs invites and grants.
+    /// Replaces the other two keys, and can never be replaced. See [`notice`](crate::notice).
+    pub root: PublicKey,
+    /// The steward's first key, which signs invites and grants.
     pub steward: PublicKey,
+    /// The service's first key.
+    pub service: PublicKey,
     /// The sizes.
     pub params: Params,
     /// The node key of the first elder. Naming the key, and not the invite, means that a
@@ -110,8 +114,8 @@ struct Inner {
     genesis: Genesis,
     id: Hash,
     scheme: &'static dyn Scheme,
-    /// What [`Network::verify_steward`] has found true. Only the steward can make it grow.
-    vouched: Mutex<BTreeSet<(Hash, Signature)>>,
+    /// What [`Network::verify_cached`] has found true.
+    vouched: Mutex<BTreeSet<(PublicKey, Hash, Signature)>>,
 }
 
 impl Network {
@@ -182,18 +186,24 @@ impl Network {
         }
     }
 
-    /// [`Self::verify`] for the steward's few statements that come again and again, as a grant does
-    /// with every chunk. Each is checked only once.
+    /// [`Self::verify`] for the root's and the stewards' few statements that come again and again, as
+    /// a grant does with every chunk. Each is checked only once.
     #[track_caller]
-    pub(crate) fn verify_steward<S: Statement>(
+    pub(crate) fn verify_cached<S: Statement>(
         &self,
+        key: &PublicKey,
         statement: &S,
         signature: &Signature,
     ) -> bool {
-        let signed = (self.digest(statement), *signature);
+        // Far more than a network has grants, and a bound on what a stolen key can make us keep.
+        const MOST: usize = 4096;
+        let signed = (*key, self.digest(statement), *signature);
         let mut vouched = self.0.vouched.lock().expect("nothing panics under this lock");
+        if vouched.len() >= MOST {
+            vouched.clear();
+        }
         vouched.contains(&signed)
-            || self.verify(&self.genesis().steward, statement, signature) && vouched.insert(signed)
+            || self.verify(key, statement, signature) && vouched.insert(signed)
     }
 
     fn digest<S: Statement>(&self, statement: &S) -> Hash {

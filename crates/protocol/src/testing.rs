@@ -13,6 +13,7 @@ use crate::history::{
     Batch, Certificate, Certified, Change, Draft, Entry, Finding, Join, Petition, Ready, Report,
     Seat, SeatIndex, Section, Vote, VoteKind, Wish,
 };
+use crate::notice::{self, Epoch, Notices, StewardKey, StewardNotice};
 use crate::{
     Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, Radius, SecretKey,
     Signature, Ticket, Zone, codec,
@@ -21,6 +22,21 @@ use crate::{
 /// The key with this role and number.
 pub fn key(role: &str, number: u32) -> SecretKey {
     Hash::of(role, &number).0.into()
+}
+
+/// A steward's key for which only it itself vouches.
+pub fn impostor(network: &Network, key: &SecretKey) -> StewardKey {
+    StewardKey::new(network, key, 0, key.clone())
+}
+
+/// A steward's notice with any epoch and number, as a thief of `key` would sign it.
+pub fn steward_notice(
+    network: &Network,
+    key: &SecretKey,
+    version: (Epoch, u64),
+    content: &StewardNotice,
+) -> Notices {
+    notice::forge_steward(network, key, version, content)
 }
 
 /// Every value whose encoding differs from that of `value` in the lowest bit of one byte. Between
@@ -56,6 +72,7 @@ pub fn assert_tamper_proof<T: Serialize + DeserializeOwned + PartialEq + Debug>(
 pub struct Cast {
     /// The network.
     pub network: Network,
+    steward: StewardKey,
     keys: BTreeMap<PublicKey, SecretKey>,
 }
 
@@ -68,16 +85,35 @@ impl Cast {
     /// One of many networks, told apart by `seed`.
     pub fn with_scheme(params: Params, seed: u32, scheme: &'static dyn Scheme) -> Self {
         let founder = key("node", 0);
+        let [root, steward, service] = ["root", "steward", "service"].map(|role| key(role, seed));
         let genesis = Genesis {
-            steward: key("steward", seed).public(),
+            root: root.public(),
+            steward: steward.public(),
+            service: service.public(),
             params,
             founder: founder.public(),
             founder_invite: key("invite", 0).public(),
             founder_zone: Zone::Unknown,
         };
         let network = Network::with_scheme(genesis, scheme).expect("a test's parameters are sound");
-        let keys = [founder, key("steward", seed)].map(|key| (key.public(), key)).into();
-        Self { network, keys }
+        let steward = StewardKey::new(&network, &root, 0, steward);
+        let keys = [founder, root, steward.secret.clone(), service];
+        Self { network, steward, keys: keys.map(|key| (key.public(), key)).into() }
+    }
+
+    /// The root key.
+    pub fn root(&self) -> &SecretKey {
+        self.secret(&self.network.genesis().root)
+    }
+
+    /// The steward's first key.
+    pub fn steward(&self) -> &StewardKey {
+        &self.steward
+    }
+
+    /// The service's first key.
+    pub fn service(&self) -> &SecretKey {
+        self.secret(&self.network.genesis().service)
     }
 
     /// Another network with the same steward and founder, so that only its id tells it apart.
@@ -97,14 +133,13 @@ impl Cast {
             genesis: self.network.genesis().clone(),
             peers: vec![],
             checkpoint: vec![],
-            relays: None,
+            notices: Notices::default(),
         }
     }
 
     /// The invite of node `number`.
     pub fn invite(&self, number: u32, zone: Option<Zone>) -> Invite {
-        let steward = self.secret(&self.network.genesis().steward);
-        Invite::issue(&self.network, steward, self.ticket(), key("invite", number), zone)
+        Invite::issue(&self.network, &self.steward, self.ticket(), key("invite", number), zone)
     }
 
     /// The address of node `number`.
@@ -114,7 +149,7 @@ impl Cast {
 
     /// A publisher's grant.
     pub fn grant(&self) -> Grant {
-        Grant::issue(&self.network, self.secret(&self.network.genesis().steward), key("grant", 0))
+        Grant::issue(&self.network, &self.steward, key("grant", 0))
     }
 
     /// The request of node `number` to join `section`.

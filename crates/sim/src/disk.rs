@@ -166,6 +166,7 @@ impl Disk {
             Record::Gaps(gaps) => self.journal.gaps = gaps,
             Record::Contacts(contacts) => self.journal.contacts = contacts,
             Record::Routes(routes) => self.journal.routes = routes,
+            Record::Notices(notices) => self.journal.notices = notices,
         }
     }
 

@@ -133,7 +133,7 @@ impl From<&Request> for Kind {
             Request::Map { .. } => Self::Map,
             Request::FindNode(_) => Self::FindNode,
             Request::Entries { .. } | Request::Split(_) | Request::Refound(_) => Self::Entries,
-            Request::Contacts(_) | Request::Relays(_) => Self::Contacts,
+            Request::Contacts(_) | Request::Notices(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
             Request::Recall => Self::Recall,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,

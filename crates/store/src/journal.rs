@@ -104,6 +104,7 @@ impl JournalFile {
                 gaps: latest(read, "gaps")?.unwrap_or_default(),
                 contacts: latest(read, "contacts")?.unwrap_or_default(),
                 routes: latest(read, "routes")?.unwrap_or_default(),
+                notices: latest(read, "notices")?.unwrap_or_default(),
             })
         })
     }
@@ -208,6 +209,7 @@ fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb:
                 Record::Gaps(gaps) => latest.insert("gaps", &*codec::encode(gaps)),
                 Record::Contacts(contacts) => latest.insert("contacts", &*codec::encode(contacts)),
                 Record::Routes(routes) => latest.insert("routes", &*codec::encode(routes)),
+                Record::Notices(notices) => latest.insert("notices", &*codec::encode(notices)),
             }?;
         }
     }

@@ -125,8 +125,7 @@ fn is_reachable(status: &Status) -> bool {
 }
 
 fn of_reach(status: &Status) -> Option<Problem> {
-    let relays = status.relays.iter().flat_map(|relays| &relays.list);
-    let relays = Vec::from_iter(relays.map(|relay| relay.socket.to_string())).join(", ");
+    let relays = Vec::from_iter(status.relays.iter().map(ToString::to_string)).join(", ");
     if status.seconds_up < SETTLED_SECONDS || status.relay.is_some() {
         None
     } else if !relays.is_empty() {

@@ -1,4 +1,4 @@
-//! The steward's folder: its `key`, and the `ticket` that goes into new invites.
+//! The steward's folder: its three keys, and the `ticket` that goes into new invites.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -7,16 +7,21 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
+use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::{
-    Genesis, Grant, Invite, Network, Params, Peer, Reach, SecretKey, Ticket, Zone, codec,
+    Genesis, Grant, Invite, Network, Notices, Params, Peer, Reach, SecretKey, Ticket, Zone, codec,
 };
 
 use crate::secret::{self, fresh_key};
 
 pub const KEY_FILE: &str = "key";
+pub const ROOT_KEY_FILE: &str = "root-key";
+pub const SERVICE_KEY_FILE: &str = "service-key";
 pub const TICKET_FILE: &str = "ticket";
-/// The kind of word in the key file.
+/// The kinds of word in the key files.
 const KEY_WORD: &str = "stewardkey";
+const ROOT_KEY_WORD: &str = "rootkey";
+pub const SERVICE_KEY_WORD: &str = "servicekey";
 
 #[derive(clap::Args)]
 pub struct Folder {
@@ -25,9 +30,39 @@ pub struct Folder {
     pub dir: PathBuf,
 }
 
+/// Where the root key is, for the few commands that need it.
+#[derive(clap::Args)]
+#[allow(dead_code, reason = "the commands that need it follow")]
+pub struct RootKey {
+    /// The file with the root key [default: root-key in the steward's folder]
+    #[arg(long, value_name = "FILE")]
+    root_key: Option<PathBuf>,
+}
+
+impl RootKey {
+    /// Reads the root key of `network`, whose steward's folder is `dir`.
+    #[allow(dead_code, reason = "the commands that need it follow")]
+    pub fn read(&self, dir: &Path, network: &Network) -> Result<SecretKey> {
+        let path = self.root_key.clone().unwrap_or(dir.join(ROOT_KEY_FILE));
+        let name = path.display();
+        let word = std::fs::read_to_string(&path).with_context(|| {
+            format!(
+                "this needs the root key, which is not in {name}: name its file with --root-key"
+            )
+        })?;
+        secret::ensure_private(&path)?;
+        let key: SecretKey = codec::from_word(ROOT_KEY_WORD, &word)?;
+        ensure!(
+            key.public() == network.genesis().root,
+            "the root key in {name} is another network's: name this network's with --root-key"
+        );
+        Ok(key)
+    }
+}
+
 /// A network's steward.
 pub struct Steward {
-    pub key: SecretKey,
+    pub key: StewardKey,
     pub network: Network,
     /// What new invites carry.
     pub ticket: Ticket,
@@ -51,8 +86,11 @@ impl Steward {
         }
         ensure!(dir != founder.dir, "the steward and the founder each need their own folder");
         let (key, node_key, invite_key) = (fresh_key()?, fresh_key()?, fresh_key()?);
+        let (root, service) = (fresh_key()?, fresh_key()?);
         let genesis = Genesis {
+            root: root.public(),
             steward: key.public(),
+            service: service.public(),
             params,
             founder: node_key.public(),
             founder_invite: invite_key.public(),
@@ -61,13 +99,16 @@ impl Steward {
         let reach = Arc::new(Reach { sockets: vec![founder.socket], relay: None });
         let peers = vec![Peer { key: node_key.public(), reach }];
         let network = Network::new(genesis.clone())?;
-        let ticket = Ticket { genesis, peers, checkpoint: Vec::new(), relays: None };
+        let ticket = Ticket { genesis, peers, checkpoint: Vec::new(), notices: Notices::default() };
+        let key = StewardKey::new(&network, &root, 0, key);
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 
         secret::create_dir(dir)?;
         let identity = Identity { key: node_key, invite: invite.clone() };
         Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
         secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
+        secret::create(&dir.join(ROOT_KEY_FILE), &codec::to_word(ROOT_KEY_WORD, &root))?;
+        secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         Ok((Self { key, network, ticket }, invite))
     }
@@ -80,15 +121,16 @@ impl Steward {
                 format!("{dir} is no steward's folder: name one with --dir, or run `steward init`")
             })
         };
-        let key: SecretKey = codec::from_word(KEY_WORD, &read(KEY_FILE)?)?;
+        let key: StewardKey = codec::from_word(KEY_WORD, &read(KEY_FILE)?)?;
         secret::ensure_private(&dir.join(KEY_FILE))?;
         let ticket: Ticket = read(TICKET_FILE)?.parse()?;
+        let network = Network::new(ticket.genesis.clone())?;
         ensure!(
-            ticket.genesis.steward == key.public(),
+            key.issuer.verify(&network),
             "the ticket in {} is another network's: put this network's back",
             dir.display()
         );
-        Ok(Self { key, network: Network::new(ticket.genesis.clone())?, ticket })
+        Ok(Self { key, network, ticket })
     }
 
     /// Makes the ticket, as it is now, the one in `dir`.

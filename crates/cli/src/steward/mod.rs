@@ -9,8 +9,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_protocol::relays::Relays;
-use sectionstore_protocol::{Ticket, Zone};
+use sectionstore_protocol::{Notices, Ticket, Zone};
 use serde_json::json;
 
 use self::folder::{Folder, KEY_FILE, TICKET_FILE};
@@ -143,10 +142,9 @@ impl Invites {
                 ticket.genesis == steward.ticket.genesis,
                 "this ticket is another network's: give one of this steward's network"
             );
-            // The next list of relays must outbid every one that was ever signed.
-            let own = steward.ticket.relays;
-            let later = ticket.relays.filter(|r| r.replaces(own.as_ref(), &steward.network));
-            ticket.relays = later.or(own);
+            // The next notice must outbid every one that was ever signed.
+            let known = [&steward.ticket.notices, &ticket.notices];
+            ticket.notices = Notices::newest(&steward.network, known);
             steward.ticket = ticket;
             steward.save_ticket(&self.folder.dir)?;
         }
@@ -167,8 +165,9 @@ impl NameRelays {
     fn run(self, console: Console) -> Result<()> {
         let mut steward = Steward::open(&self.folder.dir)?;
         let list = self.relays.iter().map(|given| words::parse("relay", given));
-        let (last, list) = (steward.ticket.relays.as_ref(), list.collect::<Result<_>>()?);
-        steward.ticket.relays = Some(Relays::issue(&steward.network, &steward.key, last, list)?);
+        let list = list.collect::<Result<_>>()?;
+        let Steward { key, network, ticket } = &mut steward;
+        ticket.notices.amend_steward(network, &key.secret, |notice| notice.name_relays(list))?;
         steward.save_ticket(&self.folder.dir)?;
         console.word("ticket", &steward.ticket)?;
         note(format_args!(

@@ -121,7 +121,7 @@ impl Args {
         let parent = motion.parent();
         let (prefix, generation) = (parent.prefix(), parent.generation);
         ensure!(prefix == self.section, "these consents are for /{prefix}: name that section");
-        let entry = (motion.clone().order(&steward.network, &steward.key))
+        let entry = (motion.clone().order(&steward.network, &steward.key.secret))
             .context("the consents do not hold for this steward's network: gather again")?;
         note(format_args!(
             "{} of the {} adults of /{prefix} have long failed to reach a quorum of its elders.\n\

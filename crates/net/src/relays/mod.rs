@@ -1,7 +1,4 @@
-//! The network's relays: which they are, and how news of them spreads.
-//!
-//! A party that has a list swaps it with each node that it dials, and with all that it is connected
-//! to when it learns a later one. So one use of a new ticket brings its list to the whole network.
+//! The network's relays, as the newest notice names them.
 //!
 //! The [`lookout`] knows which of them are alive, [`sources`] asks them where a relayed peer really
 //! is, and [`pin`] trusts them for their keys.
@@ -14,20 +11,21 @@ use std::net::{IpAddr, SocketAddrV4};
 
 use iroh::{Endpoint, RelayConfig, RelayUrl, Watcher};
 use iroh_relay::RelayQuicConfig;
-use sectionstore_protocol::relays::{Relay, Relays};
-use sectionstore_protocol::{Hash, Network, PublicKey};
+use sectionstore_protocol::notice::StewardNotice;
+use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::{Hash, Network, Notices, PublicKey};
 use tokio::sync::watch;
 
 use crate::config::Config;
 
-/// The latest list that this party has seen. Clones share it.
+/// The newest notices that this party has seen, and so its relays. Clones share them.
 #[derive(Clone, Debug)]
 pub struct Known {
     network: Network,
     key: PublicKey,
     /// From loopback, only loopback is dialled.
     local: bool,
-    latest: watch::Sender<Option<Relays>>,
+    latest: watch::Sender<Notices>,
     /// Shared too, or a client's endpoints would each find out in turn.
     doubts: watch::Sender<()>,
 }
@@ -37,45 +35,40 @@ impl Known {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
         let (latest, doubts) = Default::default();
         let known = Self { network, key: config.key.public(), local, latest, doubts };
-        for relays in &config.relays {
-            known.learn(Some(relays.clone()));
-        }
+        known.learn(&config.notices);
         known
     }
 
-    pub fn latest(&self) -> Option<Relays> {
+    pub fn latest(&self) -> Notices {
         self.latest.borrow().clone()
     }
 
-    /// Keeps `relays` if they are later and authentic.
-    pub fn learn(&self, relays: Option<Relays>) {
-        self.latest.send_if_modified(|latest| {
-            let later = relays.filter(|relays| relays.replaces(latest.as_ref(), &self.network));
-            later.map(|later| *latest = Some(later)).is_some()
-        });
+    /// Keeps what is later and authentic in `notices`, and says whether there was any.
+    pub fn learn(&self, notices: &Notices) -> bool {
+        self.latest.send_if_modified(|latest| latest.merge(&self.network, notices))
     }
 
     /// Those at which peers may be dialled.
     pub fn list(&self) -> Vec<Relay> {
-        self.usable(|relays| [&relays.list[..], &relays.former].concat())
+        self.usable(|notice| [&notice.relays[..], &notice.former_relays].concat())
     }
 
-    fn usable(&self, pick: impl FnOnce(&Relays) -> Vec<Relay>) -> Vec<Relay> {
-        let mut list = self.latest.borrow().as_ref().map(pick).unwrap_or_default();
+    fn usable(&self, pick: impl FnOnce(&StewardNotice) -> Vec<Relay>) -> Vec<Relay> {
+        let mut list = pick(self.latest.borrow().steward());
         list.retain(|relay| !self.local || relay.socket.ip().is_loopback());
         list
     }
 
     /// Those that may be our home, in the order in which we try them. Each key has its own.
     pub fn ranked(&self) -> Vec<SocketAddrV4> {
-        let named = self.usable(|relays| relays.list.clone());
+        let named = self.usable(|notice| notice.relays.clone());
         let mut sockets = Vec::from_iter(named.iter().map(|relay| relay.socket));
         sockets.sort_by_cached_key(|socket| Hash::of("home", &(self.key, socket)));
         sockets
     }
 
-    /// Wakes when there is a later list.
-    pub fn changes(&self) -> watch::Receiver<Option<Relays>> {
+    /// Wakes when there is a later notice, or another piece of a list.
+    pub fn changes(&self) -> watch::Receiver<Notices> {
         self.latest.subscribe()
     }
 

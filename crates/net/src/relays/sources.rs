@@ -115,7 +115,7 @@ impl Sources {
 mod tests {
     use futures_util::future::join_all;
     use sectionstore_protocol::Params;
-    use sectionstore_protocol::relays::{Relay, Relays};
+    use sectionstore_protocol::relays::Relay;
     use sectionstore_protocol::testing::{Cast, key};
 
     use super::*;
@@ -134,9 +134,10 @@ mod tests {
         };
         let socket = SocketAddrV4::new(*listen.ip(), relay.port().unwrap());
         let list = vec![Relay { socket, key: config.key.public() }];
-        let steward = cast.secret(&cast.network.genesis().steward);
+        let (steward, mut notices) = (&cast.steward().secret, cast.ticket().notices);
+        notices.amend_steward(&cast.network, steward, |notice| notice.relays = list).unwrap();
         let known = Known::new(&Config::node(cast.network.clone(), key("node", 0), listen.into()));
-        known.learn(Relays::issue(&cast.network, steward, None, list).ok());
+        known.learn(&notices);
         let sources = Sources::new(known);
         let flood = async {
             // As many keys as one source may bring to the relay in a period.

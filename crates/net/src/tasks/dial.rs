@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
-use super::{outbound, serve};
+use super::{gossip, serve};
 use crate::config::Role;
 use crate::hub::Hub;
 use crate::peers::line::Line;
@@ -92,7 +92,7 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
     if reach.relay.is_some_and(|home| named.iter().all(|relay| relay.socket != home))
         && let Some(peer) = hub.peers.connected().first()
     {
-        outbound::swap_relays(hub, *peer);
+        gossip::begin(hub, *peer);
     }
     let at = |relays: Vec<RelayUrl>| {
         let relays = relays.into_iter().map(TransportAddr::Relay);
@@ -136,13 +136,13 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
 }
 
 fn adopt(hub: &Arc<Hub>, key: PublicKey, connection: Connection, retired: CancellationToken) {
-    let has_relays = hub.relays.latest().is_some();
-    if has_relays && hub.config.role == Role::Client {
-        // For the one call that a client takes: a later list, while it can still hear it.
+    let has_notices = hub.relays.latest().versions() != Default::default();
+    if has_notices && hub.config.role == Role::Client {
+        // For the one call that a client takes: a later notice, while it can still hear it.
         connection.set_max_concurrent_bi_streams(1u32.into());
     }
     serve::adopt(hub, connection, retired, None);
-    if has_relays {
-        outbound::swap_relays(hub, key);
+    if has_notices {
+        gossip::begin(hub, key);
     }
 }

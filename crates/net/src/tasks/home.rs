@@ -8,7 +8,6 @@ use iroh::Endpoint;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
-use super::outbound;
 use crate::hub::Hub;
 use crate::relays;
 use crate::relays::lookout::Home;
@@ -40,7 +39,7 @@ pub async fn keep(hub: Arc<Hub>) {
 
 async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant) -> SocketAddrV4 {
     let (lookout, mut changes) = (&hub.lookout, hub.relays.changes());
-    let mut doubts = hub.relays.doubts();
+    let (mut doubts, mut named) = (hub.relays.doubts(), hub.relays.list());
     let mut home = Home { socket: None, since: Instant::now() };
     lookout.settle(endpoint, &mut home, None).await;
     loop {
@@ -58,8 +57,11 @@ async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant
             let is_doubted = tokio::select! {
                 is_doubted = doubted => is_doubted,
                 _ = changes.changed() => {
+                    if named == hub.relays.list() {
+                        continue;
+                    }
+                    named = hub.relays.list();
                     info!(relays = ?hub.relays.ranked(), "the network has named other relays");
-                    hub.peers.connected().into_iter().for_each(|key| outbound::swap_relays(hub, key));
                     lookout.settle(endpoint, &mut home, None).await;
                     break;
                 }

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
+use super::gossip;
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
 use crate::hub::Hub;
@@ -151,9 +152,8 @@ impl Caller {
         }
         let mut origin = self.line.origin;
         match (&call.request, self.line.relay) {
-            (Request::Relays(theirs), _) => {
-                self.hub.relays.learn(theirs.clone());
-                let response = Response::Relays(self.hub.relays.latest());
+            (Request::Notices(theirs), _) => {
+                let response = Response::Notices(gossip::answer(&self.hub, theirs).into());
                 return Ok(Frame::new(header.priority, Reply { mark: call.known, response }));
             }
             // A zone is recorded for good, and the line may be from before the node was removed.

@@ -6,10 +6,11 @@
 //! | a call or a note | [`outbound`] | [`inbound`] |
 //!
 //! Either kind of handshake ends in [`serve`], which looks after the connection. [`home`] keeps us
-//! at a live relay. [`outbound`] and [`dial`] need each other: a call may take a dial, and a dial is
-//! followed by a call that swaps lists of relays.
+//! at a live relay, and [`gossip`] spreads the notices. A call may take a dial, and a dial is followed
+//! by a call that compares notices, so those three need each other.
 
 mod dial;
+pub mod gossip;
 mod home;
 mod inbound;
 mod listen;
@@ -24,4 +25,8 @@ use crate::hub::Hub;
 pub fn start(hub: &Arc<Hub>) {
     hub.scope.spawn(listen::listen(hub.clone()));
     hub.scope.spawn(home::keep(hub.clone()));
+    hub.scope.spawn(gossip::spread(hub.clone()));
+    if hub.config.fetches_lists {
+        hub.scope.spawn(gossip::fetch_lists(hub.clone()));
+    }
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use sectionstore_protocol::Peer;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
 use sectionstore_protocol::wire::{
     Call, Note, Priority, Refusal, Reply, Request, Response, custody,
 };
-use sectionstore_protocol::{Peer, PublicKey};
 use tokio::time::timeout;
 use tracing::debug;
 
@@ -27,8 +27,6 @@ use crate::turns::Initiator;
 
 /// By then a note is out of date, and its sender has repeated it if it mattered.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A lost swap is made up for by the next connection's.
-const SWAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// One connection may be dead and the next be closed as unused just as we pick it.
 const CONNECTIONS_TRIED: usize = 3;
 
@@ -73,7 +71,7 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
 fn is_glance(request: &Request) -> bool {
     matches!(
         request,
-        Request::Map { .. } | Request::Relays(_) | Request::Custody(custody::Request::Stock)
+        Request::Map { .. } | Request::Notices(_) | Request::Custody(custody::Request::Stock)
     )
 }
 
@@ -95,19 +93,6 @@ async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault>
         to.answered();
     }
     Ok(reply)
-}
-
-/// Shows our list of relays to `key` on an open connection, and learns its own.
-pub fn swap_relays(hub: &Arc<Hub>, key: PublicKey) {
-    let call = Call { known: Default::default(), request: Request::Relays(hub.relays.latest()) };
-    let (to, known) = (Peer { key, reach: Arc::default() }, hub.relays.clone());
-    let called = self::call(hub.clone(), to, call, SWAP_TIMEOUT);
-    hub.scope.spawn(hub.notes.track_future(async move {
-        match called.await {
-            Ok(Reply { response: Response::Relays(theirs), .. }) => known.learn(theirs),
-            other => debug!(peer = ?key, "no list of relays came back: {other:?}"),
-        }
-    }));
 }
 
 /// Sends a note in the background, or drops it if too many wait for that peer.

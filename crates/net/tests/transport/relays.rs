@@ -6,10 +6,12 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sectionstore_net::{Config, Incoming};
-use sectionstore_protocol::relays::{Relay, Relays};
+use sectionstore_protocol::notice::{List, StewardNotice, Swap};
+use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::testing::steward_notice;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::Request;
-use sectionstore_protocol::{Hash, Params, Peer, Reach};
+use sectionstore_protocol::{Hash, Notices, Params, Peer, Reach};
 use sectionstore_relay::{self as relay, Limits};
 
 use crate::party::{Party, config, until};
@@ -36,14 +38,32 @@ async fn relay(limits: Limits) -> (Relay, Arc<relay::Relay>) {
     relay_of(config(0).network.id(), limits).await
 }
 
-fn named(last: Option<&Relays>, list: &[Relay]) -> Relays {
-    let cast = Cast::new(Params::default());
-    Relays::issue(&cast.network, cast.secret(&cast.network.genesis().steward), last, list.to_vec())
-        .unwrap()
+fn named(last: Option<&Notices>, list: &[Relay]) -> Notices {
+    let (cast, mut notices) = (Cast::new(Params::default()), last.cloned().unwrap_or_default());
+    let name = |notice: &mut StewardNotice| notice.name_relays(list.to_vec());
+    notices.amend_steward(&cast.network, &cast.steward().secret, name).unwrap();
+    notices
 }
 
-async fn party(number: u32, relays: &Relays) -> Party {
-    Party::new(Config { relays: vec![relays.clone()], ..config(number) }).await
+async fn party(number: u32, notices: &Notices) -> Party {
+    Party::new(Config { notices: notices.clone(), ..config(number) }).await
+}
+
+#[tokio::test]
+async fn a_list_of_many_pieces_goes_from_a_client_to_one_node_and_on_to_another() {
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new((0..10_000u32).map(|number| Hash::of("item", &number).0));
+    notices.amend_root(&cast.network, cast.root(), |notice| notice.kept = list).unwrap();
+    notices.add_pieces(&pieces);
+    let (first, mut second) = (Party::node(0).await, Party::node(1).await);
+    second.begin(&first.peer, Request::Ping);
+    until(|| first.transport.stats().connections > 0).await;
+    let steward =
+        Config { notices: notices.clone(), ..Config::client(cast.network, key("k", 0), &[]) };
+    let steward = sectionstore_net::Transport::bind(steward).await.unwrap();
+    assert!(steward.swap_notices(first.peer.clone()).await);
+    steward.close().await;
+    until(|| *second.transport.notices().borrow() == notices).await;
 }
 
 #[tokio::test]
@@ -62,16 +82,17 @@ async fn only_the_stewards_later_list_spreads_and_it_does_so_in_both_directions(
     let (network, relay) = (config(0).network, relay(Limits::default()).await.0);
     let first = named(None, &[relay]);
     let second = named(Some(&first), &[]);
-    let forged = Relays::issue(&network, &key("forger", 0), Some(&second), vec![relay]).unwrap();
+    let forged = steward_notice(&network, &key("forger", 0), (0, 3), first.steward());
     let (node, mut old) = (Party::node(0).await, party(1, &first).await);
     old.begin(&node.peer, Request::Ping);
     until(|| node.transport.relay() == Some(relay.socket)).await;
 
     let (mut forger, mut new) = (Party::node(2).await, party(3, &second).await);
-    forger.call(&node.peer, Request::Relays(Some(forged))).await.unwrap();
-    assert_eq!(node.transport.relays(), Some(first));
+    let swap = Swap { has: forged.versions(), gives: forged, ..Swap::default() };
+    forger.call(&node.peer, Request::Notices(swap.into())).await.unwrap();
+    assert_eq!(*node.transport.notices().borrow(), first);
     new.begin(&node.peer, Request::Ping);
-    until(|| old.transport.relays().as_ref() == Some(&second)).await;
+    until(|| *old.transport.notices().borrow() == second).await;
 }
 
 #[tokio::test]
@@ -119,7 +140,7 @@ async fn under_load_a_relayed_stranger_gets_in_once_the_relay_has_named_its_sour
     let relays = named(None, &[relay(limits).await.0]);
     // Those at a node's own address would not be counted.
     let listen = ([127, 0, 0, 2], 0).into();
-    let node = Party::new(Config { listen, relays: vec![relays.clone()], ..config(0) }).await;
+    let node = Party::new(Config { listen, notices: relays.clone(), ..config(0) }).await;
     until(|| node.transport.relay().is_some()).await;
     let reach = Arc::new(Reach { sockets: vec![], relay: node.transport.relay() });
     let peer = Peer { reach, ..node.serve() };

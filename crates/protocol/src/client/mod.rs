@@ -43,7 +43,7 @@ use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, earliest};
 use crate::lookup::{LookupError, Navigator};
 use crate::map::{Map, tiles};
-use crate::{Address, Hash, Network, Prefix, Ticket, Time};
+use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
 
 /// What a client keeps between runs. One from another network is ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,12 +53,14 @@ pub struct Saved {
     checkpoint: Vec<Address>,
     map: Map,
     book: Book,
+    notices: Notices,
 }
 
 /// A client. After any other call, drain every `poll_*`.
 #[derive(Debug)]
 pub struct Client {
     shared: Shared,
+    notices: Notices,
     /// As in [`Saved`].
     checkpoint: Vec<Address>,
     /// Until the ticket's checkpoint is in the map. No operation starts before that.
@@ -82,7 +84,10 @@ impl Client {
             saved.network == network.id()
                 && tiles(Prefix::ROOT, saved.map.anchors().keys().copied())
         };
-        let (checkpoint, map, book) = saved.filter(sound).map_or_else(
+        let saved = saved.filter(sound);
+        let known = saved.iter().map(|saved| &saved.notices).chain([&ticket.notices]);
+        let notices = Notices::newest(&network, known);
+        let (checkpoint, map, book) = saved.map_or_else(
             || (Vec::new(), Map::new(&network), Book::default()),
             |saved| (saved.checkpoint, saved.map, saved.book),
         );
@@ -92,6 +97,7 @@ impl Client {
         let wanted = !ticket.checkpoint.is_empty() && ticket.checkpoint != checkpoint;
         Self {
             shared: Shared::new(now, network, navigator, nonces),
+            notices,
             checkpoint,
             bootstrap: wanted.then(|| Bootstrap::new(ticket.checkpoint.clone())),
             ops: BTreeMap::new(),
@@ -165,6 +171,17 @@ impl Client {
         self.settle();
     }
 
+    /// Takes notices that the driver has come by. Only what is later and authentic counts.
+    pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
+        self.shared.now = now;
+        self.notices.merge(&self.shared.network, notices);
+    }
+
+    /// The newest notices that the client has seen.
+    pub fn notices(&self) -> &Notices {
+        &self.notices
+    }
+
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.shared.now = now;
@@ -223,6 +240,7 @@ impl Client {
             checkpoint: self.checkpoint.clone(),
             map: self.map().clone(),
             book: self.book().clone(),
+            notices: self.notices.clone(),
         }
     }
 

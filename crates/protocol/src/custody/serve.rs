@@ -234,7 +234,8 @@ mod tests {
         let (network, key, address) = (&cast.network, &key("node", 0), cast.address(0));
         let (section, book) = (&Section::genesis(network), &Default::default());
         let (now, out) = (Time::default(), &mut Default::default());
-        let cx = &Context { now, network, key, address, section, book, out };
+        let notices = &Default::default();
+        let cx = &Context { now, network, key, address, section, book, notices, out };
         let makes_room = |extra_copies: u8| {
             let chunks = (0..extra_copies).map(|n| (Address([n; 32]), 1024)).collect();
             let shelf = Shelf::new(Some(100 * footprint(1024)), chunks);

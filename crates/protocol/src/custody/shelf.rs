@@ -367,7 +367,8 @@ mod tests {
         let chunk = Chunk { stamp: cast.grant().stamp(network, address), bytes: "record".into() };
         let (section, book) = (&Section::genesis(network), &Default::default());
         let (now, out) = (Time::default(), &mut Default::default());
-        let cx = &mut Context { now, network, key, address, section, book, out };
+        let notices = &Default::default();
+        let cx = &mut Context { now, network, key, address, section, book, notices, out };
         let mut shelf = Shelf::default();
         shelf.submit(cx, address, Work::Store(chunk.clone()), Purpose::Nobody);
         shelf.submit(cx, address, Work::Check, Purpose::Nobody);

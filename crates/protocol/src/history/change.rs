@@ -119,11 +119,12 @@ impl Join {
         Self { invitation, key, zone, seen, by_invite, by_node: network.sign(node, &statement) }
     }
 
-    /// Whether the steward, the invite and the node all signed, and agree on the zone.
+    /// Whether the steward, the invite and the node all signed, and agree on the zone and the node.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         let statement = Joining(&self.invitation, self.key, self.zone, self.seen);
         self.invitation.zone.map_or(!matches!(self.zone, Zone::Label(_)), |zone| zone == self.zone)
+            && self.invitation.node.is_none_or(|node| node == self.key)
             && self.invitation.verify(network)
             && network.verify(&self.invitation.key, &statement, &self.by_invite)
             && network.verify(&self.key, &statement, &self.by_node)

@@ -11,7 +11,7 @@ use crate::io::{Context, Outbox};
 use crate::lookup::{Lineage, Navigator, RoutingTable};
 use crate::map::{Correction, Map};
 use crate::wire::Notice;
-use crate::{Address, Contact, Network, PublicKey, Time};
+use crate::{Address, Contact, Network, Notices, PublicKey, Time};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
@@ -23,6 +23,7 @@ pub struct Chain {
     pub address: Address,
     pub section: Section,
     pub navigator: Navigator,
+    pub notices: Notices,
     pub out: Outbox,
     lineage: Lineage,
 }
@@ -54,6 +55,7 @@ impl Chain {
         Self {
             address: identity.invite.invitation().address(&network),
             navigator: navigator.owned_by(identity.key.public()),
+            notices: Notices::newest(&network, [&journal.notices, &identity.invite.ticket.notices]),
             network,
             identity,
             section,
@@ -67,9 +69,12 @@ impl Chain {
     }
 
     pub fn cx_and_map(&mut self, now: Time) -> (Context<'_>, &Map) {
-        let Self { network, identity, address, section, navigator, out, .. } = self;
+        let Self { network, identity, address, section, navigator, notices, out, .. } = self;
         let (key, book) = (&identity.key, navigator.book());
-        (Context { now, network, key, address: *address, section, book, out }, navigator.map())
+        (
+            Context { now, network, key, address: *address, section, book, notices, out },
+            navigator.map(),
+        )
     }
 
     pub fn key(&self) -> PublicKey {

@@ -48,7 +48,7 @@ use vigil::Vigil;
 
 use crate::crypto::Nonces;
 use crate::custody::Custody;
-use crate::disk::{DiskOp, DiskResult};
+use crate::disk::{DiskOp, DiskResult, Record};
 use crate::elder::Elder;
 pub use crate::elder::Stall;
 use crate::history::{Mark, Section};
@@ -56,7 +56,7 @@ use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
 use crate::lookup::RoutingTable;
 use crate::wire::{Note, Reply, Response, custody};
-use crate::{Contact, PublicKey, Reach, Time};
+use crate::{Contact, Notices, PublicKey, Reach, Time};
 
 /// A node. After any `handle_*`, drain every `poll_*`.
 pub struct Node {
@@ -257,6 +257,25 @@ impl Node {
     pub fn handle_reach(&mut self, now: Time, reach: Reach) {
         self.directory.move_to(&self.chain.network, &self.chain.identity.key, reach);
         self.publish_contacts(now);
+    }
+
+    /// Takes notices that the driver has come by. Only what is later and authentic counts.
+    pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
+        let Chain { network, notices: own, out, .. } = &mut self.chain;
+        let before = own.versions();
+        if !own.merge(network, notices) {
+            return;
+        }
+        // A long list is written once, and not again for each of its pieces.
+        if own.versions() != before || own.missing().next().is_none() {
+            out.disk(DiskOp::Append(vec![Record::Notices(own.clone())]));
+        }
+        self.settle(now);
+    }
+
+    /// The newest notices that the node has seen.
+    pub fn notices(&self) -> &Notices {
+        &self.chain.notices
     }
 
     /// Asks to leave. The node goes on serving and voting until its standing is [`Standing::Left`].

@@ -76,7 +76,7 @@ impl Node {
                 self.forwarder.handle_request(&mut chain.cx(now), id, from, to, request);
                 return None;
             }
-            Request::Relays(_) => Response::Relays(None),
+            Request::Notices(_) => Response::Notices(Box::default()),
             Request::Consent => self.vigil.stance(&mut chain.cx(now)),
             Request::Refound(entry) => {
                 self.take_entry(now, from.key, &entry, Vec::new());

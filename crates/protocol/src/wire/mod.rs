@@ -24,7 +24,7 @@ use crate::history::{
     Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
 };
 use crate::map::Correction;
-use crate::relays::Relays;
+use crate::notice::Swap;
 use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, consensus};
 
 /// Parties with different versions refuse each other.
@@ -119,8 +119,8 @@ pub enum Request {
     Consent,
     /// Delivers a re-founding. Gives [`Response::Noted`], whose mark shows if it was accepted.
     Refound(Entry),
-    /// The caller's list of relays. The transport gives its own, in [`Response::Relays`].
-    Relays(Option<Relays>),
+    /// The caller's side of a swap. The transport gives its own, in [`Response::Notices`].
+    Notices(Box<Swap>),
     /// Passes a request on to another member of the node's section, whom the caller cannot reach
     /// or who refuses it. Gives that member's reply, with that member's mark.
     Forward { to: PublicKey, request: Forwarded },
@@ -177,7 +177,10 @@ impl Request {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Ping | Self::Recall | Self::Confirm { .. } | Self::Join(_) => Priority::Agreement,
-            Self::Relays(_) => Priority::Agreement,
+            Self::Notices(swap) if swap.pulls || swap.gives != Default::default() => {
+                Priority::Reader
+            }
+            Self::Notices(_) => Priority::Agreement,
             Self::Map { .. } | Self::Split(_) | Self::FindNode(_) | Self::Contacts(_) => {
                 Priority::Reader
             }
@@ -228,7 +231,7 @@ pub enum Response {
     },
     Custody(custody::Response),
     Refused(Refusal),
-    Relays(Option<Relays>),
+    Notices(Box<Swap>),
     Stance(Stance),
     /// Never travels: a client's driver puts it in the place of a [`Self::Whole`] or [`Self::Slice`].
     Verified(Box<Verified>),

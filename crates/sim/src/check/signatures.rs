@@ -19,6 +19,7 @@ use sectionstore_protocol::history::{
     Petition, Report, SeatIndex, Section, SignedVote, Slot, Vote, VoteKind,
 };
 use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::notice::Issuer;
 use sectionstore_protocol::wire::{Note, Notice, Request, Response, custody};
 use sectionstore_protocol::{Address, Contact, Hash, Network, PublicKey, Signature, codec};
 use serde::Serialize;
@@ -49,6 +50,12 @@ impl Signatures<'_> {
 
     fn steward(&self) -> &PublicKey {
         &self.network.genesis().steward
+    }
+
+    /// A key that the root has made the steward's at some time.
+    fn issuer<'k>(&self, issuer: &'k Issuer) -> Result<&'k PublicKey, Violation> {
+        let (root, named) = (&self.network.genesis().root, (issuer.epoch, issuer.key));
+        self.signed(root, "steward's key", named, &issuer.signature).map(|()| &issuer.key)
     }
 
     /// What the machine with the key `sender` gives its transport.
@@ -269,8 +276,9 @@ impl Signatures<'_> {
     }
 
     fn join(&self, Join { invitation, key, zone, seen, by_invite, by_node }: &Join) -> Verdict {
-        let invited = (invitation.key, invitation.zone);
-        self.signed(self.steward(), "invite", invited, &invitation.signature)?;
+        let invited = (invitation.key, invitation.zone, invitation.node);
+        ensure(invitation.node.is_none_or(|node| node == *key), Violation::Forged("invite"))?;
+        self.signed(self.issuer(&invitation.issuer)?, "invite", invited, &invitation.signature)?;
         self.signed(&invitation.key, "join", (invitation, key, zone, seen), by_invite)?;
         self.signed(key, "join", (invitation, key, zone, seen), by_node)
     }
@@ -332,7 +340,7 @@ impl Signatures<'_> {
     pub fn chunk(&self, address: &Address, Chunk { stamp, bytes }: &Chunk) -> Verdict {
         let fits = bytes.len() <= usize::from(self.network.params().chunk_kib) * 1024;
         ensure(fits && Address::of_chunk(bytes) == *address, Violation::Forged("chunk"))?;
-        self.signed(self.steward(), "grant", stamp.publisher, &stamp.grant)?;
+        self.signed(self.issuer(&stamp.issuer)?, "grant", stamp.publisher, &stamp.grant)?;
         self.signed(&stamp.publisher, "stamp", address, &stamp.signature)
     }
 }

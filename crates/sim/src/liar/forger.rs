@@ -17,6 +17,7 @@ use sectionstore_protocol::history::{
     Batch, Certificate, Certified, Change, Consent, Draft, Entry, Equivocation, Finding, Join,
     Motion, Petition, Ready, Report, Section, SignedVote, Slot, Vote, Wish,
 };
+use sectionstore_protocol::testing::impostor;
 use sectionstore_protocol::wire::{
     Call, Confirmation, Note, Notice, Receipt, Reply, Request, Response, custody,
 };
@@ -331,8 +332,14 @@ impl Forger {
     /// invitation, which is public.
     fn false_join(&self, cx: &mut Lies) -> Option<Join> {
         let (genesis, seen) = (cx.network.genesis().clone(), cx.section?.generation);
-        let ticket = Ticket { genesis, peers: Vec::new(), checkpoint: Vec::new(), relays: None };
-        let invite = Invite::issue(cx.network, cx.key, ticket, new_key(cx), None);
+        let ticket = Ticket {
+            genesis,
+            peers: Vec::new(),
+            checkpoint: Vec::new(),
+            notices: Default::default(),
+        };
+        let invite =
+            Invite::issue(cx.network, &impostor(cx.network, cx.key), ticket, new_key(cx), None);
         let node = new_key(cx);
         let seen_joins = self.changes.iter().flat_map(|change| match &**change {
             Change::Batch(batch) => &batch.joins[..],
@@ -409,7 +416,8 @@ fn redirect(cx: &mut Lies, victim: PublicKey) -> Option<()> {
 fn store_unstamped(cx: &mut Lies) -> Option<()> {
     let bytes = bytes::Bytes::from(cx.rng.u64(..).to_string());
     let (address, key) = (Address::of_chunk(&bytes), new_key(cx));
-    let stamp = Grant::issue(cx.network, cx.key, key).stamp(cx.network, address);
+    let stamp =
+        Grant::issue(cx.network, &impostor(cx.network, cx.key), key).stamp(cx.network, address);
     let chunk = Chunk { stamp, bytes };
     let request = if cx.rng.bool() {
         Request::Write { address, nonce: Hash(address.0), chunk: Some(chunk) }

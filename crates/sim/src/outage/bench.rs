@@ -365,7 +365,8 @@ impl Bench {
         out.mark = section.mark();
         let (key, book) = (&disk.identity.key.clone(), &Book::default());
         let (network, address) = (&cast.network, *address);
-        let cx = &mut Context { now: clock.0, network, key, address, section, book, out };
+        let notices = &Default::default();
+        let cx = &mut Context { now: clock.0, network, key, address, section, book, notices, out };
         handle(custody, cx);
         while let Some((id, op)) = cx.out.poll_disk() {
             custody.handle_disk(cx, id, disk.execute(op));

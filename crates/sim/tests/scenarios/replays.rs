@@ -6,6 +6,7 @@ use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::history::{Change, Equivocation, Invalid, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::testing::impostor;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Note, Notice, Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Grant, Hash, Invite, Prefix, PublicKey, Ticket, Zone};
@@ -171,7 +172,7 @@ fn s24_strangers_forgeries_and_second_uses_are_refused() {
     let elsewhere = Cast::with_scheme(world.setup.params, !world.setup.seed, World::SCHEME);
     let foreign = Invite { ticket: world.cast().ticket(), ..elsewhere.invite(1000, None) };
     assert!(refusals_of(&mut world, &replies, foreign).contains(&forged));
-    let (steward, ticket) = (key("forger", 0), world.cast().ticket());
+    let (steward, ticket) = (impostor(world.network(), &key("forger", 0)), world.cast().ticket());
     let homemade = Invite::issue(world.network(), &steward, ticket, key("forger", 1), None);
     assert!(refusals_of(&mut world, &replies, homemade).contains(&forged));
     let live = world.disk(adults(&world)[0]).identity.invite.clone();

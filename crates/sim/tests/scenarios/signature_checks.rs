@@ -19,10 +19,12 @@ use sectionstore_protocol::client::BadProof;
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::history::{Invalid, Motion};
-use sectionstore_protocol::relays::Relays;
-use sectionstore_protocol::testing::key;
+use sectionstore_protocol::notice::StewardKey;
+use sectionstore_protocol::testing::{impostor, key, steward_notice};
 use sectionstore_protocol::wire::{Forwarded, Receipt, Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{Address, Hash, Invite, PublicKey, SecretKey, Signature};
+use sectionstore_protocol::{
+    Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature,
+};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Batch, Detail, Message, Setup, World, chaos, secs};
 
@@ -63,7 +65,7 @@ fn checks(root: &Path, path: &Path) -> Vec<(String, String)> {
     let (mut found, mut is_in_verify) = (Vec::new(), false);
     for (number, line) in (1..).zip(code.lines()) {
         is_in_verify = line == "    #[track_caller]" || is_in_verify && line != "    }";
-        let verifies = [".verify(", ".verifier(", ".verify_quorum(", ".verify_steward("];
+        let verifies = [".verify(", ".verifier(", ".verify_quorum(", ".verify_cached("];
         // A slice involves no signature, and `Ballots::verify` has a check of its own inside.
         let others = ["slice.verify(", "ballots.verify(", "//"];
         if line.contains("const PURPOSE") {
@@ -86,11 +88,16 @@ fn world() -> World {
 /// Liars are members, and only an outsider gets to the checks of a join.
 fn forge_an_invite() {
     let mut world = world();
-    let (thief, ticket) = (key("thief", 0), world.ticket());
-    let invite = Invite::issue(world.network(), &thief, ticket, key("thief", 1), None);
-    let impostor = world.add_node_with(invite);
-    world.run_for(secs(30));
-    assert!(!world.is_member(impostor));
+    let homemade = impostor(world.network(), &key("thief", 0));
+    let borrowed = StewardKey { issuer: world.cast().steward().issuer, ..homemade.clone() };
+    for thief in [homemade, borrowed] {
+        let ticket = world.ticket();
+        let invite = Invite::issue(world.network(), &thief, ticket, key("thief", 1), None);
+        let impostor = world.add_node_with(invite);
+        world.run_for(secs(30));
+        assert!(!world.is_member(impostor));
+        assert!(!Grant::issue(world.network(), &thief, key("thief", 2)).verify(world.network()));
+    }
 }
 
 /// A publisher's own stamp is wrong, or the one in a holder's file.
@@ -194,8 +201,8 @@ fn forge_a_proof() {
     assert!(matches!(forged.verify(world.network()), Err(BadProof::Confirmation(_))));
 }
 
-/// No liar gets past the steward's signature to what a re-founding has under it. And the list of
-/// relays is the transport's business.
+/// No liar gets past the steward's signature to what a re-founding has under it. And notices
+/// are passed on by the transport.
 fn forge_for_the_steward() {
     let world = world();
     let (network, cast, noise) = (world.network(), world.cast(), Signature([1; 32], [1; 32]));
@@ -211,7 +218,8 @@ fn forge_for_the_steward() {
     assert_eq!(motion.draft(network), Err(Invalid::Uncertified));
 
     let founder = cast.secret(&network.genesis().founder);
-    assert!(!Relays::issue(network, founder, None, Vec::new()).unwrap().replaces(None, network));
+    let forged = steward_notice(network, founder, (0, 1), &Default::default());
+    assert!(!Notices::default().merge(network, &forged));
 }
 
 #[test]

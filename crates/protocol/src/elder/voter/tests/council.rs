@@ -203,7 +203,11 @@ impl Council {
         let Elder { key, section, out, voter, .. } = &mut self.elders[i];
         let (network, key, book) = (&self.cast.network, self.cast.secret(key), &Book::default());
         let address = *section.member_with(&key.public()).unwrap().0;
-        work(voter, &mut Context { now: self.now, network, key, address, section, book, out });
+        let notices = &Default::default();
+        work(
+            voter,
+            &mut Context { now: self.now, network, key, address, section, book, notices, out },
+        );
     }
 
     fn with_voter(&mut self, i: usize, work: impl FnOnce(&mut Voter, &mut Context)) {

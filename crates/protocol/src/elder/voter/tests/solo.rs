@@ -222,8 +222,19 @@ impl Solo {
         let Self { section, out, voter, .. } = self;
         let (network, key, book) = (&self.cast.network, &self.keys[OWN], &Book::default());
         let address = *section.member_with(&key.public()).unwrap().0;
-        let result =
-            work(voter, &mut Context { now: self.now, network, key, address, section, book, out });
+        let result = work(
+            voter,
+            &mut Context {
+                now: self.now,
+                network,
+                key,
+                address,
+                section,
+                book,
+                notices: &Default::default(),
+                out,
+            },
+        );
         self.events.extend(std::iter::from_fn(|| voter.as_mut()?.poll_event()));
         while let Some((id, DiskOp::Append(records))) = out.poll_disk() {
             self.appends.push((id, records));

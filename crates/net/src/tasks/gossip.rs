@@ -1,0 +1,112 @@
+//! How notices spread.
+//!
+//! A party that has any compares versions with each node that it dials, and with all that it is
+//! connected to when it learns a later one. So one use of a new ticket brings its notices to the whole
+//! network. Lists are pulled afterwards, one piece at a time and from one peer at a time. Only a
+//! client pushes them, as the steward's is gone before anyone could ask it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sectionstore_protocol::notice::Swap;
+use sectionstore_protocol::wire::{Call, Reply, Request, Response};
+use sectionstore_protocol::{Notices, Peer, PublicKey};
+use tokio::time::timeout;
+use tracing::debug;
+
+use super::outbound;
+use crate::config::Role;
+use crate::hub::Hub;
+
+/// A lost swap is made up for by the next connection's.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after a peer had no piece grows to the second of these, as a thief may name a list
+/// that nobody has.
+const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
+
+/// Our side of a swap that a peer has begun.
+pub fn answer(hub: &Hub, theirs: &Swap) -> Swap {
+    hub.relays.learn(&theirs.gives);
+    hub.relays.latest().swap(theirs.pulls.then_some(theirs))
+}
+
+/// Swaps with `key` in the background, on an open connection.
+pub fn begin(hub: &Arc<Hub>, key: PublicKey) {
+    let swapped = swap(hub.clone(), Peer { key, reach: Arc::default() });
+    hub.scope.spawn(hub.notes.track_future(swapped));
+}
+
+/// Brings both parties to the newest notices, and says whether `peer` then has ours and all lists.
+pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
+    let ours = || hub.relays.latest();
+    let mut theirs = call(&hub, &peer, ours().swap(None)).await?;
+    if theirs.has.is_ahead_of(ours().versions()) {
+        let _turn = hub.pulls.acquire().await;
+        if theirs.has.is_ahead_of(ours().versions()) {
+            theirs = call(&hub, &peer, Swap { pulls: true, ..ours().swap(None) }).await?;
+        }
+    }
+    // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
+    for _ in 0..=ours().since(Default::default()).missing().count() {
+        let offer = ours().swap(Some(&theirs));
+        let pushes = hub.config.role == Role::Client || offer.has.is_ahead_of(theirs.has);
+        if !pushes || offer.gives == Notices::default() {
+            break;
+        }
+        theirs = call(&hub, &peer, offer).await?;
+    }
+    Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_none())
+}
+
+/// Tells all who are connected of each later notice, until the transport ends.
+pub async fn spread(hub: Arc<Hub>) {
+    let mut changes = hub.relays.changes();
+    let mut told = changes.borrow_and_update().versions();
+    while changes.changed().await.is_ok() {
+        let versions = changes.borrow_and_update().versions();
+        if std::mem::replace(&mut told, versions) != versions {
+            hub.peers.connected().into_iter().for_each(|key| begin(&hub, key));
+        }
+    }
+}
+
+/// Asks one connected peer after another for the pieces that are missing, until the transport ends.
+pub async fn fetch_lists(hub: Arc<Hub>) {
+    let (mut changes, mut pause, mut turn) = (hub.relays.changes(), RETRY.0, 0);
+    loop {
+        let ask = Swap { pulls: true, ..changes.borrow_and_update().swap(None) };
+        if ask.lacks.is_none() {
+            _ = changes.changed().await;
+            continue;
+        }
+        // A node's other peers are mostly readers, which have no lists.
+        let mut peers = hub.peers.connected();
+        if peers.iter().any(|key| hub.peers.is_member(key)) {
+            peers.retain(|key| hub.peers.is_member(key));
+        }
+        // All nodes go through their peers in the same order, so each starts at another.
+        let at = (usize::from(hub.key.0[0]) + turn) % peers.len().max(1);
+        if let Some(key) = peers.into_iter().nth(at) {
+            call(&hub, &Peer { key, reach: Arc::default() }, ask).await;
+        }
+        if timeout(pause, changes.changed()).await.is_ok() {
+            pause = RETRY.0;
+        } else {
+            (pause, turn) = ((pause + pause / 4).min(RETRY.1), turn + 1);
+        }
+    }
+}
+
+async fn call(hub: &Arc<Hub>, peer: &Peer, ours: Swap) -> Option<Swap> {
+    let call = Call { known: Default::default(), request: Request::Notices(ours.into()) };
+    match outbound::call(hub.clone(), peer.clone(), call, TIMEOUT).await {
+        Ok(Reply { response: Response::Notices(theirs), .. }) => {
+            hub.relays.learn(&theirs.gives);
+            Some(*theirs)
+        }
+        other => {
+            debug!(peer = ?peer.key, "no notices came back: {other:?}");
+            None
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The notice: what those who run a network tell everyone, outside the sections' histories.
+//!
+//! Three keys each sign a series of their own, parted as in The Update Framework.
+//!
+//! | key | kept | signs |
+//! |---|---|---|
+//! | root | in a safe | [`RootNotice`]: the other two keys, each with an epoch, and the stable contacts |
+//! | steward's | offline | invites, grants and [`StewardNotice`]: relays and revocations |
+//! | service's | online | [`ServiceNotice`] |
+//!
+//! [`Notices`] is the newest of each series that a party has seen. A notice counts only under the key
+//! and epoch that the root's newest names, so replacing a key voids all that its thief has said.
+//! Tickets carry them, and parties pass them on in a [`Swap`] whenever they connect.
+
+mod keys;
+mod list;
+mod series;
+mod signed;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub use keys::{Epoch, Issuer, RoleKey, StewardKey};
+pub use list::{Item, List, Piece, Proof};
+pub use series::{RootNotice, Series, ServiceNotice, StewardNotice};
+use signed::Signed;
+pub use signed::Version;
+
+use crate::relays::Relay;
+use crate::{Hash, Network, SecretKey};
+
+/// Why a notice is not taken, or cannot be signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BadNotice {
+    #[error("the notice is not signed by this network's {0} key")]
+    Forged(&'static str),
+    #[error("the notice is signed by a {0} key that the root has replaced")]
+    Replaced(&'static str),
+    #[error("this is not the network's {0} key, or the root has replaced it")]
+    WrongKey(&'static str),
+    #[error("the {0} key has signed the highest number, so it is stolen: replace it")]
+    Exhausted(&'static str),
+    #[error("the notice, or one of its lists, is too large")]
+    TooLarge,
+    #[error("name at most {} relays, each at an address of its own", Relay::MOST)]
+    Relays,
+    #[error("name at most {} stable contacts", RootNotice::MAX_CONTACTS)]
+    Contacts,
+}
+
+/// The newest notice of each series, and the pieces of their lists that are at hand.
+///
+/// Those that come from a peer or a ticket mean nothing until [`Self::merge`] has taken them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notices {
+    root: Signed<RootNotice>,
+    steward: Signed<StewardNotice>,
+    service: Signed<ServiceNotice>,
+    pieces: Vec<Piece>,
+}
+
+/// How far a party has followed each series.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Versions {
+    pub root: Version,
+    pub steward: Version,
+    pub service: Version,
+}
+
+impl Versions {
+    /// Whether it is later than `other` in any series.
+    pub fn is_ahead_of(self, other: Self) -> bool {
+        self.root > other.root || self.steward > other.steward || self.service > other.service
+    }
+}
+
+/// What two parties tell each other of their notices, in a request and in its reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    /// What the sender has.
+    pub has: Versions,
+    /// A piece that it lacks.
+    pub lacks: Option<Hash>,
+    /// Whether the reply should bring what it lacks. Otherwise the two only compare.
+    pub pulls: bool,
+    /// What the receiver was seen to lack.
+    pub gives: Notices,
+}
+
+impl Notices {
+    /// Those of `all` that are authentic and the newest.
+    pub fn newest<'a>(network: &Network, all: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut newest = Self::default();
+        for notices in all {
+            newest.merge(network, notices);
+        }
+        newest
+    }
+
+    /// What the root says.
+    pub fn root(&self) -> &RootNotice {
+        &self.root.content
+    }
+
+    /// What the steward says.
+    pub fn steward(&self) -> &StewardNotice {
+        &self.steward.content
+    }
+
+    /// What the service says.
+    pub fn service(&self) -> &ServiceNotice {
+        &self.service.content
+    }
+
+    /// Their places in their series.
+    pub fn versions(&self) -> Versions {
+        let Self { root, steward, service, .. } = self;
+        Versions { root: root.version, steward: steward.version, service: service.version }
+    }
+
+    /// The steward's key of today.
+    pub fn steward_key(&self, network: &Network) -> RoleKey {
+        self.root().steward.unwrap_or(RoleKey { epoch: 0, key: network.genesis().steward })
+    }
+
+    /// The service's key of today.
+    pub fn service_key(&self, network: &Network) -> RoleKey {
+        self.root().service.unwrap_or(RoleKey { epoch: 0, key: network.genesis().service })
+    }
+
+    /// Takes what is later and authentic in `other`, and says whether there was any.
+    pub fn merge(&mut self, network: &Network, other: &Self) -> bool {
+        self.merge_checked(network, other).0
+    }
+
+    /// The same, with the first fault in `other`. Each series is taken whatever the others are like,
+    /// so that nothing which a thief signs can hold up the root's correction.
+    pub fn merge_checked(&mut self, network: &Network, other: &Self) -> (bool, Option<BadNotice>) {
+        let root = self.root.take(network, root_key(network), &other.root);
+        let (steward, service) = (self.steward_key(network), self.service_key(network));
+        if self.steward.version.epoch != steward.epoch {
+            self.steward = Signed::default();
+        }
+        if self.service.version.epoch != service.epoch {
+            self.service = Signed::default();
+        }
+        let steward = self.steward.take(network, steward, &other.steward);
+        let taken = [root, steward, self.service.take(network, service, &other.service)];
+        let has_pieces = self.add_pieces(&other.pieces);
+        (has_pieces || taken.contains(&Ok(true)), taken.into_iter().find_map(Result::err))
+    }
+
+    /// Signs the root's next notice: the last one, with `change`.
+    pub fn amend_root(
+        &mut self,
+        network: &Network,
+        key: &SecretKey,
+        change: impl FnOnce(&mut RootNotice),
+    ) -> Result<(), BadNotice> {
+        let root = amended(network, &self.root, root_key(network), key, change)?;
+        self.merge_checked(network, &Self { root, ..Self::default() }).1.map_or(Ok(()), Err)
+    }
+
+    /// The same for the steward.
+    pub fn amend_steward(
+        &mut self,
+        network: &Network,
+        key: &SecretKey,
+        change: impl FnOnce(&mut StewardNotice),
+    ) -> Result<(), BadNotice> {
+        let steward = amended(network, &self.steward, self.steward_key(network), key, change)?;
+        self.merge_checked(network, &Self { steward, ..Self::default() }).1.map_or(Ok(()), Err)
+    }
+
+    /// The same for the service.
+    pub fn amend_service(
+        &mut self,
+        network: &Network,
+        key: &SecretKey,
+        change: impl FnOnce(&mut ServiceNotice),
+    ) -> Result<(), BadNotice> {
+        let service = amended(network, &self.service, self.service_key(network), key, change)?;
+        self.merge_checked(network, &Self { service, ..Self::default() }).1.map_or(Ok(()), Err)
+    }
+
+    /// What goes into a ticket or an entry: the root's and the steward's, without their lists.
+    pub fn brief(&self) -> Self {
+        Self { root: self.root.clone(), steward: self.steward.clone(), ..Self::default() }
+    }
+
+    /// The notices that are later than `known`, without their lists.
+    pub fn since(&self, known: Versions) -> Self {
+        Self {
+            root: self.root.since(known.root),
+            steward: self.steward.since(known.steward),
+            service: self.service.since(known.service),
+            pieces: Vec::new(),
+        }
+    }
+
+    /// This party's side of a swap. With `theirs`, it gives what the other party lacks: its
+    /// notices first, and then one piece at a time, so that a swap always fits a message.
+    pub fn swap(&self, theirs: Option<&Swap>) -> Swap {
+        let gives = theirs.map(|theirs| match self.versions().is_ahead_of(theirs.has) {
+            true => self.since(theirs.has),
+            false => {
+                let piece = theirs.lacks.and_then(|hash| self.piece(&hash)).cloned();
+                Self { pieces: Vec::from_iter(piece), ..Self::default() }
+            }
+        });
+        let (has, lacks) = (self.versions(), self.missing().next());
+        Swap { has, lacks, pulls: false, gives: gives.unwrap_or_default() }
+    }
+
+    /// Keeps those of `pieces` that the notices name, and says whether any was new.
+    pub fn add_pieces(&mut self, pieces: &[Piece]) -> bool {
+        let named = Vec::from_iter(self.named());
+        self.pieces.retain(|piece| named.contains(&piece.hash()));
+        let before = self.pieces.len();
+        for piece in pieces.iter().filter(|p| p.is_bounded() && named.contains(&p.hash())) {
+            if let Err(at) = self.pieces.binary_search_by_key(&piece.hash(), Piece::hash) {
+                self.pieces.insert(at, piece.clone());
+            }
+        }
+        self.pieces.len() > before
+    }
+
+    /// The pieces that the notices name, and that are not at hand.
+    pub fn missing(&self) -> impl Iterator<Item = Hash> {
+        self.named().filter(|hash| self.piece(hash).is_none())
+    }
+
+    /// The items of `list` in order, as far as its pieces are at hand.
+    pub fn items(&self, list: &List) -> impl Iterator<Item = &Item> {
+        self.pieces_of(list).flat_map(Piece::items)
+    }
+
+    /// The greatest item of `list` that is not above `item`, or all zeros if there is none. None
+    /// while the piece that would say so is missing.
+    pub fn floor(&self, list: &List, item: &Item) -> Option<Item> {
+        let found = self.pieces_of(list).find_map(|piece| piece.floor(item));
+        found.or(list.pieces().is_empty().then_some([0; 32]))
+    }
+
+    /// Whether `item` is on `list`. None while the piece that would say so is missing.
+    pub fn contains(&self, list: &List, item: &Item) -> Option<bool> {
+        self.floor(list, item).map(|floor| floor == *item)
+    }
+
+    /// What shows anyone whether `item` is on `list`. None if it is empty, or the piece is missing.
+    pub fn prove(&self, list: &List, item: &Item) -> Option<Proof> {
+        self.pieces_of(list).find_map(|piece| piece.prove(item))
+    }
+
+    fn named(&self) -> impl Iterator<Item = Hash> {
+        let lists = [self.root().lists(), self.steward().lists(), self.service().lists()];
+        lists.into_iter().flatten().flat_map(|list| list.pieces()).copied()
+    }
+
+    fn pieces_of(&self, list: &List) -> impl Iterator<Item = &Piece> {
+        list.pieces().iter().filter_map(|hash| self.piece(hash))
+    }
+
+    fn piece(&self, hash: &Hash) -> Option<&Piece> {
+        self.pieces.binary_search_by_key(hash, Piece::hash).ok().map(|at| &self.pieces[at])
+    }
+}
+
+fn root_key(network: &Network) -> RoleKey {
+    RoleKey { epoch: 0, key: network.genesis().root }
+}
+
+fn amended<T: Series>(
+    network: &Network,
+    last: &Signed<T>,
+    signer: RoleKey,
+    key: &SecretKey,
+    change: impl FnOnce(&mut T),
+) -> Result<Signed<T>, BadNotice> {
+    if key.public() != signer.key {
+        return Err(BadNotice::WrongKey(T::SIGNER));
+    }
+    let number = last.version.number.checked_add(1).ok_or(BadNotice::Exhausted(T::SIGNER))?;
+    let mut content = T::clone(&last.content);
+    change(&mut content);
+    Ok(Signed::new(network, key, signer.epoch, number, &content))
+}
+
+/// What a thief would sign, for tests: any content under any epoch and number.
+pub(crate) fn forge_steward(
+    network: &Network,
+    key: &SecretKey,
+    (epoch, number): (Epoch, u64),
+    content: &StewardNotice,
+) -> Notices {
+    Notices { steward: Signed::new(network, key, epoch, number, content), ..Notices::default() }
+}

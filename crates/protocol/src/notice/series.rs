@@ -1,0 +1,104 @@
+//! What each of the three keys says.
+//!
+//! These formats only ever grow at the end, by fields whose default encodes as zero bytes. A release
+//! that lacks a field ignores it and still passes it on, and one that misses it takes the default.
+
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{BadNotice, List, RoleKey};
+use crate::relays::Relay;
+
+/// The content of one key's notices. Each notice replaces the one before in full.
+pub trait Series: Clone + Default + Serialize + DeserializeOwned {
+    /// Whose they are. It is signed too, so that a notice fits no other series.
+    const SIGNER: &'static str;
+    /// The longest encoding. The root's and the steward's notices go into tickets and entries.
+    const MAX_BYTES: usize = 16 * 1024;
+
+    /// Refuses what would cost those who take it too much.
+    fn check(&self) -> Result<(), BadNotice> {
+        Ok(())
+    }
+
+    /// The lists that it names, which every node then fetches.
+    fn lists(&self) -> Vec<&List> {
+        Vec::new()
+    }
+}
+
+/// What the root key says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootNotice {
+    /// The steward's key, if it is not the one in the genesis.
+    pub steward: Option<RoleKey>,
+    /// The service's key, if it is not the one in the genesis.
+    pub service: Option<RoleKey>,
+    /// The stable contacts, each as `HOST:PORT`.
+    pub contacts: Vec<String>,
+    /// The invites and grants of earlier steward's keys that stay good.
+    pub kept: List,
+}
+
+impl RootNotice {
+    /// Every party asks them all, and every ticket names them.
+    pub const MAX_CONTACTS: usize = 5;
+}
+
+impl Series for RootNotice {
+    const SIGNER: &'static str = "root";
+
+    fn check(&self) -> Result<(), BadNotice> {
+        (self.contacts.len() <= Self::MAX_CONTACTS).then_some(()).ok_or(BadNotice::Contacts)
+    }
+
+    fn lists(&self) -> Vec<&List> {
+        vec![&self.kept]
+    }
+}
+
+/// What the steward's key says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StewardNotice {
+    /// The network's relays.
+    pub relays: Vec<Relay>,
+    /// Those that it had before. Nobody stays there, but nodes that have yet to hear of this
+    /// notice can be dialled there. Otherwise it could never reach them.
+    pub former_relays: Vec<Relay>,
+    /// The invites and grants that are good no more.
+    pub revoked: List,
+}
+
+impl StewardNotice {
+    /// Names all of the network's relays.
+    pub fn name_relays(&mut self, relays: Vec<Relay>) {
+        self.former_relays = std::mem::replace(&mut self.relays, relays);
+        self.former_relays.retain(|old| self.relays.iter().all(|new| new.socket != old.socket));
+    }
+}
+
+impl Series for StewardNotice {
+    const SIGNER: &'static str = "steward";
+
+    fn check(&self) -> Result<(), BadNotice> {
+        let sockets = BTreeSet::from_iter(self.relays.iter().map(|relay| relay.socket));
+        let fits = self.relays.len().max(self.former_relays.len()) <= Relay::MOST;
+        (fits && sockets.len() == self.relays.len()).then_some(()).ok_or(BadNotice::Relays)
+    }
+
+    fn lists(&self) -> Vec<&List> {
+        vec![&self.revoked]
+    }
+}
+
+/// What the service's key says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceNotice {}
+
+impl Series for ServiceNotice {
+    const SIGNER: &'static str = "service";
+    /// With the other two it still fits one message.
+    const MAX_BYTES: usize = 384 * 1024;
+}

@@ -1,0 +1,110 @@
+//! One notice: signed bytes, which are passed on untouched, and what this release reads in them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{BadNotice, Epoch, List, RoleKey, Series};
+use crate::codec;
+use crate::crypto::Statement;
+use crate::{Hash, Network, SecretKey, Signature};
+
+/// Stands in for the fields that an earlier release did not write.
+const PADDING: [u8; 256] = [0; 256];
+
+/// The place of a notice in its series. The default comes before the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    /// That of the key. It orders first, so no number of a thief's can outbid the next key.
+    pub epoch: Epoch,
+    /// Counts from 1 in each epoch.
+    pub number: u64,
+    /// From the content's hash, so that all choose the same of two notices with one number.
+    pub tie: u64,
+}
+
+/// The format never changes.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Envelope {
+    epoch: Epoch,
+    number: u64,
+    body: Bytes,
+    signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Noticed<'a>(&'static str, Epoch, u64, &'a [u8]);
+
+impl Statement for Noticed<'_> {
+    const PURPOSE: &'static str = "notice";
+}
+
+/// The newest notice of a series, or none, which reads as the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Signed<T> {
+    envelope: Option<Arc<Envelope>>,
+    pub version: Version,
+    pub content: Arc<T>,
+}
+
+impl<T: Series> Signed<T> {
+    pub fn new(network: &Network, key: &SecretKey, epoch: Epoch, number: u64, content: &T) -> Self {
+        let body = Bytes::from(codec::encode(content));
+        let signature = network.sign(key, &Noticed(T::SIGNER, epoch, number, &body));
+        Self::open(Envelope { epoch, number, body, signature }).expect("it reads what it writes")
+    }
+
+    fn open(envelope: Envelope) -> Option<Self> {
+        let (content, _) =
+            postcard::take_from_bytes(&[&envelope.body, &PADDING[..]].concat()).ok()?;
+        let tie = u64::from_le_bytes(Hash::of("notice", &envelope.body).0.as_chunks().0[0]);
+        let version = Version { epoch: envelope.epoch, number: envelope.number, tie };
+        Some(Self { envelope: Some(Arc::new(envelope)), version, content: Arc::new(content) })
+    }
+
+    /// Itself if it is later than `known`, and otherwise none.
+    pub fn since(&self, known: Version) -> Self {
+        if self.version > known { self.clone() } else { Self::default() }
+    }
+
+    /// Becomes `other` if that is later and `signer`'s, and says whether it has.
+    pub fn take(
+        &mut self,
+        network: &Network,
+        signer: RoleKey,
+        other: &Self,
+    ) -> Result<bool, BadNotice> {
+        let later = other.envelope.as_ref().filter(|_| other.version > self.version);
+        let Some(Envelope { epoch, number, body, signature }) = later.map(Arc::as_ref) else {
+            return Ok(false);
+        };
+        let fits = |list: &&List| list.pieces().len() <= List::MAX_PIECES;
+        if *epoch < signer.epoch {
+            return Err(BadNotice::Replaced(T::SIGNER));
+        } else if body.len() > T::MAX_BYTES || !other.content.lists().iter().all(fits) {
+            return Err(BadNotice::TooLarge);
+        }
+        // Only the root chooses an epoch, or a thief would sign the highest.
+        let statement = Noticed(T::SIGNER, *epoch, *number, body);
+        if *epoch != signer.epoch || !network.verify(&signer.key, &statement, signature) {
+            return Err(BadNotice::Forged(T::SIGNER));
+        }
+        other.content.check()?;
+        *self = other.clone();
+        Ok(true)
+    }
+}
+
+impl<T> Serialize for Signed<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.envelope.serialize(serializer)
+    }
+}
+
+/// Content that cannot be read counts as no notice, so that it holds up none of the other series.
+impl<'de, T: Series> Deserialize<'de> for Signed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Option::deserialize(deserializer)?.and_then(Self::open).unwrap_or_default())
+    }
+}
