@@ -21,6 +21,9 @@ pub struct Limits {
     /// Consent to `steward refound` only after this long without a quorum [default: 3600]
     #[arg(long, value_name = "SECONDS", help_heading = "Lost quorum")]
     pub refound_after: Option<u64>,
+    /// Keep so many entries of the section's history, and not 4096. For tests: others rely on them
+    #[arg(long, value_name = "N", hide = true)]
+    pub keep_entries: Option<u32>,
 }
 
 impl Limits {
@@ -31,6 +34,7 @@ impl Limits {
             upload_limit: self.upload_limit.or(other.upload_limit),
             download_limit: self.download_limit.or(other.download_limit),
             refound_after: self.refound_after.or(other.refound_after),
+            keep_entries: self.keep_entries.or(other.keep_entries),
         }
     }
 
@@ -41,6 +45,7 @@ impl Limits {
             ("upload-limit", self.upload_limit),
             ("download-limit", self.download_limit),
             ("refound-after", self.refound_after),
+            ("keep-entries", self.keep_entries.map(u64::from)),
         ];
         named.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?)))
     }

@@ -173,7 +173,8 @@ impl Network {
             .array_windows()
             .find(|[a, b]| (&a.prefix, a.generation) == (&b.prefix, b.generation));
         ensure!(fork.is_none(), "forked: {fork:?}");
-        let report = self.run(&[&["audit", "--ticket", &ticket], options].concat())?;
+        let report =
+            self.run(&[&["audit", "--from-start", "--ticket", &ticket], options].concat())?;
         ensure!(!report.contains("INCOMPLETE"), "{report}");
         Ok(report)
     }

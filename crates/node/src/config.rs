@@ -26,4 +26,6 @@ pub struct Config {
     pub limits: custody::Limits,
     /// For how long it must fail to reach a quorum before it consents to a re-founding, if not an hour.
     pub refound_after: Option<Duration>,
+    /// How many entries of its section's history it keeps, if not about a month's.
+    pub keep_entries: Option<u32>,
 }

@@ -140,6 +140,9 @@ impl<T: Tap> Driver<T> {
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
         };
+        if let Some(count) = config.keep_entries {
+            driver.node.keep_entries(count);
+        }
         if let Some(patience) = config.refound_after {
             driver.node.refound_after(patience);
         }

@@ -1,6 +1,6 @@
 //! What a node keeps on disk, and the work that it gives the disk.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,19 +21,25 @@ pub struct Identity {
     pub invite: Invite,
 }
 
+/// Where an entry stands in one node's archive: one place after its parent. A generation would not
+/// do, as it jumps at a merge or a re-founding.
+pub type Position = u64;
+
 /// One write to a node's journal.
 #[derive(Clone, Debug)]
 pub enum Record {
     /// Adds a verified step of a proof.
     Step(Arc<Certified>),
     /// Adds an entry, to be found by its hash.
-    Entry(Entry),
+    Entry(Position, Entry),
+    /// Deletes the entries before this position.
+    DropEntries(Position),
     /// Replaces the node's section, and clears the votes, which were for the slot after the last.
     Head(Section),
     /// Adds to the write-ahead log of the slot after the head.
     Vote(Logged),
     /// Replaces the hashes of the entries that are known to be missing.
-    Gaps(BTreeSet<Hash>),
+    Gaps(BTreeMap<Hash, Position>),
     /// Replaces the contacts of the node's section, its own among them.
     Contacts(Vec<Contact>),
     /// Replaces the nodes of the routing table.
@@ -51,7 +57,9 @@ pub struct Journal {
     pub head: Option<Section>,
     /// In the order in which they were added.
     pub votes: Vec<Logged>,
-    pub gaps: BTreeSet<Hash>,
+    pub gaps: BTreeMap<Hash, Position>,
+    /// The highest of any stored entry.
+    pub position: Option<Position>,
     pub contacts: Vec<Contact>,
     pub routes: Vec<NodeInfo>,
     pub notices: Notices,

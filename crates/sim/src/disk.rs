@@ -1,10 +1,12 @@
 //! What is durable on one node's disk. Work that is still under way lives with the process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use sectionstore_protocol::chunk::{self, Chunk, Slice, footprint};
-use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Identity, Journal, Record};
+use sectionstore_protocol::disk::{
+    DiskError, DiskOp, DiskResult, Done, Identity, Journal, Position, Record,
+};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Time, codec};
 
@@ -16,6 +18,7 @@ pub struct Disk {
     /// What it would start from.
     pub journal: Journal,
     entries: BTreeMap<Hash, Entry>,
+    positions: BTreeSet<(Position, Hash)>,
     files: BTreeMap<Address, File>,
     set_aside: BTreeMap<Address, File>,
     used_bytes: u64,
@@ -52,8 +55,17 @@ impl File {
 
 impl Disk {
     pub(crate) fn new(identity: Identity) -> Self {
-        let (journal, entries, files, set_aside) = Default::default();
-        Self { identity, journal, entries, files, set_aside, used_bytes: 0, room_bytes: u64::MAX }
+        let (journal, entries, positions, files, set_aside) = Default::default();
+        Self {
+            identity,
+            journal,
+            entries,
+            positions,
+            files,
+            set_aside,
+            used_bytes: 0,
+            room_bytes: u64::MAX,
+        }
     }
 
     /// Whether it has a sound copy of the chunk.
@@ -94,6 +106,11 @@ impl Disk {
     /// Whether it has the entry with this hash.
     pub fn has_entry(&self, hash: &Hash) -> bool {
         self.entries.contains_key(hash)
+    }
+
+    /// How many entries it has.
+    pub fn entries(&self) -> usize {
+        self.entries.len()
     }
 
     /// Whether it has a copy that was sound at some moment after `time`.
@@ -157,7 +174,16 @@ impl Disk {
     fn append(&mut self, record: Record) {
         match record {
             Record::Step(step) => self.journal.steps.push(step),
-            Record::Entry(entry) => drop(self.entries.insert(entry.header().hash(), entry)),
+            Record::Entry(position, entry) => {
+                self.journal.position = self.journal.position.max(Some(position));
+                self.positions.insert((position, entry.header().hash()));
+                self.entries.insert(entry.header().hash(), entry);
+            }
+            Record::DropEntries(before) => {
+                for (_, hash) in self.positions.extract_if(..(before, Hash([0; 32])), |_| true) {
+                    self.entries.remove(&hash);
+                }
+            }
             Record::Head(section) => {
                 self.journal.head = Some(section);
                 self.journal.votes = Vec::new();

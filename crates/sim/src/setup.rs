@@ -5,6 +5,7 @@ use std::time::Duration;
 use sectionstore_protocol::Params;
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::custody::Limits;
+use sectionstore_protocol::node::KEEP_ENTRIES;
 
 use crate::{Bandwidth, Detail, World};
 
@@ -35,6 +36,8 @@ pub struct Setup {
     pub chunk_weight: u64,
     /// What a new node's owner allows it.
     pub limits: Limits,
+    /// How many entries a node keeps.
+    pub keep_entries: u32,
     /// If there is one, machines run only at its multiples, and many at once on several threads.
     pub beat: Option<Duration>,
     /// How everything is signed.
@@ -55,6 +58,7 @@ impl Setup {
             bandwidth: Bandwidth::HOME,
             chunk_weight: 1,
             limits: Limits::default(),
+            keep_entries: KEEP_ENTRIES,
             beat: None,
             scheme: World::SCHEME,
             detail: variable("SIM_TRACE").map_or(Detail::Nothing, |detail| {

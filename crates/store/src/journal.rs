@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
-use sectionstore_protocol::disk::{Identity, Journal, Record};
+use sectionstore_protocol::disk::{Identity, Journal, Position, Record};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Hash, codec};
 use serde::Serialize;
@@ -18,6 +18,8 @@ use crate::{StoreError, files};
 /// Values of which only the latest counts, by name.
 const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
 const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries");
+/// The keys of `ENTRIES`, oldest first.
+const POSITIONS: TableDefinition<(Position, &[u8; 32]), ()> = TableDefinition::new("positions");
 /// Logs, in the order of their keys.
 const STEPS: Log = TableDefinition::new("steps");
 const VOTES: Log = TableDefinition::new("votes");
@@ -102,6 +104,7 @@ impl JournalFile {
                 head: latest(read, "head")?,
                 votes: log(read, VOTES)?,
                 gaps: latest(read, "gaps")?.unwrap_or_default(),
+                position: read.open_table(POSITIONS)?.last()?.map(|(key, _)| key.value().0),
                 contacts: latest(read, "contacts")?.unwrap_or_default(),
                 routes: latest(read, "routes")?.unwrap_or_default(),
                 notices: latest(read, "notices")?.unwrap_or_default(),
@@ -195,12 +198,21 @@ fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb:
     {
         let (mut latest, mut entries) = (write.open_table(LATEST)?, write.open_table(ENTRIES)?);
         let (mut steps, mut votes) = (write.open_table(STEPS)?, write.open_table(VOTES)?);
+        let mut positions = write.open_table(POSITIONS)?;
         for (key, record) in (next..).zip(records) {
             match record {
                 Record::Step(step) => steps.insert(key, &*codec::encode(step)),
                 Record::Vote(vote) => votes.insert(key, &*codec::encode(vote)),
-                Record::Entry(entry) => {
-                    entries.insert(&entry.header().hash().0, &*codec::encode(entry))
+                Record::Entry(position, entry) => {
+                    let hash = entry.header().hash().0;
+                    positions.insert((*position, &hash), ())?;
+                    entries.insert(&hash, &*codec::encode(entry))
+                }
+                Record::DropEntries(before) => {
+                    for row in positions.extract_if(..(*before, &[0; 32]), |_, ()| true)? {
+                        entries.remove(row?.0.value().1)?;
+                    }
+                    Ok(None)
                 }
                 Record::Head(section) => {
                     votes.retain(|_, _| false)?;

@@ -208,21 +208,27 @@ fn the_journal_gives_back_what_was_appended() {
     let ((dir, mut store), mut cast) = (fresh(), cast());
     let (entries, head) = cast.grow(&Section::genesis(&cast.network), 1..4);
     let (steps, gaps): (Vec<_>, _) =
-        (entries.iter().map(|entry| entry.certified.clone()).collect(), [head.head()].into());
+        (entries.iter().map(|entry| entry.certified.clone()).collect(), [(head.head(), 9)].into());
     store.journal.append(&[Record::Step(steps[0].clone()), Record::Gaps(gaps)]).unwrap();
     drop(store);
-    let mut records: Vec<_> = entries.iter().cloned().map(Record::Entry).collect();
+    let mut records: Vec<_> =
+        (7..).zip(&entries).map(|(at, e)| Record::Entry(at, e.clone())).collect();
     records.extend([Record::Step(steps[1].clone()), Record::Head(head.clone())]);
     Store::open(dir.path(), None).unwrap().journal.append(&records).unwrap();
 
     let mut file = Store::open(dir.path(), None).unwrap().journal;
     let journal = file.load().unwrap();
     assert_eq!((journal.steps, journal.head), (steps, Some(head.clone())));
-    assert_eq!(journal.gaps, [head.head()].into());
+    assert_eq!((journal.gaps, journal.position), ([(head.head(), 9)].into(), Some(8)));
     let (last, first) = (entries[1].clone(), entries[0].clone());
     assert_eq!(file.entries(head.head(), 0).unwrap(), std::slice::from_ref(&last));
     assert_eq!(file.entries(head.head(), codec::encoded_len(&last)).unwrap(), [last, first]);
     assert_eq!(file.entries(cast.network.id(), usize::MAX).unwrap(), []);
+
+    for (before, left) in [(7, 2), (8, 1), (9, 0)] {
+        file.append(&[Record::DropEntries(before)]).unwrap();
+        assert_eq!(file.entries(head.head(), usize::MAX).unwrap().len(), left);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use sectionstore_client::audit::{
-    self, Copies, Gap, Histories, Inventory, Refounding, Scope, Shortfall,
+    self, Copies, Gap, Histories, Inventory, Records, Refounding, Scope, Shortfall,
 };
 use sectionstore_client::{Client, Link};
 use sectionstore_protocol::Address;
@@ -23,7 +23,7 @@ const SHORTFALLS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Report on each file under this link [default: count the copies of every chunk]
+    /// Report on each file under this link [default: check the histories, and count every chunk]
     #[arg(conflicts_with = "histories_only")]
     link: Option<Link>,
     #[command(flatten)]
@@ -31,6 +31,15 @@ pub struct Args {
     /// Do not count copies
     #[arg(long)]
     histories_only: bool,
+    /// Keep every entry of the histories in this folder, as nodes drop them after about a month
+    #[arg(long, value_name = "DIR", conflicts_with = "link")]
+    keep: Option<PathBuf>,
+    /// Do not go on from the last audit. With --keep, replay all kept entries first
+    #[arg(long, conflicts_with = "link")]
+    from_start: bool,
+    /// The nodes' --keep-entries
+    #[arg(long, value_name = "N", hide = true)]
+    nodes_keep: Option<u32>,
     /// Take each node's word for its copies, and do not ask it to prove each one
     #[arg(long, conflicts_with = "histories_only")]
     quick: bool,
@@ -45,7 +54,7 @@ pub struct Args {
 struct Json<'a> {
     sound: bool,
     unconfirmed: &'a Unconfirmed,
-    histories: Value,
+    histories: Option<Value>,
     copies: Option<Value>,
     files: Option<&'a Report<'a>>,
 }
@@ -64,7 +73,13 @@ impl Args {
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
         let unconfirmed = Unconfirmed::ask(client).await?;
-        let histories = audit::histories(client).await?;
+        let dir = self.keep.clone().or_else(|| self.access.map_dir());
+        let Self { from_start, nodes_keep, .. } = *self;
+        let records = Records { dir, keep: self.keep.is_some(), from_start, nodes_keep };
+        let histories = match self.link {
+            Some(_) => None,
+            None => Some(audit::histories(client, &records).await?),
+        };
         bar.set_message("counting copies");
         let inventory = match &self.link {
             Some(link) => Some(Inventory::take(&client.reader(), link).await?),
@@ -81,19 +96,23 @@ impl Args {
         drop(bar);
 
         let mut verdict = raise_alarm(client).await;
-        verdict = verdict.and_then(|()| judge(&histories, copies.as_ref(), files.as_ref()));
+        verdict = verdict.and_then(|()| judge(histories.as_ref(), copies.as_ref(), files.as_ref()));
         if let Some((files, to)) = files.as_ref().zip(self.sha256.as_ref()) {
             verdict = verdict.and(files.write_checksums(&client.reader(), to).await);
         }
         let json = Json {
             sound: verdict.is_ok(),
             unconfirmed: &unconfirmed,
-            histories: histories_json(&histories),
+            histories: histories.as_ref().map(histories_json),
             copies: copies.as_ref().map(copies_json),
             files: files.as_ref(),
         };
-        let parts = [copies.as_ref().map(copies_text), files.as_ref().map(Report::text)];
-        let mut text = histories_text(&histories) + &String::from_iter(parts.into_iter().flatten());
+        let parts = [
+            histories.as_ref().map(histories_text),
+            copies.as_ref().map(copies_text),
+            files.as_ref().map(Report::text),
+        ];
+        let mut text = String::from_iter(parts.into_iter().flatten());
         if let Some(warning) = unconfirmed.warning() {
             text = format!("UNCONFIRMED: {warning}\n{text}");
         }
@@ -102,8 +121,12 @@ impl Args {
     }
 }
 
-fn judge(histories: &Histories, copies: Option<&Copies>, files: Option<&Report>) -> Result<()> {
-    if let Some(fault) = &histories.fault {
+fn judge(
+    histories: Option<&Histories>,
+    copies: Option<&Copies>,
+    files: Option<&Report>,
+) -> Result<()> {
+    if let Some(fault) = histories.and_then(|histories| histories.fault) {
         bail!("{fault}");
     }
     if let Some(missing @ 1..) = files.map(|files| files.missing) {
@@ -126,6 +149,8 @@ fn judge(histories: &Histories, copies: Option<&Copies>, files: Option<&Report>)
 fn histories_json(histories: &Histories) -> Value {
     let Histories {
         sections,
+        resumed,
+        earlier_gaps,
         entries,
         handovers,
         splits,
@@ -141,11 +166,12 @@ fn histories_json(histories: &Histories) -> Value {
             "entry": entry.to_string(), "consents": consents, "adults": adults,
         })
     };
-    let gap = |Gap { prefix, entry }: &Gap| json!({ "prefix": prefix.to_string(), "entry": entry.to_string() });
+    let gap = |Gap { prefix, entry, dropped }: &Gap| json!({ "prefix": prefix.to_string(), "entry": entry.to_string(), "dropped": dropped });
     json!({
         "sections": sections, "entries": entries, "handovers": handovers, "splits": splits,
         "merges": merges, "fault": fault.as_ref().map(ToString::to_string),
         "gaps": Vec::from_iter(gaps.iter().map(gap)), "unreplayed": unreplayed,
+        "resumed": resumed, "earlier_gaps": earlier_gaps,
         "refoundings": Vec::from_iter(refoundings.iter().map(refounding)),
     })
 }
@@ -155,8 +181,8 @@ fn histories_text(histories: &Histories) -> String {
         (Some(_), _) => "NOT SOUND".into(),
         (None, []) => "sound, with one chain for each address".into(),
         (None, gaps) => format!(
-            "no fault found, but INCOMPLETE: {} before a merge, and later entries that are \
-             certified but could not be replayed: {}",
+            "no fault found, but INCOMPLETE: {}, and later entries that are certified \
+             but could not be replayed: {}",
             count(gaps.len(), "gap"),
             histories.unreplayed
         ),
@@ -168,14 +194,25 @@ fn histories_text(histories: &Histories) -> String {
             mark.prefix, mark.generation
         )
     });
+    let mut remarks = String::from_iter(refoundings);
+    if let dropped @ 1.. = histories.gaps.iter().filter(|gap| gap.dropped).count() {
+        remarks += &format!(
+            "  GAP: nodes have dropped the older entries in {}; audit at least monthly to see all\n",
+            count(dropped, "place")
+        );
+    }
+    if let earlier @ 1.. = histories.earlier_gaps {
+        remarks += &format!("  earlier audits have found {}\n", count(earlier, "gap"));
+    }
     format!(
-        "Histories: {verdict}\n  sections {}, entries {}, handovers {}, splits {}, merges {}\n{}",
+        "Histories{}: {verdict}\n  sections {}, entries {}, handovers {}, splits {}, merges {}\n\
+         {remarks}",
+        if histories.resumed { " since the last audit" } else { "" },
         histories.sections,
         histories.entries,
         histories.handovers,
         histories.splits,
         histories.merges,
-        String::from_iter(refoundings)
     )
 }
 

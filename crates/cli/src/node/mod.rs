@@ -88,6 +88,7 @@ impl Args {
             map_port: self.map_port,
             limits: custody::Limits { capacity, upload, download },
             refound_after: self.limits.refound_after.map(Duration::from_secs),
+            keep_entries: self.limits.keep_entries,
         };
         let dir = config.dir.clone();
         self.metrics.serve("node", move || Status::read(&dir), metrics::describe).await?;

@@ -26,6 +26,7 @@ mod slow_readers;
 mod stale_map;
 mod transfer;
 mod writes;
+mod years;
 
 use sectionstore_lab::Network;
 

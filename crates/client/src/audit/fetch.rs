@@ -4,15 +4,17 @@
 //! withhold one, and then another member is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use sectionstore_protocol::history::{Certified, Change, Entry, Section};
+use sectionstore_protocol::history::{Certified, Entry, Header, Section};
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_protocol::{Hash, Network, Prefix, PublicKey};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::replay::{Bookmark, parents};
 use super::{NODES_AT_ONCE, Nodes};
 
 /// How long a member has before the next is asked as well.
@@ -20,6 +22,8 @@ const HEAD_START: Duration = Duration::from_millis(500);
 /// How often all members are asked for an entry. Young ones may still be fetching it themselves.
 const ROUNDS: u32 = 5;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
+/// How many members are asked, once, for an entry that they may have dropped for its age.
+const ASKS_FOR_OLD: usize = 16;
 
 /// An entry that is known to exist.
 #[derive(Clone, Copy)]
@@ -29,35 +33,38 @@ struct Wanted {
     prefix: Prefix,
     /// The member that had the entry after it.
     ask_first: Option<PublicKey>,
+    /// How many entries before it nodes are bound to keep, itself included.
+    due: u32,
 }
 
-/// Every ancestor of `heads` by its hash, those on sealed branches too, as far back as any member
-/// gives them.
+/// The ancestors of `head` by their hashes, those on sealed branches too. They go back to the
+/// `junctions`, or as far as any member of the `heads` gives them. Those that lie `old` entries
+/// back or more are not insisted on.
 pub(super) async fn entries(
     nodes: &impl Nodes,
     network: &Network,
-    heads: &[Section],
+    (heads, head): (&[Section], &Section),
+    (start, junctions): (&Bookmark, &Mutex<BTreeSet<Hash>>),
+    old: u32,
 ) -> BTreeMap<Hash, Entry> {
-    let (mut entries, mut asked) = (BTreeMap::new(), BTreeSet::from([network.id()]));
-    let mut pages = FuturesUnordered::new();
-    let mut wanted = Vec::from_iter(heads.iter().map(|head| last_of(head, None)));
-    loop {
-        for want in wanted.drain(..) {
-            if !entries.contains_key(&want.hash) && asked.insert(want.hash) {
-                pages.push(page(nodes, network, heads, want));
-            }
+    let is_junction =
+        |hash: &Hash| junctions.lock().expect("nothing panics under it").contains(hash);
+    let is_last = |header: &Header| is_junction(&header.parent) || start.is_past(header);
+    let (mut entries, mut wanted) = (BTreeMap::new(), vec![last_of(head, old)]);
+    while let Some(want) = wanted.pop() {
+        if entries.contains_key(&want.hash) || is_junction(&want.hash) {
+            continue;
         }
-        let Some(page) = pages.next().await else { return entries };
+        let page = page(nodes, network, heads, want, &is_last).await;
         let Some((source, page)) = page else { continue };
-        for entry in page {
-            let (header, ask_first) = (entry.header(), Some(source));
-            wanted.push(Wanted { hash: header.parent, prefix: header.authority.prefix, ask_first });
-            if let Change::Absorb { sealed, .. } = &*entry.change {
-                wanted.push(last_of(sealed, ask_first));
-            }
-            entries.insert(header.hash(), entry);
+        for (taken, entry) in (1..).zip(page) {
+            let due = want.due.saturating_sub(taken);
+            let parent = |(hash, prefix)| Wanted { hash, prefix, ask_first: Some(source), due };
+            wanted.extend(parents(&entry).filter(|_| !start.is_past(entry.header())).map(parent));
+            entries.insert(entry.header().hash(), entry);
         }
     }
+    entries
 }
 
 /// The last entry of `section` and some before it, newest first.
@@ -66,30 +73,42 @@ pub(super) async fn latest(
     network: &Network,
     section: &Section,
 ) -> Option<Vec<Entry>> {
-    Some(page(nodes, network, std::slice::from_ref(section), last_of(section, None)).await?.1)
+    let heads = std::slice::from_ref(section);
+    Some(page(nodes, network, heads, last_of(section, 1), &|_| false).await?.1)
 }
 
-fn last_of(section: &Section, ask_first: Option<PublicKey>) -> Wanted {
-    Wanted { hash: section.head(), prefix: section.prefix(), ask_first }
+fn last_of(section: &Section, due: u32) -> Wanted {
+    Wanted { hash: section.head(), prefix: section.prefix(), ask_first: None, due }
 }
 
-/// The wanted entry and some before it, and who had them.
+/// The wanted entry and some before it, up to the first that `is_last`, and who had them.
 async fn page(
     nodes: &impl Nodes,
     network: &Network,
     heads: &[Section],
     want: Wanted,
+    is_last: &impl Fn(&Header) -> bool,
 ) -> Option<(PublicKey, Vec<Entry>)> {
     let heirs = heads.iter().filter(|head| head.prefix().overlaps(want.prefix));
     let mut members: Vec<_> =
         heirs.flat_map(|head| head.members.values().map(move |member| (head, member))).collect();
     members.sort_by_key(|(_, member)| (Some(member.key) != want.ask_first, member.since));
+    let is_old = want.due == 0;
+    if is_old {
+        members.truncate(ASKS_FOR_OLD);
+    }
     let ask = async |section, key| {
         let request = Request::Entries { last: want.hash, max_bytes: u32::MAX };
-        let Response::Entries(page) = nodes.ask(section, key, request).await? else { return None };
-        Some((key, genuine(network, want.hash, page))).filter(|(_, page)| !page.is_empty())
+        let Response::Entries(mut page) = nodes.ask(section, key, request).await? else {
+            return None;
+        };
+        let last = page.iter().position(|entry| is_last(entry.header()));
+        page.truncate(last.map_or(page.len(), |last| last + 1));
+        let network = network.clone();
+        let page = spawn_blocking(move || genuine(&network, want.hash, page)).await.ok()?;
+        (!page.is_empty()).then_some((key, page))
     };
-    for round in 0..ROUNDS {
+    for round in 0..if is_old { 1 } else { ROUNDS } {
         sleep(BETWEEN_ROUNDS * round.min(1)).await;
         let (mut unasked, mut answers) = (members.iter(), FuturesUnordered::new());
         loop {

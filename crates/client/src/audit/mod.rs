@@ -7,19 +7,24 @@ mod copies;
 mod fetch;
 mod fixity;
 pub mod glance;
+mod records;
 mod replay;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 pub use copies::{Copies, Scope, Shortfall};
 pub use fixity::{Fixity, Inventory, Item};
+use futures_util::{StreamExt, stream};
+pub use records::Records;
+use replay::Replay;
 pub use replay::{Fault, Gap, Histories, Refounding};
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::map::tiles;
+use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Network, Prefix, PublicKey};
+use sectionstore_protocol::{Network, PublicKey};
 
 use crate::{Client, Error};
 
@@ -31,11 +36,12 @@ const ATTEMPTS: u32 = 16;
 const PAUSE: Duration = Duration::from_millis(100);
 /// Nodes that are asked at once. Most of the time goes on waiting for those that are gone.
 const NODES_AT_ONCE: usize = 256;
+/// Sections whose entries are fetched at once. A month of one takes some 15 MB of memory.
+const SECTIONS_AT_ONCE: usize = 8;
 
-/// Fetches every section's whole history, and replays it from the genesis.
-pub async fn histories(client: &Client) -> Result<Histories, Error> {
-    let heads = client.sections().await?;
-    Ok(check_histories(client, client.network(), &heads).await)
+/// Fetches every section's entries since the last audit in `records`, and replays them.
+pub async fn histories(client: &Client, records: &Records) -> Result<Histories, Error> {
+    check_histories(client, client.network(), &client.sections().await?, records).await
 }
 
 /// Counts the copies of the chunks in `scope`, and compares them with where they should be.
@@ -45,13 +51,33 @@ pub async fn copies(client: &Client, scope: &Scope) -> Result<Copies, Error> {
 }
 
 /// `heads` are verified, and in the order of their prefixes.
-async fn check_histories(nodes: &impl Nodes, network: &Network, heads: &[Section]) -> Histories {
-    if !tiles(Prefix::ROOT, heads.iter().map(|head| head.prefix())) {
-        return Histories { sections: heads.len(), fault: Some(Fault::Untiled), ..<_>::default() };
+async fn check_histories(
+    nodes: &impl Nodes,
+    network: &Network,
+    heads: &[Section],
+    records: &Records,
+) -> Result<Histories, Error> {
+    let start = &records.bookmark(network).await?;
+    if heads.iter().any(|head| start.has_reached(head.prefix(), head.generation + 1)) {
+        return Err(Error::Lookup(LookupError::Behind));
     }
-    let (entries, witnessed) =
-        futures_util::join!(fetch::entries(nodes, network, heads), fetch::witnessed(nodes, heads));
-    replay::replay(network, heads, &entries, &witnessed)
+    let old = records.old();
+    let mut writer = records.begin(network, start)?;
+    let mut replay = Replay::new(network, start, old, fetch::witnessed(nodes, heads).await);
+    let junctions = &Mutex::new(start.heads());
+    let mut fetched = stream::iter(heads)
+        .map(async |head| {
+            fetch::entries(nodes, network, (heads, head), (start, junctions), old).await
+        })
+        .buffered(SECTIONS_AT_ONCE);
+    for head in heads {
+        let entries = if replay.has_failed() { None } else { fetched.next().await };
+        writer.append(head, &replay.follow(head, entries.unwrap_or_default()))?;
+        junctions.lock().expect("nothing panics under it").clone_from(replay.junctions());
+    }
+    let (found, end) = replay.finish();
+    end.map_or(Ok(()), |end| writer.finish(&end))?;
+    Ok(found)
 }
 
 /// The members, as an audit reaches them.

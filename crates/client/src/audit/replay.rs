@@ -1,26 +1,32 @@
 //! Judging a history, as a pure function of its entries.
 //!
-//! The replay starts from the genesis and keeps the sections that own the address space. Each
-//! entry must continue one of them, as an honest elder would have judged it, and replaces it.
-//! So the sections tile the space at every step, and each address has one chain.
+//! The replay starts from the sections at which the last audit ended, or from the genesis, and keeps
+//! the sections that own the address space. Each entry must continue one of them, as an honest elder
+//! would have judged it, and replaces it. So each address has one chain. The replay is given the
+//! ancestors of one head at a time, and remembers of them only what later heads can need.
 //!
-//! A side that dwindles before its merge can take its last entries with it. Such a [`Gap`] is no
-//! fault if that side has been absorbed, as the absorb brings the state that the replay goes on with.
-//! What lies between has no state to be judged by, but must be certified and have no rival.
+//! An entry that nobody gives makes a [`Gap`]. What follows a gap has no state to be judged by, but
+//! must be certified and have no rival. A gap is no fault if nodes may have dropped the entry for its
+//! age, or if it ended a side that has dwindled and been absorbed or re-founded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use sectionstore_protocol::history::{
     Certified, Change, Draft, Entry, Generation, Header, Invalid, Mark, Section,
 };
+use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::{Hash, Network, Prefix};
+use serde::{Deserialize, Serialize};
 
-/// What the histories hold, as far as they are sound.
+/// What the histories hold since the last audit, as far as they are sound.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Histories {
     /// The sections that there are now.
     pub sections: usize,
+    /// Whether the audit went on from an earlier one. If not, it began at the genesis.
+    pub resumed: bool,
     /// Entries of every kind. One that several sections descend from counts once.
     pub entries: usize,
     /// Entries that installed new elders and did nothing else.
@@ -29,10 +35,12 @@ pub struct Histories {
     pub splits: usize,
     /// Entries that absorbed a sealed section.
     pub merges: usize,
-    /// Entries that the steward ordered after a quorum was lost.
+    /// Entries that the steward ordered after a quorum was lost, those of earlier audits too.
     pub refoundings: Vec<Refounding>,
-    /// Entries of an absorbed side that no member gives.
+    /// Entries that no member gives.
     pub gaps: Vec<Gap>,
+    /// How many gaps the earlier audits have found.
+    pub earlier_gaps: usize,
     /// Entries that follow a gap, and so could not be replayed. They are not among `entries`.
     pub unreplayed: usize,
     /// The first thing found wrong.
@@ -40,7 +48,7 @@ pub struct Histories {
 }
 
 /// A break in promises 3 and 4 that was made openly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refounding {
     /// The section, and the generation that it jumped to.
     pub mark: Mark,
@@ -59,6 +67,8 @@ pub struct Gap {
     pub prefix: Prefix,
     /// Its hash.
     pub entry: Hash,
+    /// Whether it is so old that nodes may have dropped it.
+    pub dropped: bool,
 }
 
 /// Why the histories cannot be called sound.
@@ -79,72 +89,220 @@ fn fork(header: &Header) -> Fault {
     Fault::Fork { prefix: header.authority.prefix, entry: header.hash() }
 }
 
-/// Checks that `entries` lead from the genesis to `heads`, and that nothing `witnessed` is a rival.
-pub(super) fn replay(
-    network: &Network,
-    heads: &[Section],
-    entries: &BTreeMap<Hash, Entry>,
-    witnessed: &[Arc<Certified>],
-) -> Histories {
-    let mut replay = Replay {
-        network,
-        owners: [(Prefix::ROOT, Section::genesis(network))].into(),
-        terms: BTreeMap::new(),
-        deposed: BTreeMap::new(),
-        unjudged: BTreeMap::new(),
-        places: BTreeMap::new(),
-        found: Histories { sections: heads.len(), ..Histories::default() },
-    };
-    // An entry's generation is above that of all that it continues.
-    let mut ordered = Vec::from_iter(entries.values());
-    ordered.sort_by_key(|entry| entry.header().generation);
-    let mut unknown = witnessed.iter().filter(|seen| !entries.contains_key(&seen.header.hash()));
-    replay.find_gaps(heads, entries);
-    let verdict = (ordered.into_iter().try_for_each(|entry| replay.apply(entry)))
-        .and_then(|()| replay.ends_in(heads))
-        .and_then(|()| unknown.try_for_each(|seen| replay.leaves_room_for(seen)));
-    Histories { fault: verdict.err(), ..replay.found }
+/// Where an audit has ended, and the next one begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    /// How many audits have led here.
+    pub audits: u32,
+    sections: Vec<Section>,
+    refoundings: Vec<Refounding>,
+    gaps: usize,
 }
 
-struct Replay<'a> {
+impl Bookmark {
+    pub fn genesis(network: &Network) -> Self {
+        let sections = vec![Section::genesis(network)];
+        Self { audits: 0, sections, refoundings: Vec::new(), gaps: 0 }
+    }
+
+    /// The entries that it stands at.
+    pub fn heads(&self) -> BTreeSet<Hash> {
+        self.sections.iter().map(Section::head).collect()
+    }
+
+    /// Whether it stands at `generation` or later, for some address under `prefix`.
+    pub fn has_reached(&self, prefix: Prefix, generation: Generation) -> bool {
+        let from = self.sections.partition_point(|s| s.prefix().last() < prefix.first());
+        let mut under = self.sections[from..].iter().take_while(|s| s.prefix().overlaps(prefix));
+        under.any(|section| section.generation >= generation)
+    }
+
+    /// Whether `header` is no later than the bookmark. A walk back from today's heads meets the
+    /// bookmark first, so it can find such an entry only on another branch.
+    pub fn is_past(&self, header: &Header) -> bool {
+        self.has_reached(header.authority.prefix, header.generation)
+    }
+}
+
+/// The hash and prefix of an entry's parent, and of the seal that it absorbs.
+pub(super) fn parents(entry: &Entry) -> impl Iterator<Item = (Hash, Prefix)> {
+    let seal = match &*entry.change {
+        Change::Absorb { sealed, .. } => Some((sealed.head(), sealed.prefix())),
+        _ => None,
+    };
+    [(entry.header().parent, entry.header().authority.prefix)].into_iter().chain(seal)
+}
+
+/// Checks that each entry is signed by elders whom its parent names. For entries that cannot be
+/// replayed, nothing else does.
+fn check_signers(entries: &[Entry]) -> Result<(), Fault> {
+    let headers = BTreeMap::from_iter(entries.iter().map(|e| (e.header().hash(), e.header())));
+    let names = |parent: &&Header, header: &Header| {
+        parent.outcomes.iter().any(|outcome| outcome.authority == header.authority.id())
+    };
+    let mut elected = entries.iter().filter(|e| e.certified.mandate.is_none()).map(Entry::header);
+    let usurper = elected.find(|h| headers.get(&h.parent).is_some_and(|parent| !names(parent, h)));
+    usurper.map_or(Ok(()), |header| Err(fork(header)))
+}
+
+pub(super) struct Replay<'a> {
     network: &'a Network,
+    start: &'a Bookmark,
+    /// An entry with this many after it may be gone for its age.
+    old: u32,
     owners: BTreeMap<Prefix, Section>,
-    /// For each authority that has signed, the generation up to which all its entries are known.
-    terms: BTreeMap<Hash, Generation>,
+    /// The entries that several heads can descend from: the bookmark's, and the splits so far.
+    junctions: BTreeSet<Hash>,
+    /// For each authority that has signed, the generations in which all its entries are known.
+    terms: BTreeMap<Hash, RangeInclusive<Generation>>,
     /// For each authority that a re-founding has ended, the last generation that it left standing.
     deposed: BTreeMap<Hash, Generation>,
-    /// The gaps and the entries that follow from them, each with its gap.
-    unjudged: BTreeMap<Hash, Gap>,
-    /// What has been seen for each authority and generation that could not be replayed.
-    places: BTreeMap<(Hash, Generation), Hash>,
+    /// The gaps and the entries that follow from them, each with the fault that it is for a head.
+    unjudged: BTreeMap<Hash, Option<Fault>>,
+    /// What members stand at, by its hash, until the replay meets it.
+    witnessed: BTreeMap<Hash, Vec<Arc<Certified>>>,
+    heads: Vec<Section>,
     found: Histories,
 }
 
-impl Replay<'_> {
-    fn find_gaps(&mut self, heads: &[Section], entries: &BTreeMap<Hash, Entry>) {
-        let last_of = |section: &Section| Gap { prefix: section.prefix(), entry: section.head() };
-        let mut named = Vec::from_iter(heads.iter().map(last_of));
-        for entry in entries.values() {
-            let header = entry.header();
-            named.push(Gap { prefix: header.authority.prefix, entry: header.parent });
-            if let Change::Absorb { sealed, .. } = &*entry.change {
-                named.push(last_of(sealed));
-            }
+impl<'a> Replay<'a> {
+    /// Nothing `witnessed` may turn out to be a rival.
+    pub fn new(
+        network: &'a Network,
+        start: &'a Bookmark,
+        old: u32,
+        witnessed: Vec<Arc<Certified>>,
+    ) -> Self {
+        let (terms, deposed, unjudged, heads) = Default::default();
+        let mut replay = Self {
+            network,
+            start,
+            old,
+            owners: start
+                .sections
+                .iter()
+                .map(|section| (section.prefix(), section.clone()))
+                .collect(),
+            junctions: start.heads(),
+            terms,
+            deposed,
+            unjudged,
+            witnessed: BTreeMap::new(),
+            heads,
+            found: Histories {
+                resumed: start.audits > 0,
+                refoundings: start.refoundings.clone(),
+                earlier_gaps: start.gaps,
+                ..Histories::default()
+            },
+        };
+        for seen in witnessed {
+            replay.witnessed.entry(seen.header.hash()).or_default().push(seen);
         }
-        named.retain(|gap| !entries.contains_key(&gap.entry) && gap.entry != self.network.id());
-        self.unjudged.extend(named.into_iter().map(|gap| (gap.entry, gap)));
-        self.found.gaps.extend(self.unjudged.values());
+        for last in start.sections.iter().filter_map(|section| section.certified.as_ref()) {
+            // Both halves of a split may stand at it, and the second time it is known already.
+            replay.place(last).ok();
+        }
+        replay
     }
 
-    /// Takes a certified header that has no state to be judged by.
-    fn place(&mut self, header: &Header) -> Result<(), Fault> {
-        let (place, hash) = ((header.authority.id(), header.generation), header.hash());
-        if *self.places.entry(place).or_insert(hash) == hash { Ok(()) } else { Err(fork(header)) }
+    /// The entries whose ancestors have all been dealt with.
+    pub fn junctions(&self) -> &BTreeSet<Hash> {
+        &self.junctions
+    }
+
+    /// Replays those of `entries` that lead to `head` and are new, and gives them, oldest first.
+    /// Their certificates must have been verified. After a fault it does nothing.
+    pub fn follow(&mut self, head: &Section, entries: BTreeMap<Hash, Entry>) -> Vec<Entry> {
+        self.heads.push(head.clone());
+        if self.found.fault.is_some() {
+            return Vec::new();
+        }
+        let mut ordered = self.ancestors(head, entries);
+        // An entry's generation is above that of all that it continues.
+        ordered.sort_by_key(|entry| entry.header().generation);
+        let verdict = ordered.iter().try_for_each(|entry| self.apply(entry));
+        let verdict = verdict.and_then(|()| check_signers(&ordered));
+        self.found.fault = verdict.and_then(|()| self.ends_in(head)).err();
+        self.unjudged.retain(|hash, _| self.junctions.contains(hash));
+        ordered
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.found.fault.is_some()
+    }
+
+    /// What has been found, and if there is no fault, where the next audit can begin.
+    pub fn finish(mut self) -> (Histories, Result<Bookmark, Fault>) {
+        let prefixes = self.heads.iter().map(|head| head.prefix());
+        let untiled = (!tiles(Prefix::ROOT, prefixes)).then_some(Fault::Untiled);
+        let rival = self.witnessed.values().flatten().find(|seen| self.is_rival(seen));
+        self.found.fault = untiled.or(self.found.fault).or(rival.map(|seen| fork(&seen.header)));
+        self.found.sections = self.heads.len();
+        let bookmark = Bookmark {
+            audits: self.start.audits + 1,
+            sections: self.heads,
+            refoundings: self.found.refoundings.clone(),
+            gaps: self.start.gaps + self.found.gaps.len(),
+        };
+        let bookmark = self.found.fault.map_or(Ok(bookmark), Err);
+        (self.found, bookmark)
+    }
+
+    /// Picks the ancestors of `head` back to the junctions, and notes the gaps.
+    fn ancestors(&mut self, head: &Section, mut entries: BTreeMap<Hash, Entry>) -> Vec<Entry> {
+        let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
+        let mut wanted = vec![(head.head(), head.prefix(), 0, false)];
+        while let Some((hash, prefix, depth, is_refounded)) = wanted.pop() {
+            if self.junctions.contains(&hash) || !seen.insert(hash) {
+                continue;
+            }
+            // A re-founding may have abandoned the entries that the last audit ended at.
+            let entry = entries.remove(&hash);
+            if let Some(entry) = entry.filter(|e| !(is_refounded && self.start.is_past(e.header())))
+            {
+                let refounds = entry.certified.mandate.is_some();
+                wanted.extend(parents(&entry).map(|(hash, of)| (hash, of, depth + 1, refounds)));
+                picked.push(entry);
+            } else {
+                let dropped = depth >= self.old;
+                let fault = Fault::Withheld { prefix, entry: hash };
+                self.unjudged.insert(hash, (!dropped && !is_refounded).then_some(fault));
+                self.found.gaps.push(Gap { prefix, entry: hash, dropped });
+            }
+        }
+        picked
+    }
+
+    /// Notes an entry of the history. No term has two for one generation.
+    fn place(&mut self, certified: &Certified) -> Result<(), Fault> {
+        let header = &certified.header;
+        let (term, generation) = (header.authority.id(), header.generation);
+        self.witnessed.remove(&header.hash());
+        let known = self.terms.get(&term).cloned();
+        if certified.mandate.is_none() && known.as_ref().is_some_and(|k| k.contains(&generation)) {
+            return Err(fork(header));
+        }
+        let first = if generation == header.authority.since + 1 { 0 } else { generation };
+        let last = if header.is_step() { Generation::MAX } else { generation };
+        self.terms.insert(term, known.map_or(first, |known| *known.start())..=last);
+        Ok(())
+    }
+
+    /// Notes that the term which signed `seal` has no later entry.
+    fn place_seal(&mut self, seal: &Header) {
+        if let Some(known) = self.terms.get_mut(&seal.authority.id()) {
+            *known = *known.start()..=Generation::MAX;
+        }
     }
 
     fn apply(&mut self, entry: &Entry) -> Result<(), Fault> {
         let header = entry.header();
         let prefix = header.authority.prefix;
+        if self.start.is_past(header) {
+            return Err(fork(header));
+        }
+        self.place(&entry.certified)?;
         let mandate = entry.certified.mandate.as_ref();
         self.found.refoundings.extend(mandate.map(|mandate| Refounding {
             mark: Mark { prefix, generation: header.generation },
@@ -152,10 +310,16 @@ impl Replay<'_> {
             consents: mandate.motion.consents.len(),
             adults: mandate.motion.parent().adults().count(),
         }));
-        if let Some(&gap) = self.unjudged.get(&header.parent) {
-            self.unjudged.insert(header.hash(), gap);
+        match &*entry.change {
+            Change::Split { .. } => drop(self.junctions.insert(header.hash())),
+            Change::Seal { .. } => self.place_seal(header),
+            Change::Refound { .. } => drop(self.deposed.insert(header.authority.id(), 0)),
+            _ => {}
+        }
+        if let Some(&fault) = self.unjudged.get(&header.parent) {
+            self.unjudged.insert(header.hash(), fault);
             self.found.unreplayed += 1;
-            return self.place(header);
+            return Ok(());
         }
         let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
@@ -166,12 +330,7 @@ impl Replay<'_> {
             Change::Handover { .. } => self.found.handovers += 1,
             Change::Split { .. } => self.found.splits += 1,
             Change::Absorb { sealed, .. } => {
-                if self.unjudged.contains_key(&sealed.head()) {
-                    sealed.certified.iter().try_for_each(|seal| self.place(&seal.header))?;
-                    self.owners.retain(|owned, _| !sealed.prefix().contains(*owned));
-                } else {
-                    self.take(sealed.prefix(), sealed.head()).ok_or_else(|| fork(header))?;
-                }
+                self.absorb(header, sealed)?;
                 self.found.merges += 1;
             }
             Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } => {}
@@ -180,10 +339,21 @@ impl Replay<'_> {
             }
         }
         self.found.entries += 1;
-        let ends_term = header.is_step() || next[0].sealed;
-        let known = if ends_term { Generation::MAX } else { header.generation };
-        self.terms.insert(header.authority.id(), known);
         self.owners.extend(next.into_iter().map(|section| (section.prefix(), section)));
+        Ok(())
+    }
+
+    /// Ends the chain of the `sealed` side. If that has a gap, the absorb brings the state to go on with.
+    fn absorb(&mut self, absorb: &Header, sealed: &Section) -> Result<(), Fault> {
+        if !self.unjudged.contains_key(&sealed.head()) {
+            return self.take(sealed.prefix(), sealed.head()).map(drop).ok_or_else(|| fork(absorb));
+        }
+        let is_missing = self.found.gaps.iter().any(|gap| gap.entry == sealed.head());
+        if let Some(seal) = sealed.certified.as_ref().filter(|_| is_missing) {
+            self.place(seal)?;
+            self.place_seal(&seal.header);
+        }
+        self.owners.retain(|owned, _| !sealed.prefix().contains(*owned));
         Ok(())
     }
 
@@ -192,29 +362,22 @@ impl Replay<'_> {
         self.owners.remove(&prefix).filter(|section| section.head() == head)
     }
 
-    fn ends_in(&mut self, heads: &[Section]) -> Result<(), Fault> {
-        heads.iter().try_for_each(|head| {
-            let (prefix, entry) = (head.prefix(), head.head());
-            if let Some(&Gap { prefix, entry }) = self.unjudged.get(&entry) {
-                return Err(Fault::Withheld { prefix, entry });
-            }
-            let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);
-            replayed.map(drop).ok_or(Fault::Fork { prefix, entry })
-        })
+    fn ends_in(&mut self, head: &Section) -> Result<(), Fault> {
+        let (prefix, entry) = (head.prefix(), head.head());
+        if let Some(fault) = self.unjudged.get(&entry) {
+            return fault.map_or(Ok(()), Err);
+        }
+        let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);
+        replayed.map(drop).ok_or(Fault::Fork { prefix, entry })
     }
 
-    /// An entry outside the history is harmless if it is forged, newer than the heads, or abandoned.
-    fn leaves_room_for(&self, seen: &Certified) -> Result<(), Fault> {
-        let header = &seen.header;
-        let known = self.terms.get(&header.authority.id());
-        let deposed = self.deposed.get(&header.authority.id()).filter(|_| seen.mandate.is_none());
-        let placed = self.places.get(&(header.authority.id(), header.generation));
-        if (deposed.or(known).is_some_and(|known| header.generation <= *known)
-            || placed.is_some_and(|hash| *hash != header.hash()))
+    /// An entry outside the history is harmless if it is forged or abandoned, or if it lies before or
+    /// after the entries that are known.
+    fn is_rival(&self, seen: &Certified) -> bool {
+        let (term, generation) = (seen.header.authority.id(), seen.header.generation);
+        let deposed = self.deposed.get(&term).filter(|_| seen.mandate.is_none());
+        self.terms.get(&term).is_some_and(|known| known.contains(&generation))
+            && deposed.is_none_or(|last| generation <= *last)
             && seen.verify(self.network).is_ok()
-        {
-            return Err(fork(header));
-        }
-        Ok(())
     }
 }

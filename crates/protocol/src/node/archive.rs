@@ -1,8 +1,9 @@
-//! Keeps the whole history behind the node's section on disk, for whoever wants to audit it.
+//! Keeps the latest entries behind the node's section on disk, for whoever wants to audit it.
 //!
 //! A node joins, and catches up, from a proof and a snapshot. The entries that it skipped are
 //! fetched afterwards and without hurry, backwards from a hash that it trusts. The invariant is
-//! that each parent of a stored entry is either stored or a known gap.
+//! that each parent of a stored entry is stored, a known gap, or older than the last
+//! [`KEEP_ENTRIES`]. Those are deleted, whatever any notice says.
 //!
 //! After a merge, only the absorbed side has its entries, and its members may all be leaving. So
 //! they are asked first, and an elder lets nobody go while it [is filling](Archive::is_filling).
@@ -10,12 +11,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::disk::{DiskOp, DiskResult, Done, Record};
+use crate::disk::{DiskOp, DiskResult, Done, Position, Record};
 use crate::history::{Change, Entry, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId};
 use crate::lookup::RoutingTable;
 use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
 use crate::{Hash, Peer, PublicKey, Time};
+
+/// How many of its section's latest entries a node keeps. With 4% of the nodes leaving or joining
+/// each hour, that is about five weeks.
+pub const KEEP_ENTRIES: u32 = 4096;
 
 /// Most gaps are an entry or two, so pages start small and grow.
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;
@@ -34,6 +39,9 @@ const FAILURES_AMONG_ELDERS: u32 = 2;
 /// And after this many, which take some 15 s or more, nobody is kept from leaving.
 const FAILURES_TO_DESPAIR: u32 = 12;
 
+/// A new archive starts here, which leaves room for all that it will fetch from before.
+const FIRST_POSITION: Position = 1 << 40;
+
 /// The work on one gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
@@ -45,7 +53,11 @@ enum Task {
 
 #[derive(Debug)]
 pub struct Archive {
-    gaps: BTreeSet<Hash>,
+    /// How many entries to keep.
+    pub keep: u32,
+    /// The head's.
+    position: Position,
+    gaps: BTreeMap<Hash, Position>,
     /// The members of the sides that have been absorbed since there was last no gap.
     absorbed: BTreeSet<PublicKey>,
     /// The elders of the last such side, and those who have decided a skipped head since, and left.
@@ -57,10 +69,22 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub fn new(gaps: BTreeSet<Hash>) -> Self {
+    /// `stored` is the highest position of an entry on disk.
+    pub fn new(gaps: BTreeMap<Hash, Position>, stored: Option<Position>) -> Self {
+        let position = gaps.values().copied().chain(stored).max().unwrap_or(FIRST_POSITION);
         let task = Task::Waiting(Time::default());
         let (absorbed, deciders, serving) = Default::default();
-        Self { gaps, absorbed, deciders, task, page_bytes: FIRST_PAGE_BYTES, failures: 0, serving }
+        Self {
+            keep: KEEP_ENTRIES,
+            position,
+            gaps,
+            absorbed,
+            deciders,
+            task,
+            page_bytes: FIRST_PAGE_BYTES,
+            failures: 0,
+            serving,
+        }
     }
 
     /// Whether entries are missing that there is still hope of.
@@ -68,32 +92,57 @@ impl Archive {
         !self.gaps.is_empty() && self.failures < FAILURES_TO_DESPAIR
     }
 
-    /// The records that go with a new head, which came with its `entry` or without. `salvaged` is
-    /// the entry that followed the old head.
+    /// The records that go with a new head, which came after `before` with its `entry` or without.
+    /// `salvaged` is the entry that followed `before`.
     pub fn extend(
         &mut self,
-        head: &Section,
+        [before, head]: [&Section; 2],
         entry: Option<&Entry>,
         salvaged: Option<Entry>,
     ) -> Vec<Record> {
-        let mut opened = false;
+        let keep = Position::from(self.keep);
+        let (next, gaps) = (self.position + 1, self.gaps.clone());
+        self.position = next;
         if entry.is_none() {
+            // Generations can jump, so their difference may be far more than the entries skipped.
+            // To count too few only keeps old entries longer. To count too many would drop young ones.
+            self.position += (head.generation - before.generation - 1).min(keep / 4);
             let deciders = head.certified.iter().flat_map(|last| &last.header.authority.seats);
             self.deciders.extend(deciders.map(|seat| seat.key).filter(|key| !head.knows(key)));
-            opened = self.gaps.insert(head.head());
+            self.gaps.insert(head.head(), self.position);
         }
         let entry = entry.cloned().or(salvaged);
-        opened |= entry.as_ref().and_then(absorbed).is_some_and(|sealed| self.open_side(sealed));
-        let gaps = opened.then(|| self.gaps.clone());
-        entry.map(Record::Entry).into_iter().chain(gaps.map(Record::Gaps)).collect()
+        if let Some(sealed) = entry.as_ref().and_then(absorbed) {
+            self.open_side(sealed, next - 1);
+        }
+        self.close_old_gaps();
+        // An eighth more is kept than is fetched, as no two nodes count quite alike.
+        let drop = Record::DropEntries(self.position - keep - keep / 8);
+        let gaps = (gaps != self.gaps).then(|| Record::Gaps(self.gaps.clone()));
+        entry
+            .map(|entry| Record::Entry(next, entry))
+            .into_iter()
+            .chain(gaps)
+            .chain([drop])
+            .collect()
     }
 
-    /// Notes the gap that an absorbed side makes, and says whether it is new.
-    fn open_side(&mut self, sealed: &Section) -> bool {
+    /// Notes the gap that an absorbed side makes.
+    fn open_side(&mut self, sealed: &Section, position: Position) {
         self.absorbed.extend(sealed.keys());
         self.deciders = sealed.authority.seats.iter().map(|seat| seat.key).collect();
         self.failures = 0;
-        self.gaps.insert(sealed.head())
+        self.gaps.insert(sealed.head(), position);
+    }
+
+    /// The oldest position that is worth fetching.
+    fn horizon(&self) -> Position {
+        self.position + 1 - Position::from(self.keep)
+    }
+
+    fn close_old_gaps(&mut self) {
+        let horizon = self.horizon();
+        self.gaps.retain(|_, position| *position >= horizon);
     }
 
     pub fn serve(
@@ -120,7 +169,7 @@ impl Archive {
 
     pub fn handle_timeout(&mut self, cx: &mut Context) {
         // In turn, so that one gap that nobody can fill does not hold up the others.
-        if let Some(&last) = self.gaps.iter().nth(self.failures as usize % self.gaps.len().max(1)) {
+        if let Some(&last) = self.gaps.keys().nth(self.failures as usize % self.gaps.len().max(1)) {
             self.task =
                 Task::Checking(last, cx.out.disk(DiskOp::ReadEntries { last, max_bytes: 0 }));
         }
@@ -208,17 +257,21 @@ impl Archive {
     }
 
     fn fill(&mut self, cx: &mut Context, gap: Hash, page: Vec<Entry>) {
-        self.gaps.remove(&gap);
-        let parent = page.last().map(|oldest| oldest.header().parent);
-        self.gaps.extend(parent.filter(|parent| *parent != cx.network.id()));
-        for sealed in page.iter().filter_map(absorbed) {
-            self.open_side(sealed);
+        // The gap may have grown too old while it was being fetched.
+        let newest = self.gaps.remove(&gap).unwrap_or(0);
+        let page = Vec::from_iter((self.horizon()..=newest).rev().zip(page));
+        let parent = page.last().map(|(position, oldest)| (oldest.header().parent, position - 1));
+        self.gaps.extend(parent.filter(|(parent, _)| *parent != cx.network.id()));
+        for (position, entry) in &page {
+            absorbed(entry).into_iter().for_each(|sealed| self.open_side(sealed, position - 1));
         }
+        self.close_old_gaps();
         if self.gaps.is_empty() {
             self.absorbed.clear();
             self.deciders.clear();
         }
-        let records = page.into_iter().map(Record::Entry).chain([Record::Gaps(self.gaps.clone())]);
+        let records = page.into_iter().map(|(position, entry)| Record::Entry(position, entry));
+        let records = records.chain([Record::Gaps(self.gaps.clone())]);
         cx.out.disk(DiskOp::Append(records.collect()));
         (self.task, self.failures) = (Task::Waiting(cx.now), 0);
     }

@@ -37,6 +37,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use archive::Archive;
+pub use archive::KEEP_ENTRIES;
 use chain::Chain;
 use directory::Directory;
 use follower::Follower;
@@ -88,7 +89,7 @@ impl Node {
             phase: Phase::starting(now, journal.votes),
             elder: None,
             follower: Follower::default(),
-            archive: Archive::new(journal.gaps),
+            archive: Archive::new(journal.gaps, journal.position),
             directory: Directory::new(
                 &chain.network,
                 &chain.identity.key,
@@ -122,6 +123,11 @@ impl Node {
     /// Sets another time than [`REFOUND_AFTER`].
     pub fn refound_after(&mut self, patience: Duration) {
         self.vigil.patience = patience;
+    }
+
+    /// Sets another number than [`KEEP_ENTRIES`].
+    pub fn keep_entries(&mut self, count: u32) {
+        self.archive.keep = count.max(1);
     }
 
     /// Takes the end of a call.

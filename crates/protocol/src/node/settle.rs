@@ -101,7 +101,7 @@ impl Node {
             let head = self.chain.section.head();
             let entry = entry.filter(|e| e.header().hash() == head);
             let salvaged = entry.is_none().then(|| self.salvage_step(before)).flatten();
-            records.extend(self.archive.extend(&self.chain.section, entry, salvaged));
+            records.extend(self.archive.extend([before, &self.chain.section], entry, salvaged));
             records.push(Record::Head(self.chain.section.clone()));
         }
         if !records.is_empty() {

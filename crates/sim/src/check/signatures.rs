@@ -123,7 +123,7 @@ impl Signatures<'_> {
     fn record(&self, record: &Record) -> Verdict {
         match record {
             Record::Step(step) => self.certified(step),
-            Record::Entry(entry) => self.entry(entry),
+            Record::Entry(_, entry) => self.entry(entry),
             Record::Head(section) => self.section(section),
             Record::Contacts(contacts) => self.contacts(contacts),
             Record::Vote(Logged::Cast(vote) | Logged::Input(Input::Vote(vote))) => {

@@ -97,7 +97,12 @@ impl World {
             reach: host.reach(),
             seed,
         };
-        self.start(id, |now| Machine::Node(Box::new(Node::new(now, boot))));
+        let keep_entries = self.setup.keep_entries;
+        self.start(id, |now| {
+            let mut node = Node::new(now, boot);
+            node.keep_entries(keep_entries);
+            Machine::Node(Box::new(node))
+        });
         self.watch_service(id);
     }
 

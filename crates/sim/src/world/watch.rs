@@ -20,7 +20,7 @@ impl World {
     /// A node has asked its disk to write `records`.
     pub(super) fn watch_records(&mut self, records: &[Record]) {
         for record in records {
-            if let Record::Entry(entry) = record {
+            if let Record::Entry(_, entry) = record {
                 self.watch_entry(entry);
             }
         }

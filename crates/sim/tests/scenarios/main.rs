@@ -33,3 +33,4 @@ mod successors;
 mod sweeps;
 mod words;
 mod writes;
+mod years;

@@ -16,8 +16,11 @@ const SILENT_HEIGHTS: u32 = 3;
 const SILENT_SPAN: Duration = Duration::from_secs(15);
 /// The gap between roll calls while an elder is in doubt.
 const DOUBT_GAP: Duration = Duration::from_secs(6);
-/// The gap otherwise. It adds 144 entries a day to an idle section's history.
+/// The gap otherwise, at the start of a term. It doubles with each roll call, or more than half of
+/// a section's history would be empty entries.
 const IDLE_GAP: Duration = Duration::from_secs(600);
+/// This adds 18 entries a day to an idle section's history.
+const MAX_IDLE_GAP: Duration = Duration::from_secs(4800);
 
 /// A run of heights that an elder has missed.
 struct Absence {
@@ -39,13 +42,16 @@ pub struct Attendance {
     absences: BTreeMap<PublicKey, Absence>,
     /// The end of the last height, or the last roll call.
     idle_since: Time,
+    last_height: Time,
+    idle_gap: Duration,
     next_look: Time,
 }
 
 impl Attendance {
     /// Nobody has missed anything.
     pub fn new(now: Time) -> Self {
-        Self { absences: BTreeMap::new(), idle_since: now, next_look: now + IDLE_GAP }
+        let (absences, next_look) = (BTreeMap::new(), now + IDLE_GAP);
+        Self { absences, idle_since: now, last_height: now, idle_gap: IDLE_GAP, next_look }
     }
 
     /// A height has led to `section`, and the elders in `missing` have not voted in it so far.
@@ -61,8 +67,15 @@ impl Attendance {
                 self.absences.insert(seat.key, Absence { heights, last: now, ..run });
             }
         }
-        self.idle_since = now;
-        self.next_look = now + if self.absences.is_empty() { IDLE_GAP } else { DOUBT_GAP };
+        // Another elder's timer may have run out a little sooner than this one's.
+        let was_roll_call = now - self.last_height >= self.idle_gap - self.idle_gap / 16;
+        if section.authority.since == section.generation {
+            self.idle_gap = IDLE_GAP;
+        } else if was_roll_call {
+            self.idle_gap = (self.idle_gap * 2).min(MAX_IDLE_GAP);
+        }
+        (self.idle_since, self.last_height) = (now, now);
+        self.next_look = now + if self.absences.is_empty() { self.idle_gap } else { DOUBT_GAP };
     }
 
     /// An elder's vote has come late.
@@ -82,11 +95,11 @@ impl Attendance {
         }
         // Go on after our own mind is made up: a quorum must see it, and some began to count later.
         let doubt = self.unexplained(absent).any(|run| !run.exceeds(2));
-        let due = doubt || now - self.idle_since >= IDLE_GAP;
+        let due = doubt || now - self.idle_since >= self.idle_gap;
         if due {
             self.idle_since = now;
         }
-        self.next_look = self.idle_since + IDLE_GAP;
+        self.next_look = self.idle_since + self.idle_gap;
         due
     }
 

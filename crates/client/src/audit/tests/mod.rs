@@ -9,6 +9,15 @@ use sectionstore_protocol::{Address, Params, Prefix};
 
 use super::*;
 
+mod resuming;
+
+/// How many entries nodes keep.
+const KEEP: u32 = 32;
+
+fn unrecorded() -> Records {
+    Records { nodes_keep: Some(KEEP), ..Records::default() }
+}
+
 /// A history in the making.
 struct Story {
     cast: Cast,
@@ -89,9 +98,22 @@ impl Story {
         })
     }
 
+    async fn audit_with(
+        &self,
+        nodes: &impl Nodes,
+        heads: &[Section],
+        records: &Records,
+    ) -> Histories {
+        check_histories(nodes, &self.cast.network, heads, records).await.unwrap()
+    }
+
     async fn audit(&self, heads: &[Section]) -> Histories {
+        self.audit_into(heads, &unrecorded()).await
+    }
+
+    async fn audit_into(&self, heads: &[Section], records: &Records) -> Histories {
         let honest = |section: &Section, _, request: Request| self.answer(section, &request);
-        check_histories(&honest, &self.cast.network, heads).await
+        self.audit_with(&honest, heads, records).await
     }
 }
 
@@ -130,7 +152,7 @@ async fn one_honest_member_outweighs_any_number_that_lie_or_lack_entries() {
         }
         Some(answer)
     };
-    let found = check_histories(&members, &story.cast.network, &heads).await;
+    let found = story.audit_with(&members, &heads, &unrecorded()).await;
     assert_eq!((found.fault, found.entries), (None, 9));
 }
 
@@ -170,7 +192,7 @@ async fn a_rival_is_a_fork_whichever_entry_is_withheld() {
         let members = |section: &Section, key: PublicKey, request: Request| {
             story.answer(if key == any_member(section) { &rival[0] } else { section }, &request)
         };
-        let fault = check_histories(&members, &story.cast.network, &heads).await.fault;
+        let fault = story.audit_with(&members, &heads, &unrecorded()).await.fault;
         assert!(matches!(fault, Some(Fault::Fork { .. })), "{fault:?}");
     }
 }
@@ -222,7 +244,7 @@ async fn a_member_on_a_rival_entry_is_a_fork_but_one_that_is_ahead_or_forges_is_
         let members = |section: &Section, key: PublicKey, request: Request| {
             story.answer(if key == any_member(section) { &own } else { section }, &request)
         };
-        assert_eq!(check_histories(&members, &story.cast.network, &heads).await.fault, expected);
+        assert_eq!(story.audit_with(&members, &heads, &unrecorded()).await.fault, expected);
     }
 }
 

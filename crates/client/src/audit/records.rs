@@ -1,0 +1,168 @@
+//! What audits leave on disk: where the last one ended, and if asked, every entry that they have read.
+//!
+//! Kept entries are in one file for each audit, in the order in which they were replayed. So the
+//! files can be replayed again one section at a time, long after all nodes have dropped the entries.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+use sectionstore_protocol::history::{Entry, Section};
+use sectionstore_protocol::node::KEEP_ENTRIES;
+use sectionstore_protocol::{Address, Network, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tracing::warn;
+
+use super::replay::{Bookmark, Replay};
+use crate::Error;
+use crate::error::blocking;
+
+/// Where an audit of the histories begins, and what it leaves behind.
+#[derive(Clone, Debug, Default)]
+pub struct Records {
+    /// The folder. Without one, each audit begins at the genesis.
+    pub dir: Option<PathBuf>,
+    /// Whether to keep every entry there.
+    pub keep: bool,
+    /// Whether to begin at the genesis although there has been an audit. Kept entries are replayed first.
+    pub from_start: bool,
+    /// How many entries the nodes keep, if that is not [`KEEP_ENTRIES`].
+    pub nodes_keep: Option<u32>,
+}
+
+/// One item in a file of kept entries.
+#[derive(Serialize, Deserialize)]
+enum Item {
+    Entry(Entry),
+    /// The section that the entries since the last head lead to.
+    Head(Section),
+}
+
+impl Records {
+    /// An entry with this many after it may be gone for its age. Half of what nodes keep leaves room
+    /// for those that count otherwise, or are still fetching.
+    pub(super) fn old(&self) -> u32 {
+        self.nodes_keep.unwrap_or(KEEP_ENTRIES) / 2
+    }
+
+    /// Where the next audit begins.
+    pub(super) async fn bookmark(&self, network: &Network) -> Result<Bookmark, Error> {
+        let (records, network) = (self.clone(), network.clone());
+        blocking(move || records.load(&network)).await
+    }
+
+    fn load(&self, network: &Network) -> Result<Bookmark, Error> {
+        let mut bookmark = Bookmark::genesis(network);
+        let Some(dir) = &self.dir else { return Ok(bookmark) };
+        let path = self.bookmark_path(dir, network);
+        if !self.from_start && path.exists() {
+            match File::open(&path).and_then(|file| read_item(&mut BufReader::new(file))) {
+                Ok(saved) => return Ok(saved),
+                Err(error) => warn!("beginning again, as {path:?} cannot be used: {error}"),
+            }
+        }
+        while self.keep && entries_path(dir, network, &bookmark).exists() {
+            let path = entries_path(dir, network, &bookmark);
+            bookmark =
+                replay_file(&path, network, &bookmark, self.old()).map_err(Error::at(&path))?;
+        }
+        Ok(bookmark)
+    }
+
+    /// An audit that keeps nothing must not move the bookmark of one that does.
+    fn bookmark_path(&self, dir: &Path, network: &Network) -> PathBuf {
+        dir.join(format!("{}.{}", network.id(), if self.keep { "kept" } else { "audit" }))
+    }
+
+    /// Opens the record of the audit that begins at `start`.
+    pub(super) fn begin(&self, network: &Network, start: &Bookmark) -> Result<Writer, Error> {
+        let Some(dir) = &self.dir else { return Ok(Writer { bookmark: None, entries: None }) };
+        let open = |path| {
+            let file = fs::create_dir_all(dir).and_then(|()| NamedTempFile::new_in(dir));
+            Ok(Pending { file: BufWriter::new(file.map_err(Error::at(dir))?), path })
+        };
+        let entries = self.keep.then(|| open(entries_path(dir, network, start))).transpose()?;
+        Ok(Writer { bookmark: Some(open(self.bookmark_path(dir, network))?), entries })
+    }
+}
+
+/// The file of the audit that begins at `start`.
+fn entries_path(dir: &Path, network: &Network, start: &Bookmark) -> PathBuf {
+    dir.join(format!("{}.{:06}.entries", network.id(), start.audits + 1))
+}
+
+/// Verifies and replays the entries that the audit after `start` has kept.
+fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io::Result<Bookmark> {
+    let mut file = BufReader::new(File::open(path)?);
+    let (mut replay, mut entries) = (Replay::new(network, start, old, Vec::new()), BTreeMap::new());
+    while !file.fill_buf()?.is_empty() {
+        match read_item(&mut file)? {
+            Item::Entry(entry) => {
+                entry.verify(network).map_err(io::Error::other)?;
+                entries.insert(entry.header().hash(), entry);
+            }
+            Item::Head(head) => drop(replay.follow(&head, std::mem::take(&mut entries))),
+        }
+    }
+    replay.finish().1.map_err(io::Error::other)
+}
+
+/// The record of one audit. Nothing of it is kept unless it is finished.
+pub(super) struct Writer {
+    bookmark: Option<Pending>,
+    entries: Option<Pending>,
+}
+
+impl Writer {
+    pub fn append(&mut self, head: &Section, entries: &[Entry]) -> Result<(), Error> {
+        let Some(file) = &mut self.entries else { return Ok(()) };
+        let items = entries.iter().cloned().map(Item::Entry);
+        items.chain([Item::Head(head.clone())]).try_for_each(|item| file.write(&item))
+    }
+
+    /// The entries go first. After a crash in between, the next audit fetches and writes them again.
+    pub fn finish(self, end: &Bookmark) -> Result<(), Error> {
+        self.entries.map_or(Ok(()), Pending::persist)?;
+        let Some(mut file) = self.bookmark else { return Ok(()) };
+        file.write(end)?;
+        file.persist()
+    }
+}
+
+/// A file that gets its name once it is whole.
+struct Pending {
+    file: BufWriter<NamedTempFile>,
+    path: PathBuf,
+}
+
+impl Pending {
+    /// Writes a length, a checksum and the item.
+    fn write(&mut self, item: &impl Serialize) -> Result<(), Error> {
+        let bytes = codec::encode(item);
+        let (len, sum) = ((bytes.len() as u64).to_le_bytes(), Address::of_chunk(&bytes).0);
+        let parts: [&[u8]; 3] = [&len, &sum, &bytes];
+        parts.iter().try_for_each(|part| self.file.write_all(part)).map_err(Error::at(&self.path))
+    }
+
+    fn persist(self) -> Result<(), Error> {
+        let persist = || {
+            let file = self.file.into_inner()?;
+            file.as_file().sync_all()?;
+            file.persist(&self.path)?;
+            self.path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+        };
+        persist().map_err(Error::at(&self.path))
+    }
+}
+
+fn read_item<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
+    let (mut len, mut sum, mut bytes) = ([0; 8], [0; 32], Vec::new());
+    file.read_exact(&mut len)?;
+    file.read_exact(&mut sum)?;
+    file.take(u64::from_le_bytes(len)).read_to_end(&mut bytes)?;
+    let item = codec::decode(&bytes).ok().filter(|_| Address::of_chunk(&bytes).0 == sum);
+    item.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "it is damaged"))
+}
