@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use all of its deny list. Its log says why."
 
+      - alert: SectionstoreGatewayTooOld
+        expr: sectionstore_too_old > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} must be upgraded. Its log says why."
+
       - alert: SectionstoreGatewayDown
         expr: up{job="sectionstore"} == 0
         for: 2m

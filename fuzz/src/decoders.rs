@@ -5,11 +5,12 @@ use std::str::FromStr;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use sectionstore_protocol::Notices;
 use sectionstore_protocol::chunk::{self, Chunk, Slice};
 use sectionstore_protocol::client::{Client, Saved};
 use sectionstore_protocol::map::Map;
 use sectionstore_protocol::relays::Relay;
-use sectionstore_protocol::Notices;
+use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{self, Call, Note, Priority, Reply};
 use sectionstore_protocol::{
@@ -73,9 +74,9 @@ fn framed<M: frame::Message + Clone + Debug + PartialEq>(input: &[u8]) -> Option
     assert!(header.len() <= most);
     // Both parts are cut from the end, so that a mutation need not get the message's length right.
     let (message, payload) = rest.split_at(rest.len().saturating_sub(header.payload_len));
-    let message: M = frame::assemble([message.to_vec(), payload.to_vec()]).ok()?;
-    let [head, payload] = Frame::new(header.priority, message.clone()).parts;
-    let again = frame::assemble::<M>([head[Header::BYTES..].to_vec(), payload.to_vec()]);
+    let message: M = frame::assemble(PROTOCOL, message, payload.to_vec().into()).ok()?;
+    let [head, payload] = Frame::new(PROTOCOL, header.priority, message.clone()).parts;
+    let again = frame::assemble::<M>(PROTOCOL, &head[Header::BYTES..], payload);
     assert_eq!(again.unwrap(), message);
     Some(())
 }
@@ -213,9 +214,9 @@ fn frames() -> Vec<Vec<u8>> {
     let nodes = STAGE.nodes.iter().flat_map(|scene| &scene.tape);
     let heard = nodes.chain(STAGE.clients.iter().flat_map(|scene| &scene.tape));
     let frames = heard.map(|heard| match heard.message.clone() {
-        Message::Call(call) => Frame::new(Priority::Reader, call),
-        Message::Reply(reply) => Frame::new(Priority::Reader, reply),
-        Message::Note(note) => Frame::new(Priority::Agreement, note),
+        Message::Call(call) => Frame::new(PROTOCOL, Priority::Reader, call),
+        Message::Reply(reply) => Frame::new(PROTOCOL, Priority::Reader, reply),
+        Message::Note(note) => Frame::new(PROTOCOL, Priority::Agreement, note),
     });
     frames.map(|frame| frame.parts.concat()).collect()
 }
@@ -269,7 +270,10 @@ fn relays() -> Vec<Vec<u8>> {
     let swap = || Box::new(relays.swap(Some(&Default::default())));
     let call = Call { known: mark, request: wire::Request::Notices(swap()) };
     let reply = Reply { mark, response: wire::Response::Notices(swap()) };
-    let frames = [Frame::new(Priority::Agreement, call), Frame::new(Priority::Agreement, reply)];
+    let frames = [
+        Frame::new(PROTOCOL, Priority::Agreement, call),
+        Frame::new(PROTOCOL, Priority::Agreement, reply),
+    ];
     let words = [relays.steward().relays[0].to_string()].map(String::into_bytes);
     [&frames.map(|frame| frame.parts.concat())[..], &words, &[codec::encode(relays)]].concat()
 }

@@ -65,6 +65,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 fn boot(scene: &NodeScene) -> Boot {
     Boot {
+        release: Default::default(),
         network: scene.network.clone(),
         identity: scene.disk.identity.clone(),
         journal: scene.disk.journal.clone(),

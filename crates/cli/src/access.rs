@@ -48,8 +48,11 @@ impl Access {
             result = work(&client) => result.map(Some),
             () = interrupts.next() => Ok(None),
         };
+        let outdated = client.outdated(result.is_err()).await.ok().flatten();
         client.close().await;
-        result
+        let Some(why) = outdated else { return result };
+        let advice = format!("this program is too old ({why})");
+        result.inspect(|_| note(format_args!("warning: {advice}"))).context(advice)
     }
 
     /// The same for work that is meant to finish.

@@ -155,8 +155,7 @@ fn main() -> ExitCode {
     }
 }
 
-/// With the number that must be the same on all machines of a network.
+/// With the number that says which other releases it can talk to.
 fn version() -> &'static str {
-    let (own, protocol) = (env!("CARGO_PKG_VERSION"), sectionstore_protocol::wire::VERSION);
-    format!("{own} (protocol {protocol})").leak()
+    sectionstore_protocol::Release::OWN.to_string().leak()
 }

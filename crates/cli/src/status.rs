@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use sectionstore_client::{Client, Survey, Ticket};
+use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
@@ -36,6 +37,10 @@ struct Shown {
     newcomers: BTreeSet<String>,
     /// Of the adults whose radius is limited: the greatest distance, as its leading 16 hex digits.
     radii: BTreeMap<String, String>,
+    /// The protocol by whose rules it decides.
+    protocol: u32,
+    /// What each member says that it runs, in the contact that it has signed.
+    releases: BTreeMap<String, String>,
     #[serde(skip)]
     remark: &'static str,
 }
@@ -65,8 +70,10 @@ impl Status {
     /// Prints the sections that answer, and fails if there are others.
     async fn show_map(&self, client: &Client, console: Console) -> Result<()> {
         let Survey { sections, unreached, unconfirmed } = client.confirmed_survey().await?;
-        let show =
-            |section: &Section| Shown::new(section, !unconfirmed.contains(&section.prefix()));
+        let book = client.book().await?;
+        let show = |section: &Section| {
+            Shown::new(section, &book, !unconfirmed.contains(&section.prefix()))
+        };
         let sections: Vec<_> = sections.iter().map(show).collect();
         let unconfirmed = Unconfirmed::new(&unconfirmed);
         unconfirmed.warn();
@@ -99,21 +106,41 @@ impl Status {
             text += &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{doubt}{remark}\n");
             let roles = [("elder", elders), ("adult", &(adults - elders)), ("newcomer", newcomers)];
             for (role, members) in roles.iter().filter(|_| self.members) {
-                text.extend(members.iter().map(|address| format!("  {address}  {role}\n")));
+                text.extend(members.iter().map(|address| {
+                    let release = section.releases.get(address).map_or("", String::as_str);
+                    format!("  {address}  {role:<8}  {release}\n")
+                }));
             }
         }
-        text
+        text + &who_runs_what(sections)
     }
 }
 
+fn who_runs_what(sections: &[Shown]) -> String {
+    let (mut releases, mut rules) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    for section in sections {
+        *rules.entry(section.protocol).or_default() += 1;
+        section.releases.values().for_each(|release| *releases.entry(release).or_default() += 1);
+    }
+    let releases = releases.iter().map(|(it, nodes)| format!("{it} on {}", count(*nodes, "node")));
+    let rules = rules.iter().map(|(it, n)| format!("protocol {it} in {}", count(*n, "section")));
+    let (releases, rules) = (Vec::from_iter(releases).join(", "), Vec::from_iter(rules).join(", "));
+    format!("\nReleases: {releases}\nRules:    {rules}\n")
+}
+
 impl Shown {
-    fn new(section: &Section, confirmed: bool) -> Self {
+    fn new(section: &Section, book: &Book, confirmed: bool) -> Self {
         let with_role = |role| {
             let members = section.members.iter().filter(|(_, member)| member.role == role);
             members.map(|(address, _)| address.to_string()).collect()
         };
         let limited = section.places().filter(|(_, radius)| !radius.spans(section.prefix()));
+        let releases = section.members.iter().filter_map(|(address, member)| {
+            Some((address.to_string(), book.get(&member.key)?.release.to_string()))
+        });
         Self {
+            protocol: section.protocol,
+            releases: releases.collect(),
             prefix: section.prefix().to_string(),
             generation: section.generation,
             hash: section.head().to_string(),

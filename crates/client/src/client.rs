@@ -20,6 +20,7 @@ use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Mark, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::{Map, Rivals};
+use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::{Call, Reply};
 use sectionstore_protocol::{
     Address, Grant, Network, Notices, Peer, Prefix, PublicKey, Ticket, Time,
@@ -104,6 +105,17 @@ impl Client {
     /// The network.
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    /// Why this program must be upgraded, if it must. A node's refusal is only its word, so that
+    /// counts only if the caller's work `has_failed`.
+    pub async fn outdated(&self, has_failed: bool) -> Result<Option<Outdated>, Error> {
+        self.look(move |Driver { machine, endpoints, .. }| {
+            let seen = machine.map().anchors().values().filter_map(|it| it.last_seen.as_ref());
+            let rules = seen.map(|section| section.protocol);
+            Outdated::find(rules, has_failed && endpoints.were_refused())
+        })
+        .await
     }
 
     /// Reads files and folders.

@@ -34,6 +34,11 @@ impl Endpoints {
         &self.all[0]
     }
 
+    /// Whether some node has said that it no longer speaks our protocol.
+    pub fn were_refused(&self) -> bool {
+        self.all.iter().any(|transport| transport.stats().newer_peers > 0)
+    }
+
     pub fn execute(&mut self, op: NetOp) {
         match &op {
             NetOp::Call { to, .. } => self.towards(&to.key).execute(op),

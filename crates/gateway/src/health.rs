@@ -1,14 +1,19 @@
 //! One picture of the network: the verified map, judged by what its members have said.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::map::{Anchor, Map};
+use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::custody::Stats;
-use sectionstore_protocol::{Params, Prefix, PublicKey};
+use sectionstore_protocol::{Params, Prefix, PublicKey, Release};
 
 /// The part of its disks that a section's planned copies take when it begins to refuse publishers.
 const PLANNED_FILL: f64 = 0.8;
+
+/// Only the most common are shown, so that liars cannot fill the page or the metrics.
+const MOST_RELEASES: usize = 16;
 
 /// The latest answer of each member that has been asked; None for silence.
 pub(crate) type Answers = HashMap<PublicKey, Option<Stats>>;
@@ -136,6 +141,8 @@ pub(crate) struct Health {
     pub total: Tally,
     /// The most that `total.wanted` has been since it was last zero: the size of this repair.
     pub most_wanted: u64,
+    /// Why this gateway must be upgraded, if it must.
+    pub outdated: Option<Outdated>,
 }
 
 impl Health {
@@ -155,7 +162,7 @@ impl Health {
         let members = members.collect();
         let total = sections.values().map(|v| v.tally).fold(Tally::default(), Tally::plus);
         let most_wanted = if total.wanted == 0 { 0 } else { wanted_before.max(total.wanted) };
-        Self { map, answers, sections, members, total, most_wanted }
+        Self { map, answers, sections, members, total, most_wanted, outdated: None }
     }
 
     pub fn is_silent(&self, member: &PublicKey) -> bool {
@@ -172,10 +179,30 @@ impl Health {
         rooms.min_by_key(|(_, _, bytes)| *bytes)
     }
 
+    /// How many of the members that have answered run each release. A member may name any.
+    pub fn releases(&self) -> BTreeMap<Release, usize> {
+        let answers = self.answers.iter().filter(|(key, _)| self.members.contains(key));
+        let mut counts =
+            Vec::from_iter(count_each(answers.filter_map(|(_, it)| Some((*it)?.release))));
+        counts.sort_by_key(|(_, nodes)| Reverse(*nodes));
+        counts.into_iter().take(MOST_RELEASES).collect()
+    }
+
+    /// How many sections are under the rules of each protocol.
+    pub fn rules(&self) -> BTreeMap<u32, usize> {
+        count_each(self.map.anchors().values().filter_map(|it| Some(it.section()?.protocol)))
+    }
+
     /// How many sections are in this condition.
     pub fn count(&self, condition: Condition) -> usize {
         self.sections.values().filter(|verdict| verdict.condition == condition).count()
     }
+}
+
+fn count_each<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    values.for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
 }
 
 fn judge(section: &Section, params: &Params, answers: &Answers) -> Verdict {

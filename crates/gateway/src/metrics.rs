@@ -11,6 +11,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use sectionstore_client::Stats;
+use sectionstore_protocol::Release;
 
 use crate::health::{Condition, Health};
 use crate::waits::Waits;
@@ -116,6 +117,7 @@ fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
         let count = health.count(condition) as i64;
         sections.get_or_create(&[("condition", condition.name())]).set(count);
     }
+    describe_releases(&mut registry, health);
     let forks = health.map.rivals().count() as u64;
     for (name, help, value) in [
         ("buffer_bytes", "Bytes reserved for responses under way", buffer_bytes),
@@ -143,6 +145,23 @@ fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
         registry.register(name, help, ConstCounter::new(value));
     }
     registry
+}
+
+fn describe_releases(registry: &mut Registry, health: &Health) {
+    let nodes: Family<[(&str, String); 2], Gauge> =
+        add(registry, "releases", "Members that have answered, by what they say they run");
+    for (Release { protocol, version: [major, minor, patch] }, count) in health.releases() {
+        let version = format!("{major}.{minor}.{patch}");
+        let labels = [("version", version), ("protocol", protocol.to_string())];
+        nodes.get_or_create(&labels).set(count as i64);
+    }
+    let sections: Family<[(&str, String); 1], Gauge> =
+        add(registry, "section_rules", "Sections, by the protocol of their rules");
+    for (protocol, count) in health.rules() {
+        sections.get_or_create(&[("protocol", protocol.to_string())]).set(count as i64);
+    }
+    let too_old = ConstGauge::new(i64::from(health.outdated.is_some()));
+    registry.register("too_old", "Whether this gateway must be upgraded", too_old);
 }
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {

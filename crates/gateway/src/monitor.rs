@@ -21,10 +21,11 @@ use sectionstore_client::audit::glance;
 use sectionstore_client::{Client, Error, Stats as Traffic};
 use sectionstore_protocol::history::{Generation, Section};
 use sectionstore_protocol::map::{Anchor, Map};
+use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::custody::Stats;
 use sectionstore_protocol::{Prefix, PublicKey};
 use tokio::time::{Instant, sleep};
-use tracing::error;
+use tracing::{error, warn};
 
 use crate::health::{Answers, Condition, Health};
 
@@ -68,6 +69,7 @@ pub(crate) struct Monitor {
 struct Known {
     health: Arc<Health>,
     traffic: Traffic,
+    outdated: Option<Outdated>,
     answers: Answers,
     /// When each section was last counted, and at which generation.
     counted: BTreeMap<Prefix, (Instant, Generation)>,
@@ -86,6 +88,7 @@ impl Monitor {
                 0,
             )),
             traffic: Traffic::default(),
+            outdated: None,
             answers: HashMap::new(),
             counted: BTreeMap::new(),
             watched_until: Instant::now(),
@@ -127,6 +130,7 @@ impl Monitor {
                 self.known().traffic = traffic;
                 self.known().forget_if_unseen();
                 if self.known().draw_at <= Instant::now() {
+                    self.check_release().await?;
                     self.draw(self.client.map().await?);
                 }
                 sleep(TICK).await;
@@ -139,6 +143,15 @@ impl Monitor {
         }
     }
 
+    async fn check_release(&self) -> Result<(), Error> {
+        let is_alone = self.known().answers.values().all(Option::is_none);
+        let outdated = self.client.outdated(is_alone).await?;
+        if std::mem::replace(&mut self.known().outdated, outdated) != outdated {
+            outdated.inspect(|why| warn!("this gateway is too old: {why}"));
+        }
+        Ok(())
+    }
+
     /// Makes a new picture from `map` and the answers so far, and logs each new fork.
     pub fn draw(&self, map: Map) {
         let (before, answers) = {
@@ -149,9 +162,9 @@ impl Monitor {
         for rivals in map.rivals().filter(|rivals| before.map.rivals().all(|old| old != *rivals)) {
             error!("section /{} has two certified histories: tell the steward", rivals.prefix);
         }
-        let health =
-            Arc::new(Health::new(self.client.network().params(), map, answers, before.most_wanted));
+        let health = Health::new(self.client.network().params(), map, answers, before.most_wanted);
         let mut known = self.known();
+        let health = Arc::new(Health { outdated: known.outdated, ..health });
         known.answers.retain(|key, _| health.members.contains(key));
         known.counted.retain(|prefix, _| health.sections.contains_key(prefix));
         known.health = health;

@@ -47,6 +47,8 @@ pub struct Node {
     pub clock: Option<PathBuf>,
     /// The liars' binary and the kind of liar.
     pub liar: Option<(PathBuf, String)>,
+    /// What it runs in the place of the site's binary.
+    pub upgraded: Option<PathBuf>,
     pub process: Option<Child>,
     log: PathBuf,
 }
@@ -107,7 +109,8 @@ impl Fleet {
         clock.iter().try_for_each(|clock| fs::write(clock, "+0"))?;
         let port = free_port(self.site.ip, self.next_port)?;
         self.next_port = port + 1;
-        let node = Node { address, port, disk, clock, liar: None, process: None, log };
+        let node =
+            Node { address, port, disk, clock, liar: None, upgraded: None, process: None, log };
         if index == 0 && !node.dir().exists() {
             copy(&self.kit.dir.join("founder"), &node.dir())?;
             // The steward made that folder durable, and a power cut must not undo our copy of it.
@@ -121,7 +124,8 @@ impl Fleet {
     pub fn start(&mut self, index: usize) -> Result<()> {
         self.node(index).process = None;
         let node = &self.nodes[&index];
-        let mut command = Command::new(node.liar.as_ref().map_or(&self.site.binary, |l| &l.0));
+        let honest = node.upgraded.as_ref().unwrap_or(&self.site.binary);
+        let mut command = Command::new(node.liar.as_ref().map_or(honest, |l| &l.0));
         let socket = SocketAddr::new(self.site.ip, node.port).to_string();
         command.args(node.liar.iter().map(|(_, kind)| kind)).arg("node");
         command.args(["--listen", &socket, "--advertise", &socket, "--dir"]).arg(node.dir());

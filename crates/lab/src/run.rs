@@ -22,6 +22,7 @@ use sectionstore_checker::judge::{self, REPAIR_MS};
 use sectionstore_checker::record::{Event, Kind, Millis, now};
 use sectionstore_client::Client;
 use sectionstore_protocol::Ticket;
+use sectionstore_protocol::release::PROTOCOL;
 use tokio::runtime::{Handle, Runtime};
 
 use crate::faults::wire::{self, Ports, Wire};
@@ -104,6 +105,12 @@ pub struct Options {
     /// How many nodes lie, of at most a fifth [default: a tenth]
     #[arg(long)]
     pub liar_count: Option<usize>,
+    /// The binary of the next release. Nodes are restarted with it during the storms
+    #[arg(long, conflicts_with = "liars")]
+    pub upgrade_to: Option<PathBuf>,
+    /// The percentage of the nodes that runs it in each round, and 100 in later ones
+    #[arg(long, value_delimiter = ',', default_value = "50,90", value_parser = clap::value_parser!(u8).range(..=100))]
+    pub upgraded: Vec<u8>,
     /// The binary that takes `KIND node ...`
     #[arg(long, default_value = "target/release/liar")]
     pub liar_binary: PathBuf,
@@ -194,6 +201,7 @@ impl<'a> Run<'a> {
         faults.leavers_stay_away = options.leavers_stay_away;
         let Options { binary, out, .. } = options;
         let caching = (options.file_rate > 0).then(|| {
+            let binary = options.upgrade_to.as_ref().unwrap_or(binary);
             GatewayProcess::with_cache(binary, out, "files-map", &ticket, &kit.grant, CACHE_MIB)
         });
         let files = caching.transpose()?.map(|it| Files::new(it, load.clone(), recorder.clone()));
@@ -213,7 +221,7 @@ impl<'a> Run<'a> {
                 let until = now() + options.storm * 1000;
                 runtime.spawn(files.run(options.file_rate, until, self.rng.fork()))
             });
-            self.storm()?;
+            self.storm(round)?;
             self.load.stop();
             let lasts = round % 3 == 0 && !is_last;
             for kind in [Kind::FullDisk, Kind::LostQuorum] {
@@ -230,6 +238,9 @@ impl<'a> Run<'a> {
                 runtime.block_on(self.load.probe());
             }
             self.faults.undo(Millis::MAX)?;
+            if options.upgrade_to.is_some() {
+                self.check_upgrade(round)?;
+            }
         }
         self.trials()?;
         runtime.block_on(self.observer.finish());
@@ -249,7 +260,7 @@ impl<'a> Run<'a> {
     }
 
     /// Deals the kinds like cards, so that each gets its turn.
-    fn storm(&mut self) -> Result<()> {
+    fn storm(&mut self, round: u32) -> Result<()> {
         let end = now() + self.options.storm * 1000;
         let mut next = now();
         while now() < end {
@@ -265,10 +276,39 @@ impl<'a> Run<'a> {
                 }
                 next += (self.rng.f64() * self.options.gap * 2000.0) as Millis;
             }
+            self.upgrade_one(round)?;
             self.faults.undo(now())?;
             sleep(TICK);
         }
-        self.faults.undo(Millis::MAX)
+        self.faults.undo(Millis::MAX)?;
+        // Some were busy with other faults, or have only just joined.
+        while !self.upgrade_one(round)? {
+            sleep(TICK);
+            self.faults.undo(Millis::MAX)?;
+        }
+        Ok(())
+    }
+
+    /// Says whether the round has all the upgraded nodes that it should have.
+    fn upgrade_one(&mut self, round: u32) -> Result<bool> {
+        let Some(binary) = &self.options.upgrade_to else { return Ok(true) };
+        let percent = self.options.upgraded.get(round as usize - 1).copied().unwrap_or(100);
+        self.faults.upgrade_one(binary, percent.into(), now())
+    }
+
+    /// The checker knows nothing of releases. So that a run cannot pass without having tried the
+    /// next rules, they must be in force once all have upgraded. A section may lag for a moment.
+    fn check_upgrade(&self, round: u32) -> Result<()> {
+        let nodes = Vec::from_iter(self.faults.fleet.running().map(|(_, n)| n.upgraded.is_some()));
+        let upgraded = nodes.iter().filter(|is_upgraded| **is_upgraded).count();
+        let rules = crate::wait_for("every section to start on the next rules", || {
+            let rules = Vec::from_iter(self.observer.sections().iter().map(|it| it.protocol));
+            ensure!(upgraded < nodes.len() || rules.iter().all(|it| *it > PROTOCOL), "{rules:?}");
+            Ok(rules)
+        })?;
+        let all = nodes.len();
+        eprintln!("round {round}: {upgraded} of {all} nodes are upgraded; the rules are {rules:?}");
+        Ok(())
     }
 
     /// Records the first census that the judge is content with, or else the last that is in time.

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use sectionstore_protocol::{Network, Notices, Peer, SecretKey};
+use sectionstore_protocol::{Network, Notices, Peer, Release, SecretKey};
 
 /// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
 const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
@@ -23,6 +23,8 @@ pub struct Config {
     pub network: Network,
     /// Who we are.
     pub key: SecretKey,
+    /// Which protocols we speak. That is [`Release::OWN`], but in tests.
+    pub release: Release,
     /// What we do.
     pub role: Role,
     /// The socket to bind. `[::]` means IPv4 as well. From loopback, only loopback is dialled.
@@ -48,6 +50,7 @@ impl Config {
         Self {
             network,
             key,
+            release: Release::OWN,
             role: Role::Node,
             listen,
             notices: Notices::default(),

@@ -8,10 +8,9 @@
 use bytes::Bytes;
 use sectionstore_protocol::codec;
 use sectionstore_protocol::wire::{
-    Call, Forwarded, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response, custody,
+    Call, Forwarded, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response, Versioned,
+    custody,
 };
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::fault::Fault;
 
@@ -20,7 +19,7 @@ use crate::fault::Fault;
 pub const SMALL_BYTES: usize = 1024;
 
 /// What travels in a frame.
-pub trait Message: Serialize + DeserializeOwned {
+pub trait Message: Versioned {
     /// Its chunk bytes, if it has any.
     fn payload(&mut self) -> Option<&mut Bytes>;
 }
@@ -101,17 +100,17 @@ pub struct Frame {
 }
 
 impl Frame {
-    pub fn new(priority: Priority, mut message: impl Message) -> Self {
+    pub fn new(protocol: u32, priority: Priority, mut message: impl Message) -> Self {
         let payload = message.payload().map(std::mem::take).unwrap_or_default();
-        let message = codec::encode(&message);
+        let message = message.encode_in(protocol);
         let header = Header { priority, message_len: message.len(), payload_len: payload.len() };
         Self { header, parts: [[header.encode(), message].concat().into(), payload] }
     }
 }
 
 /// The message in the two parts that follow a header.
-pub fn assemble<M: Message>(message: &[u8], payload: Bytes) -> Result<M, Fault> {
-    let mut message: M = codec::decode(message).map_err(|_| Fault::Malformed)?;
+pub fn assemble<M: Message>(protocol: u32, message: &[u8], payload: Bytes) -> Result<M, Fault> {
+    let mut message = M::decode_in(protocol, message).map_err(|_| Fault::Malformed)?;
     match message.payload() {
         Some(place) if place.is_empty() => *place = payload,
         None if payload.is_empty() => {}

@@ -4,8 +4,8 @@
 //! A driver gives a [`Transport`] every operation that its state machine wants done, and gives
 //! the machine everything [`Incoming`].
 //!
-//! - A party's key is its identity on the transport. Parties of different networks or wire
-//!   versions fail the handshake.
+//! - A party's key is its identity on the transport. Parties of different networks fail the
+//!   handshake, and the others use the newest protocol that both speak.
 //! - A call is one bidirectional stream and a note one unidirectional stream. Two parties share
 //!   one connection, whoever dialled it.
 //! - A message whose connection turns out to be dead is sent again on a new one, so it may

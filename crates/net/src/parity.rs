@@ -212,7 +212,7 @@ impl Decoder {
     }
 
     /// The message, with whatever is missing rebuilt.
-    pub fn finish<M: Message>(mut self) -> Result<M, Fault> {
+    pub fn finish<M: Message>(mut self, protocol: u32) -> Result<M, Fault> {
         let layout = self.layout.filter(|_| self.is_complete()).ok_or(Fault::Malformed)?;
         let mut start = Header::BYTES;
         if layout.data_bytes > SHORT_BYTES {
@@ -227,7 +227,7 @@ impl Decoder {
         self.stream.shrink_to_fit();
         let mut message = Bytes::from(self.stream).slice(start..);
         let payload = message.split_off(layout.header.message_len);
-        frame::assemble(&message, payload)
+        frame::assemble(protocol, &message, payload)
     }
 
     fn rebuild(&mut self, layout: Layout) -> Result<(), reed_solomon_simd::Error> {
@@ -259,6 +259,7 @@ fn overlap(one: &Range<usize>, other: &Range<usize>) -> usize {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use sectionstore_protocol::release::PROTOCOL;
     use sectionstore_protocol::wire::{Priority, Reply, Response};
 
     use super::*;
@@ -271,7 +272,7 @@ mod tests {
     fn sent(len: usize, loss: f64) -> (Reply, Vec<u8>) {
         let bytes = (0..len).map(|at| (at % 251) as u8).collect();
         let reply = Reply { mark: Default::default(), response: Response::Whole(bytes) };
-        let encoder = Encoder::new(&Frame::new(Priority::Reader, reply.clone()), loss);
+        let encoder = Encoder::new(&Frame::new(PROTOCOL, Priority::Reader, reply.clone()), loss);
         let parity = (encoder.parity_bytes > 0).then(|| encoder.parity());
         (reply, encoder.data.into_iter().chain(parity).flatten().collect())
     }
@@ -284,7 +285,7 @@ mod tests {
                 decoder.insert((number * size) as u64, packet)?;
             }
         }
-        decoder.finish()
+        decoder.finish(PROTOCOL)
     }
 
     #[test]
@@ -317,7 +318,7 @@ mod tests {
                 assert!(!decoder.is_complete());
                 decoder.insert(5 * number as u64, packet).unwrap();
             }
-            assert_eq!(decoder.finish(), Ok(reply));
+            assert_eq!(decoder.finish(PROTOCOL), Ok(reply));
         }
     }
 

@@ -33,6 +33,10 @@ pub struct Stats {
     pub refused: u64,
     /// Requests and notes that were malformed or too large.
     pub malformed: u64,
+    /// Connections that peers have closed, as our protocol is too old for them. That is their word.
+    pub newer_peers: u64,
+    /// Connections that we have closed, as the peer's protocol is too old for us.
+    pub older_peers: u64,
 }
 
 /// Bytes of each [`Priority`].

@@ -172,6 +172,7 @@ impl ReplyReceiver {
     /// take as long as its call's timeout.
     pub async fn reply(
         &mut self,
+        protocol: u32,
         priority: Priority,
         max_bytes: usize,
         pacer: &Pacer,
@@ -197,7 +198,7 @@ impl ReplyReceiver {
         while !decoder.is_complete() {
             self.read(&mut decoder, usize::MAX).await?;
         }
-        decoder.finish()
+        decoder.finish(protocol)
     }
 
     async fn read(&mut self, decoder: &mut Decoder, max: usize) -> Result<(), Fault> {
@@ -247,6 +248,7 @@ impl Receiver {
     /// Reads the rest of the stream, as fast as `pacer` allows.
     pub async fn message<M: Message>(
         &mut self,
+        protocol: u32,
         header: Header,
         pacer: &Pacer,
         by: Initiator,
@@ -264,7 +266,7 @@ impl Receiver {
             return Err(Fault::Malformed);
         }
         let [message, payload] = parts;
-        frame::assemble(&message, payload.into())
+        frame::assemble(protocol, &message, payload.into())
     }
 
     /// Tells the peer to stop, with `code`.

@@ -9,7 +9,8 @@ use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
-use sectionstore_protocol::{Address, Notices, Time};
+use sectionstore_protocol::release::Outdated;
+use sectionstore_protocol::{Address, Notices, Release, Time};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -127,7 +128,9 @@ impl<T: Tap> Driver<T> {
         };
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the system has entropy");
-        let boot = Boot { network, identity, journal, chunks, set_aside, limits, reach, seed };
+        let release = Release::OWN;
+        let boot =
+            Boot { network, identity, journal, chunks, set_aside, limits, reach, release, seed };
         let mut driver = Self {
             tap: tap(&boot),
             node: Node::new(Time::default(), boot),
@@ -269,6 +272,7 @@ impl<T: Tap> Driver<T> {
         let zone = section.members.get(&self.address).map(|member| member.zone.to_string());
         self.report(|status| {
             (status.prefix, status.generation, status.zone) = (prefix, generation, zone);
+            status.rules = section.protocol;
         });
     }
 
@@ -288,6 +292,7 @@ impl<T: Tap> Driver<T> {
             self.report(|status| status.health = health);
         }
         self.follow_stall();
+        self.follow_release();
         self.follow_space();
         if sweep {
             memory::give_back();
@@ -309,6 +314,17 @@ impl<T: Tap> Driver<T> {
                 None => info!("the elder is no longer held up"),
             }
             self.report(|status| status.stall = stall);
+        }
+    }
+
+    fn follow_release(&mut self) {
+        let Status { rules, health, standing, outdated: before, .. } = *self.status.borrow();
+        let is_alone =
+            health.is_cut_off || matches!(standing, Standing::Starting | Standing::Joining);
+        let outdated = Outdated::find([rules], is_alone && self.transport.stats().newer_peers > 0);
+        if outdated != before {
+            outdated.inspect(|why| warn!("this node is too old: {why}"));
+            self.report(|status| status.outdated = outdated);
         }
     }
 

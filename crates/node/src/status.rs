@@ -9,6 +9,7 @@ use std::time::Duration;
 use sectionstore_net::Stats;
 use sectionstore_protocol::node::{Health, Stall, Standing};
 use sectionstore_protocol::notice::Versions;
+use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::custody;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -17,8 +18,10 @@ use tracing::warn;
 
 const FILE: &str = "status.json";
 
-/// A node's state. The file stays when the node stops, so check `pid`.
+/// A node's state. The file stays when the node stops, so check `pid`. A field may be missing, as
+/// the node that wrote it may be of an older release.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Status {
     /// The process that wrote this.
     pub pid: u32,
@@ -50,6 +53,10 @@ pub struct Status {
     pub leaving: bool,
     /// While it is handing over: the chunks that others have yet to take.
     pub owed: Option<u64>,
+    /// The protocol by whose rules its section decides.
+    pub rules: u32,
+    /// Why it must be upgraded, if it must.
+    pub outdated: Option<Outdated>,
     /// Its place in its section.
     pub standing: Standing,
     /// The prefix of its section; empty for the root.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Statement;
-use crate::{Address, Network, PublicKey, SecretKey, Signature, codec};
+use crate::{Address, Network, PublicKey, Release, SecretKey, Signature, codec};
 
 /// Where a node can be dialled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,19 +60,21 @@ pub struct Peer {
     pub reach: Arc<Reach>,
 }
 
-/// A node's own signed word on where it is.
+/// A node's own signed word on where it is, and what it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {
     /// Who and where.
     pub peer: Peer,
     /// A higher version replaces a lower one.
     pub version: u64,
+    /// What it runs.
+    pub release: Release,
     /// By `peer.key`.
     pub signature: Signature,
 }
 
 #[derive(Serialize)]
-struct ReachableAt<'a>(&'a Peer, u64);
+struct ReachableAt<'a>(&'a Peer, u64, Release);
 
 impl Statement for ReachableAt<'_> {
     const PURPOSE: &'static str = "contact";
@@ -82,10 +84,22 @@ impl Contact {
     /// Room for a relay and half a dozen IPv6 sockets. Every member passes these on.
     pub const MAX_REACH_BYTES: usize = 256;
 
-    /// Signs a record.
+    /// Signs a record for a node that runs this program.
     pub fn new(network: &Network, key: &SecretKey, reach: Reach, version: u64) -> Self {
+        Self::running(network, key, reach, version, Release::OWN)
+    }
+
+    /// The same for one that runs `release`.
+    pub fn running(
+        network: &Network,
+        key: &SecretKey,
+        reach: Reach,
+        version: u64,
+        release: Release,
+    ) -> Self {
         let peer = Peer { key: key.public(), reach: Arc::new(reach) };
-        Self { signature: network.sign(key, &ReachableAt(&peer, version)), peer, version }
+        let signature = network.sign(key, &ReachableAt(&peer, version, release));
+        Self { peer, version, release, signature }
     }
 
     /// Whether it is small enough and signed by the node that it describes.
@@ -94,7 +108,7 @@ impl Contact {
         codec::encoded_len(&self.peer.reach) <= Self::MAX_REACH_BYTES
             && network.verify(
                 &self.peer.key,
-                &ReachableAt(&self.peer, self.version),
+                &ReachableAt(&self.peer, self.version, self.release),
                 &self.signature,
             )
     }

@@ -12,7 +12,7 @@ use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
 use sectionstore_protocol::node::{Event, Node, Standing};
 use sectionstore_protocol::wire::{Call, Note, Priority, Request};
-use sectionstore_protocol::{Address, PublicKey, Reach, Time};
+use sectionstore_protocol::{Address, PublicKey, Reach, Release, Time};
 
 use crate::liar::Liar;
 use crate::link::{Link, TransferId};
@@ -70,6 +70,8 @@ pub struct Volunteer {
     pub disk_delay: Duration,
     /// It has lied, or its disk has been put back in time, so it counts among the f.
     pub faulty: bool,
+    /// What it says that it runs.
+    pub release: Release,
 }
 
 impl Volunteer {

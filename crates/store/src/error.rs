@@ -13,8 +13,15 @@ pub enum StoreError {
     InUse(PathBuf),
     #[error("{0} belongs to another network: choose another folder")]
     OtherNetwork(PathBuf),
-    #[error("{0} has another release's format: run that release, or upgrade sectionstore")]
-    OtherFormat(PathBuf),
+    #[error(
+        "{0} was last used by a newer sectionstore, and is left as it is: upgrade this one. A folder \
+         cannot go back to an older release"
+    )]
+    Newer(PathBuf),
+    #[error(
+        "{0} is from before 0.3.0, and from a network that no longer runs: choose another folder"
+    )]
+    Obsolete(PathBuf),
     #[error("{0} holds no node yet: give it an invite, with --invite")]
     NoInvite(PathBuf),
     #[error("{0} was set up with a different invite: leave out --invite, or choose another folder")]

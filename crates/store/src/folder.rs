@@ -1,18 +1,15 @@
 //! Opening a folder, and setting it up the first time.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::{Hash, Invite, Network};
+use sectionstore_protocol::{Invite, Network};
 
+use crate::format::{self, Format};
 use crate::{Chunks, JournalFile, StoreError, files};
-
-/// Covers the layout, the journal's tables and the encoding of all that is in them.
-const VERSION: u32 = 3;
 
 /// An open folder. No other node can open it while either of its parts is alive.
 #[derive(Debug)]
@@ -77,11 +74,13 @@ struct Folder {
     dir: PathBuf,
     lock: Arc<File>,
     /// None if it was never set up.
-    network: Option<Hash>,
+    format: Option<Format>,
 }
 
 impl Folder {
     fn lock(dir: &Path) -> Result<Self, StoreError> {
+        // A newer folder must not be touched, not even by its lock.
+        Format::read(dir)?;
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(StoreError::at(dir))?;
         let path = dir.join("lock");
         let lock = File::create(&path).map_err(StoreError::at(&path))?;
@@ -89,7 +88,7 @@ impl Folder {
             TryLockError::WouldBlock => StoreError::InUse(dir.into()),
             TryLockError::Error(error) => StoreError::at(&path)(error),
         })?;
-        Ok(Self { dir: dir.into(), lock: Arc::new(lock), network: read_format(dir)? })
+        Ok(Self { dir: dir.into(), lock: Arc::new(lock), format: Format::read(dir)? })
     }
 
     fn journal(&self) -> PathBuf {
@@ -102,18 +101,18 @@ impl Folder {
 
     /// Checks that the folder is `network`'s, or makes it so, and gives the empty `tmp`.
     fn prepare(&self, network: &Network) -> Result<PathBuf, StoreError> {
-        if self.network.is_some_and(|id| id != network.id()) {
+        if self.format.is_some_and(|format| format.network != network.id()) {
             return Err(StoreError::OtherNetwork(self.dir.clone()));
         }
         let (tmp, format) = (self.dir.join("tmp"), self.dir.join("format"));
+        let own = Format { version: format::VERSION, network: network.id() };
         let prepare = || {
             fs::create_dir_all(self.dir.join("chunks"))?;
             fs::create_dir_all(self.dir.join("damaged"))?;
             fs::create_dir_all(&tmp)?;
             fs::read_dir(&tmp)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
-            if !format.try_exists()? {
-                let text = format!("sectionstore {VERSION}\nnetwork {}\n", network.id());
-                files::replace(&tmp.join("format"), &format, &[text.as_bytes()])?;
+            if self.format != Some(own) {
+                own.write(&self.dir)?;
                 files::sync_parent(&self.dir)?;
             }
             // A node that was killed may have named a chunk and not yet synced the name.
@@ -129,6 +128,11 @@ impl Folder {
     }
 
     fn open(self, invite: Option<&Invite>) -> Result<Store, StoreError> {
+        if let Some(format) = self.format.filter(|format| format.version < format::VERSION) {
+            // This comes first, so that an older release never meets a converted journal.
+            let own = Format { version: format::VERSION, ..format };
+            own.write(&self.dir).map_err(StoreError::at(&self.dir))?;
+        }
         let mut journal = JournalFile::open(self.journal(), self.lock.clone())?;
         let mut identity = journal.identity()?;
         if let Some(invite) = invite.filter(|invite| **invite != identity.invite) {
@@ -144,21 +148,5 @@ impl Folder {
         let (tmp, max_len) = (self.prepare(&network)?, network.params().chunk_bytes());
         let chunks = Chunks::new(&self.dir, tmp, max_len, self.lock);
         Ok(Store { network, identity, journal, chunks })
-    }
-}
-
-/// The network that the `format` file names, if there is such a file.
-fn read_format(dir: &Path) -> Result<Option<Hash>, StoreError> {
-    let path = dir.join("format");
-    let text = match fs::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        text => text.map_err(StoreError::at(&path))?,
-    };
-    let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
-    let version = field("sectionstore ").and_then(|version| version.parse::<u32>().ok());
-    match (version, field("network ").and_then(|id| id.parse().ok())) {
-        (Some(version), _) if version != VERSION => Err(StoreError::OtherFormat(dir.into())),
-        (Some(VERSION), Some(id)) => Ok(Some(id)),
-        _ => Err(StoreError::Damaged(path, "it names no version and network".into())),
     }
 }

@@ -13,10 +13,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
-use crate::{StoreError, files};
+use crate::{StoreError, files, format};
 
 /// Values of which only the latest counts, by name.
-const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
+pub(crate) const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
 const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries");
 /// The keys of `ENTRIES`, oldest first.
 const POSITIONS: TableDefinition<(Position, &[u8; 32]), ()> = TableDefinition::new("positions");
@@ -56,6 +56,7 @@ impl JournalFile {
         let fill = || {
             let database = builder().create(temporary)?;
             set(&database, "identity", identity)?;
+            set(&database, format::KEY, &format::VERSION)?;
             write(&database, &[], 0)?;
             Ok(database.close()?)
         };
@@ -69,6 +70,10 @@ impl JournalFile {
         }
         let mut journal = Self { path, database: None, next: 0, _lock: lock };
         journal.keep_reserve();
+        if journal.read(|read| latest(read, format::KEY))? > Some(format::VERSION) {
+            return Err(StoreError::Newer(journal.path));
+        }
+        journal.with(|database| format::convert(database, format::STEPS))?;
         journal.next = journal.read(|read| {
             let last = |log| -> Result<_, redb::Error> {
                 Ok(read.open_table(log)?.last()?.map_or(0, |(key, _)| key.value()))

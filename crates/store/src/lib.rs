@@ -2,7 +2,7 @@
 //!
 //! | name | holds |
 //! |---|---|
-//! | `format` | the folder's version and its network's id, as text |
+//! | `format` | the folder's version and its network's id, as text: see `format.rs` |
 //! | `lock` | nothing; a running node holds a lock on it |
 //! | `journal.redb` | the node's key together with its votes and history: see [`JournalFile`] |
 //! | `reserve` | space that is given up when the journal finds the disk full |
@@ -17,6 +17,7 @@ mod chunks;
 mod error;
 mod files;
 mod folder;
+mod format;
 mod journal;
 
 pub use chunks::{Chunks, free_bytes};

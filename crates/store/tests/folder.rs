@@ -1,6 +1,7 @@
 //! A node's folder on a real file system.
 #![allow(clippy::unwrap_used)]
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -101,11 +102,23 @@ fn a_wrong_invite_is_refused_and_changes_nothing() {
 }
 
 #[test]
-fn a_newer_format_is_refused() {
+fn a_newer_format_is_refused_and_left_untouched() {
     let (dir, store) = fresh();
+    let identity = store.identity.clone();
     drop(store);
     fs::write(dir.path().join("format"), "sectionstore 1000\nsomething new\n").unwrap();
-    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::OtherFormat(_))));
+    fs::write(dir.path().join("lock"), "which a later release may use").unwrap();
+    let files = || {
+        let paths = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let look =
+            |path: &Path| (fs::read(path).ok(), path.metadata().unwrap().modified().unwrap());
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), look(&path))))
+    };
+    let before = files();
+    assert!(matches!(Store::open(dir.path(), None), Err(StoreError::Newer(_))));
+    assert!(matches!(Store::open(dir.path(), Some(&identity.invite)), Err(StoreError::Newer(_))));
+    assert!(matches!(Store::create(dir.path(), &identity), Err(StoreError::Newer(_))));
+    assert!(files() == before);
 }
 
 #[test]
@@ -118,7 +131,7 @@ fn an_older_a_damaged_or_an_unreadable_format_is_refused() {
         fs::write(&format, text).unwrap();
         Store::open(dir.path(), None).unwrap_err()
     };
-    assert!(matches!(open(&format!("sectionstore 1\n{network}")), StoreError::OtherFormat(_)));
+    assert!(matches!(open(&format!("sectionstore 1\n{network}")), StoreError::Obsolete(_)));
     for damaged in ["", &version, &network] {
         assert!(matches!(open(damaged), StoreError::Damaged(..)), "{damaged}");
     }

@@ -13,14 +13,14 @@ use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::consensus::Logged;
-use sectionstore_protocol::disk::{DiskError, Record};
+use sectionstore_protocol::disk::{DiskError, Identity, Record};
 use sectionstore_protocol::history::{Section, SignedVote, Vote, VoteKind};
-use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::{Address, Params};
 use sectionstore_store::{Store, StoreError};
 use tempfile::{TempDir, tempdir};
@@ -220,4 +220,60 @@ fn a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_
     let restarted = Store::open(&disk.path().join("node"), None).unwrap();
     assert!(restarted.chunks.get(address).is_ok());
     assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "the power cut took a chunk");
+}
+
+/// Copies the folder `from`, durably.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let to = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy(&entry.path(), &to);
+        } else {
+            fs::copy(entry.path(), &to).unwrap();
+            File::open(to).unwrap().sync_all().unwrap();
+        }
+    }
+    File::open(to).unwrap().sync_all().unwrap();
+}
+
+/// The folder is made in `OLD_FOLDER`, unless it is there already. So `upgrade/run` has one release
+/// make it, and the next convert it. Its node is an elder between its prevote and its precommit.
+#[test]
+fn a_crash_or_power_cut_at_any_sync_of_a_conversion_loses_nothing() {
+    let (mut cast, scratch) = (Cast::new(Params::default()), tempdir().unwrap());
+    let old = std::env::var_os("OLD_FOLDER").map_or(scratch.path().into(), PathBuf::from);
+    let (entries, head) = cast.grow(&Section::genesis(&cast.network), 1..4);
+    let identity = Identity { key: key("node", 0), invite: cast.invite(0, None) };
+    let vote = Vote { slot: head.slot(), round: 0, kind: VoteKind::Prevote, value: None };
+    let vote = Logged::Cast(SignedVote::new(&cast.network, &identity.key, vote));
+    let (address, chunk) = record(&cast);
+    if !old.join("node").exists() {
+        let mut store = Store::create(&old.join("node"), &identity).unwrap();
+        let mut records =
+            Vec::from_iter((1..).zip(&entries).map(|(at, it)| Record::Entry(at, it.clone())));
+        records.extend([Record::Head(head.clone()), Record::Vote(vote.clone())]);
+        store.journal.append(&records).unwrap();
+        store.chunks.put(address, &chunk).unwrap();
+        store.remember_port(4321).unwrap();
+    }
+    let assert_whole = |mut store: Store| {
+        let journal = store.journal.load().unwrap();
+        assert_eq!((journal.head, journal.votes), (Some(head.clone()), vec![vote.clone()]));
+        assert!(store.journal.entries(head.head(), 1 << 20).unwrap().iter().rev().eq(&entries));
+        assert_eq!((store.port().unwrap(), &store.identity), (Some(4321), &identity));
+        assert_eq!(store.chunks.get(address).as_ref(), Ok(&chunk));
+    };
+    for sound in 0.. {
+        let disk = tempdir().unwrap();
+        copy(&old, disk.path());
+        let open = || Store::open(&disk.path().join("node"), None);
+        let was_cut_short = with_failing_syncs(sound, 1000, || drop(open())).is_some();
+        // First with nothing but what was synced, and then with all that was written.
+        assert_whole(cut_power(&disk).1);
+        assert_whole(open().unwrap());
+        if !was_cut_short {
+            return println!("the start was cut short at each of its {sound} syncs");
+        }
+    }
 }

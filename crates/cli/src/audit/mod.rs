@@ -178,6 +178,7 @@ fn histories_json(histories: &Histories) -> Value {
 
 fn histories_text(histories: &Histories) -> String {
     let verdict = match (&histories.fault, &histories.gaps[..]) {
+        (Some(audit::Fault::Newer { .. }), _) => "NOT CHECKED to the end".into(),
         (Some(_), _) => "NOT SOUND".into(),
         (None, []) => "sound, with one chain for each address".into(),
         (None, gaps) => format!(

@@ -11,6 +11,9 @@ pub fn describe(status: &Status, page: &mut Page) {
     page.gauge("adult", "Whether it is an adult of its section", is_adult);
     page.gauge("elder", "Whether it has a seat", *standing == Standing::Elder);
     page.gauge("generation", "The generation that it has reached", status.generation);
+    page.gauge("protocol", "The newest protocol that it speaks", custody.release.protocol);
+    page.gauge("section_protocol", "The protocol of its section's rules", status.rules);
+    page.gauge("too_old", "Whether it must be upgraded", status.outdated.is_some());
     page.gauge("quorum_lost", "Whether too many elders are silent", health.lacks_quorum);
     for (name, help, stall) in [
         ("elder_catching_up", "Whether it has a seat, and is behind", Stall::CatchingUp),

@@ -57,10 +57,17 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
         let disk = rustix::fs::statvfs(dir).context("cannot look at the disk")?;
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
         let seat = of_seat(&status);
-        [of_history(&status), of_place(&status), seat, of_reach(&status), of_disk(&status, free)]
-            .into_iter()
-            .flatten()
-            .collect()
+        [
+            of_history(&status),
+            of_release(&status),
+            of_place(&status),
+            seat,
+            of_reach(&status),
+            of_disk(&status, free),
+        ]
+        .into_iter()
+        .flatten()
+        .collect()
     };
     let reachable = running && is_reachable(&status) && !status.health.is_cut_off;
     let report = Report { healthy: problems.is_empty(), running, reachable, problems, status };
@@ -84,6 +91,11 @@ fn stopped(status: &Status, dir: &Path) -> Problem {
 fn of_history(status: &Status) -> Option<Problem> {
     let what = format!("The node has seen two histories: {}.", status.rivals.as_ref()?);
     Some(problem(what, "Tell the steward at once, and keep this folder as it is."))
+}
+
+fn of_release(status: &Status) -> Option<Problem> {
+    let what = format!("The node is too old: {}.", status.outdated?);
+    Some(problem(what, "Install the newest release, and start it on this folder. Nothing is lost."))
 }
 
 fn of_place(status: &Status) -> Option<Problem> {
@@ -173,6 +185,7 @@ impl Report {
         if self.running {
             writeln!(text, "Role:       {}", self.role())?;
             writeln!(text, "Reachable:  {}", self.reach())?;
+            writeln!(text, "Runs:       sectionstore {}", custody.release)?;
         }
         let (chunks, stored) = (count(custody.chunks, "chunk"), size(custody.bytes));
         let most = size(custody.capacity.unwrap_or(self.status.capacity));

@@ -17,7 +17,7 @@ use sectionstore_protocol::history::{
     Certified, Change, Draft, Entry, Generation, Header, Invalid, Mark, Section,
 };
 use sectionstore_protocol::map::tiles;
-use sectionstore_protocol::{Hash, Network, Prefix};
+use sectionstore_protocol::{Hash, Network, Prefix, Release};
 use serde::{Deserialize, Serialize};
 
 /// What the histories hold since the last audit, as far as they are sound.
@@ -81,6 +81,10 @@ pub enum Fault {
     Invalid { prefix: Prefix, entry: Hash, why: Invalid },
     #[error("FORK in section /{prefix}, at entry {entry}: stop writing, and tell the steward")]
     Fork { prefix: Prefix, entry: Hash },
+    #[error(
+        "section /{prefix} has rules of protocol {protocol}, so only a newer release can audit it"
+    )]
+    Newer { prefix: Prefix, protocol: u32 },
     #[error("the sections do not cover every address exactly once: tell the steward")]
     Untiled,
 }
@@ -322,6 +326,9 @@ impl<'a> Replay<'a> {
             return Ok(());
         }
         let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
+        if !Release::OWN.knows_rules(parent.protocol) {
+            return Err(Fault::Newer { prefix, protocol: parent.protocol });
+        }
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
         let next = (mandate.map_or_else(|| parent.check(self.network, &draft), |_| Ok(())))
             .and_then(|()| parent.advance(self.network, entry))

@@ -3,6 +3,7 @@
 mod atlas;
 mod copies;
 mod network;
+mod releases;
 mod section;
 
 use std::sync::Arc;

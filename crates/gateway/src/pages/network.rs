@@ -36,6 +36,8 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
         }
         h2 { "Sections" }
         div #sections data-live { (table(&health)) }
+        h2 { "Who runs what" }
+        div #releases data-live { (super::releases::table(&health)) }
         p { small {
             "Sections and members are verified. The rest is each member's own word, up to some \
              minutes old in a large network. When a holder goes, a spare has its chunks already. " a href="/metrics" { "Metrics" }

@@ -87,7 +87,7 @@ fn members(health: &Health, section: &Section) -> Markup {
         table {
             tr {
                 th { "Node" } th { "Role" } th .n.wide { "Since" } th .n { "Copies" }
-                th .n.wide { "Size" } th .n { "To fetch" }
+                th .n.wide { "Size" } th .n { "To fetch" } th .wide { "Runs" }
             }
             @for seat in seats.iter().filter(|seat| !section.is_present(seat)) {
                 tr { td { (short(&seat.address)) } td colspan="5" { "an elder that has gone" } }
@@ -103,7 +103,7 @@ fn members(health: &Health, section: &Section) -> Markup {
                     @match health.answers.get(&member.key) {
                         Some(Some(stats)) => {
                             td .n { (number(stats.chunks)) } td .n.wide { (size(stats.bytes)) }
-                            td .n { (number(stats.wanted)) }
+                            td .n { (number(stats.wanted)) } td .wide { (stats.release) }
                         }
                         Some(None) => td .n colspan="3" { strong { "silent" } },
                         None => td .n colspan="3" { small { "not yet asked" } },
@@ -176,5 +176,8 @@ fn tell_batch(network: &Network, batch: &Batch) -> Markup {
             ". "
         }
         @if !batch.bans.is_empty() { "Banned " (batch.bans.len()) " for voting twice." }
+        @for finding in &batch.findings {
+            @if let Finding::Upgraded(protocol) = finding { "Started on the rules of protocol " (protocol) "." }
+        }
     }
 }

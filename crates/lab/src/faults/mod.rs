@@ -123,6 +123,28 @@ impl Faults {
         }
     }
 
+    /// Kills one node that does not run `binary` yet, and has it come back with that at `until`,
+    /// unless `percent` of the nodes do already or all others are busy. Says whether they do.
+    pub fn upgrade_one(&mut self, binary: &Path, percent: usize, until: Millis) -> Result<bool> {
+        let busy: BTreeSet<_> = self
+            .active
+            .iter()
+            .filter(|it| it.kind != Kind::Join)
+            .flat_map(|it| &it.nodes)
+            .collect();
+        let nodes = self.fleet.nodes.iter();
+        let nodes =
+            Vec::from_iter(nodes.filter(|(i, node)| node.process.is_some() || busy.contains(i)));
+        let old = Vec::from_iter(nodes.iter().filter(|(_, node)| node.upgraded.is_none()));
+        let is_done = 100 * old.len() <= (100 - percent) * nodes.len();
+        let free = old.into_iter().map(|(index, _)| **index).filter(|index| !busy.contains(index));
+        if let Some(index) = self.rng.choice(Vec::from_iter(free)).filter(|_| !is_done) {
+            self.fleet.node(index).upgraded = Some(binary.into());
+            self.inflict(Kind::Kill, vec![index], until)?;
+        }
+        Ok(is_done)
+    }
+
     /// Hits just so many honest elders of every section that the rest are no quorum, and gives them
     /// all a join to decide. No other fault may be in force.
     pub fn try_elders(&mut self, kind: Kind, until: Millis) -> Result<()> {

@@ -36,6 +36,8 @@ pub type Turn = tokio::sync::Mutex<()>;
 #[derive(Debug)]
 pub struct Line {
     pub connection: Connection,
+    /// The newest that both ends speak.
+    pub protocol: u32,
     /// Where its packets come from, unless they are relayed.
     pub remote: Option<SocketAddr>,
     /// The relay that it began at, if it did.
@@ -62,6 +64,7 @@ impl Line {
     /// `relayed_from` is where a relay says that the peer is.
     pub fn new(
         connection: Connection,
+        protocol: u32,
         retired: CancellationToken,
         preferred: bool,
         relayed_from: Option<IpAddr>,
@@ -84,6 +87,7 @@ impl Line {
         let (wide, usage) = (AtomicBool::new(false), Mutex::new((0, now)));
         Self {
             connection,
+            protocol,
             remote,
             relay,
             origin,

@@ -9,11 +9,10 @@ use iroh::endpoint::{
     BindOpts, MtuDiscoveryConfig, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets,
 };
 use iroh::{Endpoint, RelayMap, RelayMode};
-use sectionstore_protocol::{Network, wire};
 
-use super::congestion;
 use super::copies::DATAGRAM_BUFFER_BYTES;
 use super::gauge::Gauge;
+use super::{alpn, congestion};
 use crate::config::{Config, Role};
 use crate::relays::{Known, pin};
 use crate::tls;
@@ -60,11 +59,6 @@ impl BindError {
     }
 }
 
-/// Names the wire version and the network, so that the handshake fails unless both agree.
-pub fn alpn(network: &Network) -> Vec<u8> {
-    format!("sectionstore/{}/{}", wire::VERSION, network.id()).into_bytes()
-}
-
 /// Binds the socket.
 pub async fn bind(
     config: &Config,
@@ -87,7 +81,7 @@ pub async fn bind(
         .transport_config(quic(config, gauge))
         .clear_ip_transports();
     if config.role == Role::Node {
-        builder = builder.alpns(vec![alpn(&config.network)]);
+        builder = builder.alpns(alpn::names(config));
     }
     // Many homes have no IPv6, so "everywhere" must not depend on it.
     let sockets = if listen.ip() == Ipv6Addr::UNSPECIFIED {

@@ -7,6 +7,7 @@
 //! [`tail`] makes the loss of a burst's last packet show sooner.
 //! [`punch`] opens a home's router in time for the handshake.
 
+pub mod alpn;
 mod congestion;
 pub mod copies;
 pub mod endpoint;

@@ -55,18 +55,19 @@ mod tests {
 
     use super::*;
     use crate::config::Config;
-    use crate::quic::endpoint;
+    use crate::quic::{alpn, endpoint};
     use crate::relays::Known;
 
     #[tokio::test]
     async fn a_far_readers_burst_is_followed_by_a_datagram_that_the_peer_accepts() {
         let network = Cast::new(Params::default()).network;
+        let listen = (Ipv4Addr::LOCALHOST, 0).into();
+        let config = |number| Config::node(network.clone(), key("node", number), listen);
         let bind = async |number| {
-            let listen = (Ipv4Addr::LOCALHOST, 0).into();
-            let config = Config::node(network.clone(), key("node", number), listen);
+            let config = config(number);
             endpoint::bind(&config, &Known::new(&config), &Arc::default()).await.unwrap()
         };
-        let (us, peer, alpn) = (bind(0).await, bind(1).await, endpoint::alpn(&network));
+        let (us, peer, alpn) = (bind(0).await, bind(1).await, alpn::names(&config(0)).remove(0));
         let address = EndpointAddr::new(peer.id()).with_ip_addr(peer.bound_sockets()[0]);
         let accepted = async { peer.accept().await.unwrap().await.unwrap() };
         let (ours, theirs) = tokio::join!(us.connect(address, &alpn), accepted);

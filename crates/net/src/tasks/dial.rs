@@ -23,7 +23,7 @@ use crate::hub::Hub;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
 use crate::quic::socket::Bound;
-use crate::quic::{endpoint, punch};
+use crate::quic::{alpn, punch};
 use crate::sync::lock;
 
 /// A live peer acknowledges a packet within a few round trips and this much.
@@ -99,7 +99,6 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
         EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
     };
     lock(&hub.counted).dials += 1;
-    let alpn = endpoint::alpn(&hub.config.network);
     loop {
         let Bound { endpoint, retired } = hub.socket.bound().await;
         let everywhere = async {
@@ -108,7 +107,7 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
             }
             sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
             hub.relays.doubt();
-            endpoint.connect(at(hub.lookout.everywhere()), &alpn).await
+            alpn::connect(&hub.config, &endpoint, at(hub.lookout.everywhere())).await
         };
         let handshake = hub.dialler.run(|| link.is_awaited(), async {
             let home = hub.lookout.at_home(reach.relay);
@@ -122,7 +121,7 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
             }
             let at_home = at(Vec::from_iter(home));
             tokio::select! {
-                connected = endpoint.connect(at_home, &alpn) => connected,
+                connected = alpn::connect(&hub.config, &endpoint, at_home) => connected,
                 connected = everywhere => connected,
             }
         });

@@ -154,7 +154,11 @@ impl Caller {
         match (&call.request, self.line.relay) {
             (Request::Notices(theirs), _) => {
                 let response = Response::Notices(gossip::answer(&self.hub, theirs).into());
-                return Ok(Frame::new(header.priority, Reply { mark: call.known, response }));
+                return Ok(Frame::new(
+                    self.line.protocol,
+                    header.priority,
+                    Reply { mark: call.known, response },
+                ));
             }
             // A zone is recorded for good, and the line may be from before the node was removed.
             (Request::Join(_), Some(relay)) => {
@@ -165,7 +169,11 @@ impl Caller {
             _ => {}
         }
         let answer = self.deliver(room, |room| Delivery::request(origin, call, room));
-        Ok(Frame::new(header.priority, answer.await?.await.map_err(|_| Fault::Abandoned)?))
+        Ok(Frame::new(
+            self.line.protocol,
+            header.priority,
+            answer.await?.await.map_err(|_| Fault::Abandoned)?,
+        ))
     }
 
     /// Makes room for the message that `header` announces, and reads it.
@@ -178,7 +186,10 @@ impl Caller {
         if header.len() > NARROW_WINDOW as usize / 4 {
             self.hub.peers.widen(&self.line)?;
         }
-        Ok((from.message(header, &self.hub.download, self.initiator()).await?, room))
+        Ok((
+            from.message(self.line.protocol, header, &self.hub.download, self.initiator()).await?,
+            room,
+        ))
     }
 
     /// Queues what `wrap` makes for the machine. Only one message of a source waits for the queue

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sectionstore_protocol::Peer;
+use sectionstore_protocol::codec;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
 use sectionstore_protocol::wire::{
     Call, Note, Priority, Refusal, Reply, Request, Response, custody,
@@ -55,8 +56,8 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
 
 async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault> {
     let glances = is_glance(&call.request);
-    let frame = &Frame::new(call.request.priority(), call);
-    let (link, priority, len) = (hub.peers.link(to.key), frame.header.priority, frame.header.len());
+    let (call, priority, len) = (&call, call.request.priority(), codec::encoded_len(&call));
+    let link = hub.peers.link(to.key);
     link.is_worth_keeping.fetch_or(!glances, Relaxed);
     let mut turns = Vec::new();
     if priority != Priority::Agreement {
@@ -65,7 +66,7 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
         }
         turns.push(link.streams.acquire().await);
     }
-    exchange(hub, &link, to, |line| async move { converse(hub, &line, frame).await }).await
+    exchange(hub, &link, to, |line| async move { converse(hub, &line, call.clone()).await }).await
 }
 
 fn is_glance(request: &Request) -> bool {
@@ -75,7 +76,8 @@ fn is_glance(request: &Request) -> bool {
     )
 }
 
-async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault> {
+async fn converse(hub: &Hub, line: &Line, call: Call) -> Result<Reply, Fault> {
+    let frame = &Frame::new(line.protocol, call.request.priority(), call);
     let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from));
     let (priority, us) = (frame.header.priority, Initiator::Member(hub.key));
@@ -86,7 +88,8 @@ async fn converse(hub: &Hub, line: &Line, frame: &Frame) -> Result<Reply, Fault>
         line.tail.expect();
     }
     let _batching = is_far_reader.then(|| hub.batching.begin());
-    let reply = from.reply(priority, hub.max_message_bytes, &hub.download, us).await?;
+    let reply =
+        from.reply(line.protocol, priority, hub.max_message_bytes, &hub.download, us).await?;
     from.drain(&hub.scope);
     // A peer may answer a long call that it never reads, and we would keep its bytes.
     if frame.header.len() <= SMALL_BYTES {
@@ -116,8 +119,9 @@ async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) ->
     if to.key == hub.key {
         return deliver_own(hub, Delivery::Note(hub.key, note, None)).await;
     }
-    let frame = &Frame::new(Priority::Agreement, note);
+    let note = &note;
     exchange(hub, link, to, |line| async move {
+        let frame = &Frame::new(line.protocol, Priority::Agreement, note.clone());
         let mut to = Sender::new(line.connection.open_uni().await.map_err(|_| Fault::Lost)?);
         to.send(frame, &hub.upload, Initiator::Member(hub.key)).await?;
         to.ended().await

@@ -15,6 +15,7 @@ use crate::config::Role;
 use crate::hub::Hub;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
+use crate::quic::alpn;
 use crate::sync::lock;
 
 /// A node closes an unused connection that it dialled after this long, as each costs keep-alives.
@@ -34,12 +35,17 @@ pub fn adopt(
     retired: CancellationToken,
     relayed_from: Option<IpAddr>,
 ) {
+    let Some(protocol) = alpn::protocol(&connection).filter(|it| hub.config.release.speaks(*it))
+    else {
+        lock(&hub.counted).older_peers += 1;
+        return connection.close(alpn::TOO_OLD, b"upgrade sectionstore");
+    };
     let link = hub.peers.link(PublicKey(*connection.remote_id().as_bytes()));
     let (dialled, is_node) = (connection.side().is_client(), hub.config.role == Role::Node);
     let preferred = dialled == (hub.key < link.key);
     // Nobody asks a client anything, so its lines share no turns. It may have 25,000 to list.
     let others = if is_node { hub.peers.lines() } else { Vec::new() };
-    let line = Arc::new(Line::new(connection, retired, preferred, relayed_from, &others));
+    let line = Arc::new(Line::new(connection, protocol, retired, preferred, relayed_from, &others));
     if is_node && (dialled || hub.peers.is_member(&link.key)) {
         line.widen();
     }
@@ -72,5 +78,7 @@ async fn serve(hub: Arc<Hub>, link: Arc<Link>, line: Arc<Line>) {
         never = line.tail.follow(&line.connection) => match never {},
     }
     link.remove(&line);
-    lock(&hub.counted).add_traffic(&line.connection);
+    let mut counted = lock(&hub.counted);
+    counted.add_traffic(&line.connection);
+    counted.newer_peers += u64::from(alpn::was_too_old(&line.connection));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use sectionstore_net::{Config, Incoming};
 use sectionstore_protocol::Peer;
+use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::wire::{self, Request, Response};
 use tokio::time::timeout;
 
@@ -20,7 +21,7 @@ async fn keys_that_each_hold_a_little_do_not_keep_a_reader_or_a_writer_out() {
     let (mut node, mut held) = (Party::node(0).await, Vec::new());
     for number in 0..80 {
         let rogue = rogue_with(flooder(number)).await;
-        let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+        let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
         for len in [wire::MAX_CONTROL_BYTES].into_iter().chain([16_000; 30]) {
             let (mut to, from) = connection.open_bi().await.unwrap();
             to.write_all(&frame(0, len, 0, &[])).await.unwrap();
@@ -66,7 +67,7 @@ async fn a_request_does_not_wait_behind_a_flood() {
 #[tokio::test]
 async fn a_stranger_can_leave_only_a_narrow_window_of_bytes_unread() {
     let (rogue, node) = (rogue_with(flooder(0)).await, Party::node(0).await);
-    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
     // A write takes what the windows allow, before the node has had a chance to read.
     let (mut to, _from) = connection.open_bi().await.unwrap();
     let taken = timeout(Duration::from_secs(5), to.write(&vec![0; MIB])).await.unwrap().unwrap();
@@ -76,7 +77,7 @@ async fn a_stranger_can_leave_only_a_narrow_window_of_bytes_unread() {
 #[tokio::test]
 async fn a_connection_on_which_call_after_call_fails_is_closed() {
     let (rogue, node) = (rogue_with(flooder(0)).await, Party::node(0).await);
-    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
     for _ in 0..3000 {
         let Ok((to, mut from)) = connection.open_bi().await else { return };
         drop(to);

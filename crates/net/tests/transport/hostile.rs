@@ -6,6 +6,7 @@ use iroh::{Endpoint, EndpointAddr, EndpointId};
 use sectionstore_net::{Config, Incoming};
 use sectionstore_protocol::history::Mark;
 use sectionstore_protocol::io::{CallError, NetOp};
+use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::wire::{self, Call, Note, Notice, Priority, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Peer, codec};
 
@@ -25,7 +26,7 @@ async fn rogue(number: u32) -> Endpoint {
 pub async fn rogue_with(Config { key, listen, .. }: Config) -> Endpoint {
     let builder = Endpoint::builder(presets::Minimal)
         .secret_key(iroh::SecretKey::from_bytes(&key.into()))
-        .alpns(vec![alpn(wire::VERSION)])
+        .alpns(vec![alpn(PROTOCOL)])
         .net_report_config(NetReportConfig::minimal())
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
         .clear_ip_transports();
@@ -64,14 +65,14 @@ fn bad_frames() -> Vec<Vec<u8>> {
 #[tokio::test]
 async fn another_wire_version_fails_the_handshake() {
     let (rogue, node) = (rogue(0).await, Party::node(1).await.serve());
-    assert!(dial(&rogue, &node, wire::VERSION + 1).await.is_none());
-    assert!(dial(&rogue, &node, wire::VERSION).await.is_some());
+    assert!(dial(&rogue, &node, PROTOCOL + 1).await.is_none());
+    assert!(dial(&rogue, &node, PROTOCOL).await.is_some());
 }
 
 #[tokio::test]
 async fn malformed_and_oversized_requests_never_reach_the_machine() {
     let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
-    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
     for frame in bad_frames() {
         let (mut to, mut from) = connection.open_bi().await.unwrap();
         to.write_all(&frame).await.unwrap();
@@ -86,7 +87,7 @@ async fn malformed_and_oversized_requests_never_reach_the_machine() {
 #[tokio::test]
 async fn an_oversized_frame_is_refused_on_its_header_alone() {
     let (rogue, node) = (rogue(0).await, Party::node(1).await);
-    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
     let mut held = Vec::new();
     for (priority, message_len, payload_len) in [(1, 100, 2 * MIB), (1, MIB, 0), (0, 100, MIB)] {
         let (mut to, from) = connection.open_bi().await.unwrap();
@@ -104,7 +105,7 @@ fn copy(stream: u64, frame: &[u8]) -> bytes::Bytes {
 #[tokio::test]
 async fn a_request_whose_stream_brings_nothing_is_read_from_its_copy_and_only_once() {
     let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
-    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
     let call = codec::encode(&Call { known: Mark::default(), request: read(100) });
     let request = frame(Priority::Reader as u8, call.len(), 0, &call);
     let (mut to, mut from) = connection.open_bi().await.unwrap();
@@ -119,7 +120,7 @@ async fn a_request_whose_stream_brings_nothing_is_read_from_its_copy_and_only_on
 #[tokio::test]
 async fn malformed_copies_never_reach_the_machine() {
     let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
-    let connection = dial(&rogue, &node.peer, wire::VERSION).await.unwrap();
+    let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
     for (stream, frame) in (0..).zip(bad_frames()) {
         let (to, mut from) = connection.open_bi().await.unwrap();
         connection.send_datagram(copy(stream, &frame)).unwrap();
@@ -154,7 +155,7 @@ async fn strangers_who_hold_all_their_room_crowd_out_neither_member_nor_stranger
     let (peer, mut held) = (node.peer.clone(), Vec::new());
     for number in 10..14 {
         let rogue = rogue(number).await;
-        let connection = dial(&rogue, &peer, wire::VERSION).await.unwrap();
+        let connection = dial(&rogue, &peer, PROTOCOL).await.unwrap();
         for _ in 0..100 {
             let (mut to, from) = connection.open_bi().await.unwrap();
             to.write_all(&frame(0, wire::MAX_CONTROL_BYTES, 0, &[])).await.unwrap();

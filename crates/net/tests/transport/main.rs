@@ -10,3 +10,4 @@ mod hostile;
 mod limits;
 mod party;
 mod relays;
+mod versions;

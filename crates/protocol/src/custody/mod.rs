@@ -417,7 +417,8 @@ impl Custody {
         let (wanted, short, damaged) = (lack.wanted, lack.short, self.shelf.damaged);
         let (room, deleted) = (self.shelf.room(), self.evictor.deleted);
         let (capacity, needed) = (room.capacity, room.load.needed);
-        let stock = Stats { chunks, bytes, capacity, needed, ..self.totals };
+        let stock =
+            Stats { release: crate::Release::OWN, chunks, bytes, capacity, needed, ..self.totals };
         Stats { wanted, short, deleted, damaged, set_aside, ..stock }
     }
 

@@ -251,7 +251,8 @@ impl Agenda {
 
     /// As many changes to members as fit together, the most urgent first.
     pub fn batch(&self, network: &Network, section: &Section) -> Option<Change> {
-        let mut room = Room { section, named: BTreeSet::new(), adults: section.adults().count() };
+        let mut room =
+            Room { section, named: BTreeSet::new(), unnamed: 0, adults: section.adults().count() };
         let mut batch = Batch::default();
         let banned = |evidence: &&Equivocation| {
             section.equivocator(evidence).is_ok_and(|address| room.take(address, 1))
@@ -274,6 +275,7 @@ impl Agenda {
         batch.findings.extend(agreed.iter().filter(|finding| match **finding {
             Finding::Refuses(address) => section.is_adult(&address) && room.take(address, floor),
             Finding::Unfit(address) => section.is_adult(&address) && room.name(address),
+            Finding::Upgraded(_) => room.reserve(),
             _ => false,
         }));
         batch.reports = self.evidence.backing(&batch.findings);
@@ -290,13 +292,25 @@ impl Agenda {
 struct Room<'a> {
     section: &'a Section,
     named: BTreeSet<Address>,
+    unnamed: usize,
     adults: usize,
 }
 
 impl Room<'_> {
     /// Makes room for a change to `address`, if there is any.
     fn name(&mut self, address: Address) -> bool {
-        self.named.len() < Batch::MAX_CHANGES && self.named.insert(address)
+        !self.is_full() && self.named.insert(address)
+    }
+
+    /// The same for a change that concerns no member.
+    fn reserve(&mut self) -> bool {
+        let fits = !self.is_full();
+        self.unnamed += usize::from(fits);
+        fits
+    }
+
+    fn is_full(&self) -> bool {
+        self.named.len() + self.unnamed >= Batch::MAX_CHANGES
     }
 
     /// The same for a change after which it is no adult, if `floor` others remain.

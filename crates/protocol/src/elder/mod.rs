@@ -4,6 +4,7 @@
 //! - `envoy` deals with the other side of a merge.
 //! - `laggards` knows who holds the section up, and `leavers` how many adults stay.
 //! - `throttle` makes those who come and go wait.
+//! - `upgrades` says when the rules of the next protocol may start.
 //! - `voter` decides one entry after another, and confirms generations.
 
 mod agenda;
@@ -11,6 +12,7 @@ mod envoy;
 mod laggards;
 mod leavers;
 mod throttle;
+mod upgrades;
 mod voter;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -369,6 +371,7 @@ impl Elder {
             .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
             .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
             .chain(senses.custody.refusers().map(Finding::Refuses))
+            .chain(upgrades::findings(section, |key| Some(cx.book.get(key)?.release.protocol)))
             .take(Report::MAX_FINDINGS)
             .collect()
     }

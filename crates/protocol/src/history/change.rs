@@ -216,6 +216,8 @@ pub enum Finding {
     SiblingWaits,
     /// The sibling has sealed, in the entry with this hash.
     SiblingSealed(Hash),
+    /// Every elder and most adults know the rules of this protocol: use them from the next entry on.
+    Upgraded(u32),
 }
 
 /// All that one elder finds, said for one slot and worthless in any other.

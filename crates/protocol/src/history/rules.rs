@@ -325,6 +325,10 @@ impl State {
                 Finding::Unfit(address) if parent.is_adult(&address) => {
                     self.unfit.insert(once(address)?, since);
                 }
+                Finding::Upgraded(protocol) => {
+                    ensure(parent.protocol.checked_add(1) == Some(protocol), Invalid::NotDue)?;
+                    self.protocol = protocol;
+                }
                 _ => return Err(Invalid::NoSuchMember),
             }
         }

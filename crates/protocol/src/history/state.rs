@@ -10,6 +10,7 @@ use super::entry::tolerated;
 use super::{Ancestry, Authority, Certified, Finding, Generation, Outcome, Seat, Slot, Term};
 use crate::network::HOLDERS;
 use crate::radius::Coverage;
+use crate::release::{FIRST_PROTOCOL, PROTOCOL};
 use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Radius, Zone};
 
 /// What a member is responsible for. An elder is an adult with a [`Seat`].
@@ -75,6 +76,8 @@ impl Mark {
 pub struct State {
     /// The number of the last entry.
     pub generation: Generation,
+    /// The protocol by whose rules the next entry is judged.
+    pub protocol: u32,
     /// The sitting elders, and the prefix.
     pub authority: Term,
     /// For each bit of the prefix, the split that made it (named by that entry's parent).
@@ -204,9 +207,10 @@ impl State {
         self.closest(chunk, HOLDERS)
     }
 
-    /// Whether a write can be saved in this generation.
+    /// Whether this program can have a write saved in this generation. It knows who holds a chunk
+    /// under the next protocol's rules, which may not change that, but not under later ones.
     pub fn takes_writes(&self) -> bool {
-        !self.sealed && self.adults().nth(HOLDERS - 1).is_some()
+        !self.sealed && self.protocol <= PROTOCOL + 1 && self.adults().nth(HOLDERS - 1).is_some()
     }
 
     /// The elders that the adults under `prefix` should have, in the order of their addresses.
@@ -327,6 +331,7 @@ impl Section {
         let authority = Authority { prefix: Prefix::ROOT, since: 0, origin: network.id(), seats };
         let state = State {
             generation: 0,
+            protocol: FIRST_PROTOCOL,
             authority: authority.into(),
             splits: Vec::new(),
             ancestry: Ancestry::default(),

@@ -11,7 +11,7 @@ use crate::io::{Context, Outbox};
 use crate::lookup::{Lineage, Navigator, RoutingTable};
 use crate::map::{Correction, Map};
 use crate::wire::Notice;
-use crate::{Address, Contact, Network, Notices, PublicKey, Time};
+use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
@@ -26,12 +26,14 @@ pub struct Chain {
     pub notices: Notices,
     pub out: Outbox,
     lineage: Lineage,
+    release: Release,
 }
 
 impl Chain {
     pub fn new(
         network: Network,
         identity: Identity,
+        release: Release,
         journal: &Journal,
         rng: fastrand::Rng,
     ) -> Self {
@@ -61,6 +63,7 @@ impl Chain {
             section,
             out,
             lineage,
+            release,
         }
     }
 
@@ -85,8 +88,14 @@ impl Chain {
         self.section.is_member(&self.address, &self.key())
     }
 
+    /// Whether it has a seat in which it can vote. Under rules that it does not know, it would
+    /// vote for entries that are invalid, and so count among the f.
     pub fn is_seated(&self) -> bool {
-        !self.section.sealed && self.section.authority.has(&self.key())
+        !self.section.sealed && self.section.authority.has(&self.key()) && self.knows_rules()
+    }
+
+    pub fn knows_rules(&self) -> bool {
+        self.release.knows_rules(self.section.protocol)
     }
 
     /// Puts the outcome of the next entry on the map.

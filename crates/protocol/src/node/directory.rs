@@ -10,7 +10,7 @@ use crate::disk::{DiskOp, Record};
 use crate::history::Section;
 use crate::io::{CallId, Context};
 use crate::wire::{Notice, Request};
-use crate::{Contact, Hash, Network, PublicKey, Reach, SecretKey, Time};
+use crate::{Contact, Hash, Network, PublicKey, Reach, Release, SecretKey, Time};
 
 /// Bounds what a member that lies about its digest can cost.
 const SWAP_AT_MOST_EVERY: Duration = Duration::from_secs(2);
@@ -28,13 +28,18 @@ pub struct Directory {
 
 impl Directory {
     /// `book` is as the node last stored it.
-    pub fn new(network: &Network, key: &SecretKey, book: &Book, reach: Reach) -> Self {
+    pub fn new(
+        network: &Network,
+        key: &SecretKey,
+        book: &Book,
+        reach: Reach,
+        release: Release,
+    ) -> Self {
         let stored = book.get(&key.public());
-        let own = stored.cloned().unwrap_or_else(|| Contact::new(network, key, reach.clone(), 0));
-        let mut directory =
-            Self { own, moved: false, digest: 0, swap: None, next_swap: Time::default() };
-        directory.move_to(network, key, reach);
-        directory
+        let moved = stored.is_some_and(|own| *own.peer.reach != reach || own.release != release);
+        let version = stored.map_or(0, |own| own.version + u64::from(moved));
+        let own = Contact::running(network, key, reach, version, release);
+        Self { own, moved, digest: 0, swap: None, next_swap: Time::default() }
     }
 
     pub fn own(&self) -> &Contact {
@@ -47,7 +52,8 @@ impl Directory {
 
     pub fn move_to(&mut self, network: &Network, key: &SecretKey, reach: Reach) {
         if *self.own.peer.reach != reach {
-            self.own = Contact::new(network, key, reach, self.own.version + 1);
+            self.own =
+                Contact::running(network, key, reach, self.own.version + 1, self.own.release);
             self.moved = true;
         }
     }
@@ -57,8 +63,8 @@ impl Directory {
     pub fn assert_own(&mut self, network: &Network, key: &SecretKey, book: &mut Book) {
         let known = book.get(&key.public());
         if let Some(rival) = known.filter(|c| c.version >= self.own.version && **c != self.own) {
-            self.own =
-                Contact::new(network, key, Reach::clone(&self.own.peer.reach), rival.version + 1);
+            let reach = Reach::clone(&self.own.peer.reach);
+            self.own = Contact::running(network, key, reach, rival.version + 1, self.own.release);
             self.moved = true;
         }
         book.learn(network, self.own.clone());

@@ -58,14 +58,14 @@ impl Member {
         self.next
     }
 
-    /// What to tell all the elders now.
-    pub fn statements(&mut self, cx: &Context) -> Vec<Notice> {
+    /// What to tell all the elders now. A node is ready for a seat only if it `knows_rules`.
+    pub fn statements(&mut self, cx: &Context, knows_rules: bool) -> Vec<Notice> {
         let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
         if let (Some(wish), Some(member)) = (self.wish, cx.member()) {
             let petition = Petition::new(cx.network, cx.key, cx.address, member.since, wish);
             notices.push(Notice::Petition(petition));
         }
-        if self.candidate && self.wish != Some(Wish::Leave) {
+        if self.candidate && knows_rules && self.wish != Some(Wish::Leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
             notices.push(Notice::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));

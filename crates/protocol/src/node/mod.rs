@@ -82,9 +82,10 @@ pub struct Node {
 impl Node {
     /// Starts a node.
     pub fn new(now: Time, boot: Boot) -> Self {
-        let Boot { network, identity, journal, chunks, set_aside, limits, reach, seed } = boot;
+        let Boot { network, identity, journal, chunks, set_aside, limits, reach, release, seed } =
+            boot;
         let mut nonces = Nonces::new(seed);
-        let chain = Chain::new(network, identity, &journal, nonces.rng());
+        let chain = Chain::new(network, identity, release, &journal, nonces.rng());
         let mut node = Self {
             phase: Phase::starting(now, journal.votes),
             elder: None,
@@ -95,6 +96,7 @@ impl Node {
                 &chain.identity.key,
                 chain.navigator.book(),
                 reach,
+                release,
             ),
             routes: RoutingTable::new(nonces.rng()),
             liveness: Liveness::default(),
@@ -236,6 +238,7 @@ impl Node {
 
     /// Asks the elders for whatever the node wants of them.
     fn speak(&mut self, now: Time) {
+        let knows_rules = self.chain.knows_rules();
         let cx = &mut self.chain.cx(now);
         match &mut self.phase {
             Phase::Starting { patience, .. } => *patience = None,
@@ -246,7 +249,7 @@ impl Node {
                 applicant.ask(cx, self.directory.own());
             }
             Phase::Member(member) => {
-                for notice in member.statements(cx) {
+                for notice in member.statements(cx, knows_rules) {
                     cx.notify_elders(&notice);
                     if let Some(elder) = &mut self.elder {
                         let note = Note { mark: cx.section.mark(), notice };

@@ -6,7 +6,7 @@ use crate::disk::{Identity, Journal};
 use crate::history::Section;
 use crate::map::Rivals;
 use crate::wire::Refusal;
-use crate::{Address, Network, Reach, custody};
+use crate::{Address, Network, Reach, Release, custody};
 
 /// All that a node starts from.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct Boot {
     pub limits: custody::Limits,
     /// Where it can be dialled.
     pub reach: Reach,
+    /// What it runs. That is [`Release::OWN`], but in simulations.
+    pub release: Release,
     /// Secret, and fresh for every start.
     pub seed: [u8; 32],
 }

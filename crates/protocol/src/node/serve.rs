@@ -77,6 +77,8 @@ impl Node {
                 return None;
             }
             Request::Notices(_) => Response::Notices(Box::default()),
+            // Those who consent may be seated.
+            Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
             Request::Consent => self.vigil.stance(&mut chain.cx(now)),
             Request::Refound(entry) => {
                 self.take_entry(now, from.key, &entry, Vec::new());

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Priority;
 use crate::chunk::{Chunk, Slice};
-use crate::{Address, Hash, Prefix, Share};
+use crate::{Address, Hash, Prefix, Release, Share};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
@@ -153,6 +153,8 @@ pub struct Doubt {
 /// Counters for status pages and measurements. Totals count from the node's start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
+    /// What the node runs.
+    pub release: Release,
     /// Chunks on disk.
     pub chunks: u64,
     /// The bytes that they take up there, with those of the copies that are set aside.

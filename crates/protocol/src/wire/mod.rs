@@ -1,13 +1,14 @@
 //! Everything that travels between two parties.
 //!
 //! The transport authenticates both keys and makes sure that they mean the same network and
-//! [`VERSION`]. It may lose, delay, reorder and repeat messages.
+//! protocol. It may lose, delay, reorder and repeat messages.
 //!
 //! Every message says which generation its sender knows, and **whoever is behind pulls**, with
 //! [`Request::Map`]. So a correction never echoes a payload and never causes another one.
 
 pub mod custody;
 mod verified;
+mod versions;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use verified::{Verified, verify_ahead};
+pub use versions::Versioned;
 
 use crate::chunk::{BadChunk, Chunk, Slice};
 use crate::contact::NodeInfo;
@@ -26,9 +28,6 @@ use crate::history::{
 use crate::map::Correction;
 use crate::notice::Swap;
 use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, consensus};
-
-/// Parties with different versions refuse each other.
-pub const VERSION: u32 = 4;
 
 /// The largest encoded message that carries no chunk.
 pub const MAX_CONTROL_BYTES: usize = 512 * 1024;

@@ -331,8 +331,8 @@ impl Signatures<'_> {
     }
 
     fn contacts<'a>(&self, contacts: impl IntoIterator<Item = &'a Contact>) -> Verdict {
-        contacts.into_iter().try_for_each(|Contact { peer, version, signature }| {
-            self.signed(&peer.key, "contact", (peer, version), signature)
+        contacts.into_iter().try_for_each(|Contact { peer, version, release, signature }| {
+            self.signed(&peer.key, "contact", (peer, version, release), signature)
         })
     }
 

@@ -63,6 +63,13 @@ impl World {
         self.boot(node);
     }
 
+    /// The same with a release whose newest protocol is `protocol`. Its code is no different.
+    pub fn restart_running(&mut self, node: HostId, protocol: u32) {
+        self.tell(format_args!("{node:?} now runs protocol {protocol}"));
+        self.volunteer(node).release.protocol = protocol;
+        self.restart(node);
+    }
+
     /// The same with an earlier clone of its [`disk`](Self::disk). It then counts among the f.
     pub fn restart_from(&mut self, node: HostId, mut backup: Disk) {
         self.kill(node);

@@ -4,7 +4,9 @@ use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::node::{Boot, Node, Standing};
 use sectionstore_protocol::testing::key;
-use sectionstore_protocol::{Address, Invite, Peer, Prefix, PublicKey, SecretKey, Ticket, Zone};
+use sectionstore_protocol::{
+    Address, Invite, Peer, Prefix, PublicKey, Release, SecretKey, Ticket, Zone,
+};
 
 use super::World;
 use crate::host::{Host, HostId, Machine, Volunteer};
@@ -70,6 +72,7 @@ impl World {
             limits: self.setup.limits,
             disk_delay: Volunteer::DISK_DELAY,
             faulty: false,
+            release: Release::OWN,
         }));
         self.tell(format_args!("{id:?} is new, at {address:?} with key {:?}", self.key(id)));
         self.boot(id);
@@ -86,7 +89,7 @@ impl World {
     /// Starts the host's node from its disk.
     pub(super) fn boot(&mut self, id: HostId) {
         let (seed, host) = (self.secret(), self.host(id));
-        let Volunteer { disk, limits, .. } = host.volunteer();
+        let Volunteer { disk, limits, release, .. } = host.volunteer();
         let boot = Boot {
             network: self.network().clone(),
             identity: disk.identity.clone(),
@@ -95,6 +98,7 @@ impl World {
             set_aside: disk.set_aside().collect(),
             limits: *limits,
             reach: host.reach(),
+            release: *release,
             seed,
         };
         let keep_entries = self.setup.keep_entries;

@@ -31,6 +31,7 @@ mod strays;
 mod stripes;
 mod successors;
 mod sweeps;
+mod upgrades;
 mod words;
 mod writes;
 mod years;

@@ -162,3 +162,21 @@ fn a_sealed_section_has_no_handover_due() {
     let one = next(&cast, &one, cast.find(&one, &[Finding::Unfit(one.authority.seats[0].address)]));
     assert!(one.due_handover(&SMALL).is_some() && seal(&cast, &one).due_handover(&SMALL).is_none());
 }
+
+#[test]
+fn the_protocol_rises_by_one_on_a_quorums_word_and_writes_stop_two_ahead_of_the_program() {
+    let (cast, mut section) = grown(SMALL, 6);
+    let first = section.protocol;
+    for wrong in [first - 1, first, first + 2] {
+        let change = cast.find(&section, &[Finding::Upgraded(wrong)]);
+        assert_eq!(judge(&cast, &section, change), Err(Invalid::NotDue));
+    }
+    let unreported = Batch { findings: [Finding::Upgraded(first + 1)].into(), ..Batch::default() };
+    assert_eq!(judge(&cast, &section, Change::Batch(unreported)), Err(Invalid::NoEvidence));
+    for protocol in first + 1..=crate::release::PROTOCOL + 2 {
+        assert!(section.takes_writes());
+        section = next(&cast, &section, cast.find(&section, &[Finding::Upgraded(protocol)]));
+        assert_eq!(section.protocol, protocol);
+    }
+    assert!(!section.takes_writes());
+}
