@@ -50,10 +50,13 @@ pub struct Args {
     /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
     #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
     deny_list: Option<PathBuf>,
-    /// The folder that the gateway's page invites readers to open. Its folders are kept in the cache, and
+    /// The folder that is the gateway's front page. Its folders are kept in the cache, and
     /// the deny list spares it
     #[arg(long, value_name = "LINK", env = "SECTIONSTORE_COLLECTION")]
     collection: Option<Link>,
+    /// What the pages call the archive
+    #[arg(long, value_name = "TEXT", env = "SECTIONSTORE_TITLE", default_value_t = Config::default().title)]
+    title: String,
     /// Believe the X-Forwarded-For header of the reverse proxy at this address, or in this network
     #[arg(
         long,
@@ -77,6 +80,7 @@ impl Args {
             uploads: self.uploads()?,
             deny: deny.into(),
             collection: self.collection.clone(),
+            title: self.title.clone(),
             trusted_proxies: self.trusted_proxy.clone(),
         };
         allow_many_connections();

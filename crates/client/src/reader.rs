@@ -157,6 +157,30 @@ impl Reader {
         pages.try_flatten().boxed()
     }
 
+    /// The entries of `folder` in no order, a page at a time, of which `width` are fetched at once.
+    pub fn list_unordered(
+        &self,
+        folder: FolderLink,
+        width: usize,
+    ) -> BoxStream<'_, Result<Vec<Entry>, Error>> {
+        let (mut backlog, mut running) = (vec![Run::whole(folder)], FuturesUnordered::new());
+        let next = move |cx: &mut Context| {
+            while running.len() < width
+                && let Some(run) = backlog.pop()
+            {
+                running.push(async move { self.page(&run).await });
+            }
+            running.poll_next_unpin(cx).map_ok(|page| match page {
+                Page::Entries(entries) => entries,
+                Page::Index(runs) => {
+                    backlog.extend(runs);
+                    Vec::new()
+                }
+            })
+        };
+        stream::poll_fn(next).boxed()
+    }
+
     /// The link of `path` under `link`. Names are separated by `/`; no names give `link` itself.
     pub async fn resolve(&self, link: &Link, path: &str) -> Result<Link, Error> {
         let mut link = link.clone();

@@ -24,8 +24,10 @@ pub struct Config {
     pub uploads: Option<Uploads>,
     /// What it must not serve.
     pub deny: Arc<DenyList>,
-    /// The folder that its page invites readers to open, and whose folders it keeps at hand.
+    /// The folder that is its front page, and whose folders it keeps at hand.
     pub collection: Option<Link>,
+    /// What its pages call the archive.
+    pub title: String,
     /// Requests from these count under the address that they give in `X-Forwarded-For`.
     pub trusted_proxies: Vec<TrustedProxy>,
 }
@@ -41,6 +43,7 @@ impl Default for Config {
             uploads: None,
             deny: Arc::default(),
             collection: None,
+            title: "Archive".to_owned(),
             trusted_proxies: Vec::new(),
         }
     }

@@ -1,10 +1,16 @@
-//! The answers that are not what was asked for: a status, and one line of text.
+//! The answers that are not what was asked for: a status, and one line of text. A browser gets a page.
 
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::body::to_bytes;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use maud::html;
 use sectionstore_client::Error;
 use sectionstore_protocol::codec::WordError;
 
+use crate::html;
+
+/// More than the line of any refusal that is worth showing.
+const LINE_BYTES: usize = 4096;
 /// Seconds. Overload and handovers both pass in about this time.
 const RETRY_AFTER: HeaderValue = HeaderValue::from_static("2");
 
@@ -62,4 +68,43 @@ impl IntoResponse for Problem {
         let uncached = [(header::CACHE_CONTROL, "no-store")];
         (status, uncached, detail, retry, format!("{self}\n")).into_response()
     }
+}
+
+/// Makes a page of a refusal, whether ours or the router's, with the same status and headers.
+pub(crate) async fn as_page(refusal: Response, request: &HeaderMap, title: &str) -> Response {
+    let (mut parts, line) = refusal.into_parts();
+    let line = to_bytes(line, LINE_BYTES).await.unwrap_or_default();
+    let (subject, advice) = match parts.status.as_u16() {
+        400 => (
+            "This address is not right",
+            "It may have been mistyped, or cut short when it was copied.",
+        ),
+        404 => (
+            "There is nothing at this address",
+            "The record may have another name, or lie in another folder.",
+        ),
+        451 => (
+            "This record has been taken down",
+            "The archive no longer shows it. Its staff can tell you why.",
+        ),
+        503 => (
+            "This cannot be shown just now",
+            "That does not mean that it is lost. The computers that keep it may be busy or switched off.",
+        ),
+        _ => (parts.status.canonical_reason().unwrap_or("Error"), ""),
+    };
+    let main = html! {
+        h1 { (subject) }
+        div .introduction { p { (advice) } }
+        div .buttons {
+            @if parts.status.is_server_error() { a .button href="" { "Try again" } }
+            a .button href="/" { "Go to the front page" }
+        }
+        p { small { "Error " (parts.status.as_u16()) ": " (String::from_utf8_lossy(&line)) } }
+    };
+    let (page, body) = html::send(html::reading(title, subject, main), request, ()).into_parts();
+    parts.headers.remove(header::CONTENT_LENGTH);
+    parts.headers.extend(page.headers);
+    parts.headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    Response::from_parts(parts, body)
 }

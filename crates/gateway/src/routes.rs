@@ -15,7 +15,7 @@ use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 use crate::metrics::{self, Metrics};
 use crate::shared::Shared;
 use crate::upload::{self, Uploader};
-use crate::{content, pages};
+use crate::{content, html, pages, problem};
 
 const NO_ROUTE: (StatusCode, &str) = (StatusCode::NOT_FOUND, "not found: records are at /a/LINK\n");
 
@@ -24,12 +24,13 @@ pub(crate) fn router(
     uploader: Option<Uploader>,
     collection: Option<Link>,
 ) -> Router {
-    pages::router(shared, collection)
-        .route("/a/{*path}", content::route(shared))
+    pages::router(shared, collection.clone())
+        .merge(content::router(shared, collection))
         .route("/upload", upload::route(uploader, shared.metrics.clone()))
         .route("/metrics", get(report).with_state(shared.clone()))
         .route("/healthz", get("ok\n"))
         .fallback(NO_ROUTE)
+        .layer(middleware::from_fn_with_state(shared.title.clone(), explain))
         .layer(middleware::from_fn_with_state(shared.metrics.clone(), finish))
         .layer(cors())
 }
@@ -49,6 +50,16 @@ async fn report(
 ) -> impl IntoResponse {
     let text = metrics.encode(&monitor.scrape(), monitor.traffic(), budget.leased_bytes());
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text)
+}
+
+/// Gives a browser a page in place of a refusal's line.
+async fn explain(State(title): State<Arc<str>>, request: Request, next: Next) -> Response {
+    let browser = html::is_wanted(request.headers()).then(|| request.headers().clone());
+    let response = next.run(request).await;
+    match browser.filter(|_| response.status() >= StatusCode::BAD_REQUEST) {
+        Some(headers) => problem::as_page(response, &headers, &title).await,
+        None => response,
+    }
 }
 
 /// Counts a response, and forbids browsers to take it for another type than it states.

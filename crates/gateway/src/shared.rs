@@ -22,6 +22,7 @@ pub(crate) struct Shared {
     pub budget: Arc<Budget>,
     pub monitor: Arc<Monitor>,
     pub metrics: Arc<Metrics>,
+    pub title: Arc<str>,
 }
 
 impl Shared {
@@ -35,7 +36,15 @@ impl Shared {
             ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), collection).into()
         });
         let monitor = Arc::new(Monitor::new(client));
-        Self { cache, read_ahead, deny, budget, monitor, metrics }
+        Self {
+            cache,
+            read_ahead,
+            deny,
+            budget,
+            monitor,
+            metrics,
+            title: config.title.as_str().into(),
+        }
     }
 
     /// Keeps the collection's folders in the cache, and denied chunks off its disk.

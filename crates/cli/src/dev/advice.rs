@@ -14,9 +14,9 @@ pub fn what_next(home: &Home, roster: &Roster, saved: Option<String>, detached: 
         lines.push(format!("\nIt takes no writes until it has {HOLDERS} nodes:\n  {add}"));
     }
     let url = roster.gateways.first().map(|gateway| &gateway.url);
-    if let Some((url, link)) = url.zip(saved) {
+    if let Some(url) = url.filter(|_| saved.is_some()) {
         lines.push(format!(
-            "\nThe network, live:\n  {url}/\nA sample collection:\n  {url}/a/{link}/"
+            "\nA sample archive, as its readers see it:\n  {url}/\nThe network, live:\n  {url}/network"
         ));
     }
     lines.extend([

@@ -186,6 +186,7 @@ impl Keeper {
             command.args(["gateway", "--listen-on-stdin"]).stdin(OwnedFd::from(listener));
             command.args(self.roster.settings.cache_mib.map(|mib| format!("--cache-mib={mib}")));
             command.args(collection.map(|link| format!("--collection={link}")));
+            command.args(["--title", super::sample::TITLE]);
             command.arg("--map-dir").arg(&dir);
             for word in ["--ticket", "--grant", "--token"] {
                 command.arg(word).arg(self.home.roster());

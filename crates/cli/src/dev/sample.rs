@@ -1,6 +1,5 @@
 //! A small made-up collection, so that a new network has something to read and to repair.
 
-use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 
@@ -9,13 +8,40 @@ use sectionstore_client::{Client, Link};
 
 use super::roster::{Home, Roster};
 
-const STREETS: [&str; 3] = ["Harbour Lane", "Mill Road", "Orchard Row"];
-const PAGES: usize = 6;
+/// What the gateways call it.
+pub const TITLE: &str = "Eastmere Town Archive";
+/// Each with the number of its pages.
+const STREETS: [(&str, usize); 3] = [("Harbour Lane", 12), ("Mill Road", 3), ("Orchard Row", 2)];
 const GIVEN: [&str; 7] = ["Ada", "Boris", "Clara", "Dmitri", "Edith", "Felix", "Greta"];
 const FAMILY: [&str; 5] = ["Aldous", "Brandt", "Castell", "Dunmore", "Eriksen"];
 const TRADES: [&str; 6] = ["baker", "cooper", "lamplighter", "midwife", "printer", "weaver"];
-const ABOUT: &str =
-    "A made-up census. Each page is kept by seven nodes, and is verified on its way to you.";
+const PARISHES: [&str; 4] = ["Eastmere", "Saltby", "Eastmere", "Thornwick"];
+const ABOUT: &str = "\
+The census, maps and letters of a small harbour town, all of them made up.
+
+Each page is kept by several volunteers' computers. Stop some of those, and you can read on while \
+the others make new copies.
+";
+const LETTER: &str = "\
+Eastmere, 3 April 1911
+
+Dear Clara,
+
+The census man came on Sunday, and Father gave his age as fifty for the third time.
+The new lamp on the quay is lit at last. You can see it from the mill.
+
+Your loving sister,
+Ada
+";
+const PLAN: &str = "\
+<path d='M0 470q150-70 300-10t460-70v170H0z' fill='#b9c9c2' stroke='#3d2f1c'/>\
+<path d='M40 410q130-50 270 0t410-70M250 395 330 110M300 220q200-50 390 10M520 425l25 85' fill='none' \
+stroke='#c9b58a' stroke-width='16'/>\
+<path d='M60 380q120-45 170-20m60 10q150 45 400-55M235 350l65-225m45 120q150-35 320 10' fill='none' \
+stroke='#9c5b43' stroke-width='15' stroke-dasharray='20 7'/>\
+<g font-style='italic'><text x='390' y='350'>Harbour Lane</text><text x='150' y='200'>Mill Road</text>\
+<text x='440' y='175'>Orchard Row</text><text x='200' y='520' font-size='26'>The Harbour</text></g>\
+<text x='40' y='70' font-size='30'>Plan of Eastmere, 1908</text>";
 
 /// Writes the collection into `home`, and saves it in the network.
 pub async fn save(home: &Home) -> Result<Link> {
@@ -28,36 +54,53 @@ pub async fn save(home: &Home) -> Result<Link> {
 }
 
 fn write(folder: &Path) -> std::io::Result<()> {
-    for (index, street) in STREETS.iter().enumerate() {
-        fs::create_dir_all(folder.join(street))?;
-        for number in 1..=PAGES {
-            let page = page(street, number, (index * PAGES + number) * 11);
-            fs::write(folder.join(format!("{street}/page {number}.svg")), page)?;
+    let mut files = vec![
+        ("About.txt".to_owned(), ABOUT.to_owned()),
+        ("Guide to the census.pdf".to_owned(), pdf("The census of 1911")),
+        ("Letters/Ada Aldous to her sister, 1911.txt".to_owned(), LETTER.to_owned()),
+        ("Maps/Plan of Eastmere, 1908.svg".to_owned(), sheet(PLAN)),
+    ];
+    for (street, pages) in STREETS {
+        for number in 1..=pages {
+            let page = page(street, number, files.len() * 11);
+            files.push((format!("Census of 1911/{street}/page {number}.svg"), page));
         }
     }
-    fs::write(folder.join("About.txt"), format!("{ABOUT}\n"))?;
-    fs::write(folder.join("Cover.pdf"), pdf("The census of 1911"))
+    files.into_iter().try_for_each(|(path, content)| {
+        let path = folder.join(path);
+        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        fs::write(path, content)
+    })
 }
 
 fn page(street: &str, number: usize, first_person: usize) -> String {
-    let rows = (0..11).fold(String::new(), |mut rows, row| {
-        let (n, y) = (first_person + row, 150 + 44 * row);
-        let (given, family) = (GIVEN[n % GIVEN.len()], FAMILY[n / 3 % FAMILY.len()]);
-        let (age, trade) = (17 + n * 13 % 60, TRADES[n % TRADES.len()]);
-        write!(
-            rows,
-            "<text x='50' y='{y}'>{given} {family}</text><text x='320' y='{y}'>{age}</text>\
-             <text x='400' y='{y}'>{trade}</text><path d='M40 {}h520' stroke='#b9a77f'/>",
-            y + 12
-        )
-        .expect("writing to a string cannot fail");
-        rows
-    });
+    let row = |y: usize, cells: [&str; 4]| {
+        let cells = cells.iter().zip([52, 312, 382, 572]);
+        let cells = cells.map(|(cell, x)| format!("<text x='{x}' y='{y}'>{cell}</text>"));
+        format!("{}<path d='M40 {}h680' stroke='#b9a77f'/>", String::from_iter(cells), y + 10)
+    };
+    let rows = String::from_iter((0..11).map(|line| {
+        let n = first_person + line;
+        let name = format!("{} {}", GIVEN[n % GIVEN.len()], FAMILY[n / 3 % FAMILY.len()]);
+        let (age, trade) = ((17 + n * 13 % 60).to_string(), TRADES[n % TRADES.len()]);
+        row(170 + 34 * line, [&name, &age, trade, PARISHES[n / 2 % PARISHES.len()]])
+    }));
+    let heads = row(136, ["NAME AND SURNAME", "AGE", "OCCUPATION", "BIRTHPLACE"]);
+    sheet(&format!(
+        "<g text-anchor='middle'><text x='380' y='58' font-size='26' letter-spacing='3'>CENSUS OF 1911</text>\
+         <text x='380' y='90'>{street}, page {number}</text></g><g font-size='13'>{heads}</g>\
+         <path d='M40 112h680v408H40zm260 0v408m70 0V112m190 0v408' fill='none' stroke='#8a7550'/>\
+         <g font-style='italic' fill='#27335c'>{rows}</g>"
+    ))
+}
+
+/// A drawing on old paper.
+fn sheet(drawing: &str) -> String {
     format!(
-        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 600 660' font-family='serif' \
-         font-size='22' fill='#3d2f1c'><rect width='600' height='660' fill='#f3e9d2'/>\
-         <text x='40' y='80' font-size='32'>{street}, page {number}</text>\
-         <g font-style='italic'>{rows}</g></svg>\n"
+        "<svg xmlns='http://www.w3.org/2000/svg' width='1520' height='1120' viewBox='0 0 760 560' \
+         font-family='serif' font-size='18' fill='#3d2f1c'><radialGradient id='p' r='.75'>\
+         <stop offset='.6' stop-color='#f3e9d2'/><stop offset='1' stop-color='#dfcca0'/></radialGradient>\
+         <rect width='760' height='560' fill='url(#p)'/>{drawing}</svg>\n"
     )
 }
 

@@ -109,7 +109,9 @@ fn curl_uploads_reads_ranges_and_browses() -> Result<()> {
 
     assert_eq!(curl.ask("/healthz", &[])?.status, "200");
     assert!(curl.ask("/metrics", &[])?.text().contains("sectionstore_forks 0\n"));
-    wait_until("the page", || Ok(curl.ask("/", &[])?.text().contains("Nodes</dt><dd><strong>7<")))
+    wait_until("the page", || {
+        Ok(curl.ask("/network", &[])?.text().contains("Nodes</dt><dd><strong>7<"))
+    })
 }
 
 #[test]

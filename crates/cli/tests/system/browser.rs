@@ -20,7 +20,7 @@ const SCRIPT: &str = "<script>document.documentElement.setAttribute('ran', 1)</s
 const RAN: &str = "document.documentElement.hasAttribute('ran')";
 
 /// A browser, driven through WebDriver.
-struct Browser {
+pub struct Browser {
     _driver: Job,
     shell: Shell,
     session: String,
@@ -28,14 +28,27 @@ struct Browser {
 }
 
 impl Browser {
-    fn new(width: u32, height: u32) -> Result<Self> {
+    pub fn new(width: u32, height: u32) -> Result<Self> {
+        Self::with(width, height, json!({}))
+    }
+
+    /// Pages' own scripts do not run in it, though those of [`Self::eval`] do.
+    pub fn without_scripts(width: u32, height: u32) -> Result<Self> {
+        Self::with(
+            width,
+            height,
+            json!({ "profile.managed_default_content_settings.javascript": 2 }),
+        )
+    }
+
+    fn with(width: u32, height: u32, prefs: Value) -> Result<Self> {
         let (shell, port) = (Shell::new(), free_port());
         let driver = shell.start(shell.bash(&format!("chromedriver --port={port}")), "log");
         driver.says("started successfully")?;
         let session = format!("http://127.0.0.1:{port}/session");
         let mut browser = Self { shell, session, width, _driver: driver };
         let screen = json!({ "width": width, "height": height, "mobile": width < 600 });
-        let options = json!({ "args": FLAGS, "mobileEmulation": { "deviceMetrics": screen } });
+        let options = json!({ "args": FLAGS, "prefs": prefs, "mobileEmulation": { "deviceMetrics": screen } });
         let wanted = json!({ "alwaysMatch": { "goog:chromeOptions": options } });
         let made = browser.post("", json!({ "capabilities": wanted }))?;
         browser.session += &format!("/{}", made["sessionId"].as_str().unwrap());
@@ -54,34 +67,47 @@ impl Browser {
         self.curl("--json @body", path)
     }
 
-    fn open(&self, url: &str) -> Result<()> {
+    pub fn open(&self, url: &str) -> Result<()> {
         self.post("/url", json!({ "url": url })).map(drop)
     }
 
     /// The value of an expression, or of the promise that it gives.
-    fn eval(&self, expression: &str) -> Result<Value> {
+    pub fn eval(&self, expression: &str) -> Result<Value> {
         self.post("/execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))
     }
 
-    fn until(&self, expression: &str) -> Result<()> {
+    pub fn until(&self, expression: &str) -> Result<()> {
         wait_until(expression, || Ok(self.eval(expression)? == true))
     }
 
-    fn shows(&self, text: &str) -> Result<()> {
+    pub fn shows(&self, text: &str) -> Result<()> {
         self.until(&format!("document.body.innerText.includes({text:?})"))
     }
 
     /// Follows the first link with `text` in it.
-    fn follow(&self, text: &str) -> Result<()> {
+    pub fn follow(&self, text: &str) -> Result<()> {
         let find = format!("[...document.links].find(a => a.textContent.includes({text:?})).href");
         self.open(self.eval(&find)?.as_str().unwrap())
     }
 
-    /// Takes a screenshot, and checks that the page fits the screen and came from one place.
-    fn look(&self, name: &str) -> Result<()> {
+    /// Presses these keys, one after the other.
+    pub fn press(&self, keys: &str) -> Result<()> {
+        let press = |key| ["keyDown", "keyUp"].map(|what| json!({ "type": what, "value": key }));
+        let presses = Vec::from_iter(keys.chars().flat_map(press));
+        let keyboard = json!({ "type": "key", "id": "keyboard", "actions": presses });
+        self.post("/actions", json!({ "actions": [keyboard] })).map(drop)
+    }
+
+    pub fn screenshot(&self, name: &str) -> Result<()> {
         self.shell.write("shot", self.curl("", "/screenshot")?.as_str().unwrap());
         self.shell
-            .script(&format!("base64 -d shot > {}/{name}.png", env!("CARGO_TARGET_TMPDIR")))?;
+            .script(&format!("base64 -d shot > {}/{name}.png", env!("CARGO_TARGET_TMPDIR")))
+            .map(drop)
+    }
+
+    /// Takes a screenshot, and checks that the page fits the screen and came from one place.
+    pub fn look(&self, name: &str) -> Result<()> {
+        self.screenshot(name)?;
         let fits = format!("document.documentElement.scrollWidth <= {}", self.width);
         let loads = "performance.getEntriesByType('resource').filter(r => /^http/.test(r.name))";
         let local = format!("{loads}.every(r => r.name.startsWith(location.origin))");
@@ -103,7 +129,6 @@ fn a_new_user_kills_a_node_and_watches_the_network_heal_and_split() -> Result<()
     let network = Network::start(BINARY, "--nodes 12 --elders 4 --split-at 7")?;
     let (phone, url) = (Browser::new(360, 740)?, &network.dev()?.gateways[0].url);
     phone.open(url)?;
-    phone.follow("Open the collection")?;
     phone.look("collection")?;
     phone.follow("copies")?;
     phone.shows("7 of 7")?;
@@ -112,6 +137,7 @@ fn a_new_user_kills_a_node_and_watches_the_network_heal_and_split() -> Result<()
     // This page is never loaded again.
     let desk = Browser::new(1200, 900)?;
     desk.open(url)?;
+    desk.follow("The network")?;
     let count = |what: &str| format!("document.querySelectorAll('#atlas svg {what}').length");
     desk.until(&format!("{} == 1 && {} == 12", count(".sound"), count("circle")))?;
     let victim = network.nodes()?.remove(11);
@@ -121,7 +147,7 @@ fn a_new_user_kills_a_node_and_watches_the_network_heal_and_split() -> Result<()
     desk.until(&format!("{} > 1 && {} == 36", count("rect"), count("circle")))?;
     desk.look("network")?;
 
-    phone.open(url)?;
+    phone.open(&format!("{url}/network"))?;
     phone.look("network-phone")?;
     phone.follow("/0")?;
     phone.shows(&format!("Removed the silent {:.8}", victim.address.to_string()))?;
@@ -146,15 +172,19 @@ fn images_pdfs_and_long_recordings_open_and_stored_scripts_do_not_run() -> Resul
 
     let browser = Browser::new(1200, 900)?;
     browser.open(&folder)?;
-    assert_eq!(browser.eval("[document.title, document.images.length]")?, json!(["/", 0]));
+    assert_eq!(
+        browser.eval("[document.title, document.images.length]")?,
+        json!(["Folder · Eastmere Town Archive", 0])
+    );
     browser.follow(HOSTILE_NAME)?;
     browser.shows("plain")?;
+    assert_eq!(browser.eval("document.images.length")?, 0);
     let unnamed = format!("{url}/a/{}", shell.run("put box/page.html")?);
     for page in [format!("{folder}/page.html"), format!("{folder}/plan.svg"), unnamed] {
         browser.open(&page)?;
         assert_eq!(browser.eval(&format!("[{RAN}, origin]"))?, json!([false, "null"]), "{page}");
     }
-    for name in ["disguised.pdf", "Cover.pdf"] {
+    for name in ["disguised.pdf", "Guide to the census.pdf"] {
         browser.open(&format!("{folder}/{name}"))?;
         let state = browser.eval(&format!("[{RAN}, document.contentType]"))?;
         assert_eq!(state, json!([false, "application/pdf"]), "{name}");
@@ -163,16 +193,25 @@ fn images_pdfs_and_long_recordings_open_and_stored_scripts_do_not_run() -> Resul
     std::thread::sleep(std::time::Duration::from_secs(2));
     browser.look("pdf")?;
     browser.open(&format!("{folder}/"))?;
+    browser.follow("Census")?;
     browser.follow("Mill Road")?;
     browser.follow("page 2")?;
     browser.look("image")?;
+    browser.open(&format!("{folder}/interview.wav?view"))?;
+    browser.until("document.querySelector('audio').duration == 3600")?;
+    browser.open(&format!("{folder}/page.html?view"))?;
+    browser.post("/frame", json!({ "id": 0 }))?;
+    browser.until("location.href.endsWith('.html') && document.readyState == 'complete'")?;
+    assert_eq!(browser.eval(&format!("[{RAN}, origin]"))?, json!([false, "null"]));
     view_from_another_site(&browser, &folder)
 }
 
 /// As an archive's own viewer would.
 fn view_from_another_site(browser: &Browser, folder: &str) -> Result<()> {
-    let (scan, sound) =
-        (format!("{folder}/Mill Road/page 1.svg"), format!("{folder}/interview.wav"));
+    let (scan, sound) = (
+        format!("{folder}/Census of 1911/Mill Road/page 1.svg"),
+        format!("{folder}/interview.wav"),
+    );
     let viewer = format!("{SCRIPT}<img src='{scan}'><audio crossorigin src='{sound}'>");
     browser.shell.write("viewer.html", viewer);
     browser.open(&format!("file://{}", browser.shell.path("viewer.html").display()))?;

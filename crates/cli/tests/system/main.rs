@@ -10,6 +10,7 @@ mod guide;
 mod internet;
 mod mirrors;
 mod nat;
+mod reading;
 mod readme;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]

@@ -25,9 +25,10 @@ fn the_first_command_starts_a_network_with_a_collection_and_the_second_is_what_c
     let line = format!("{} --dir {}", readme.take("cargo run"), shell.path("dev").display());
     let dev = shell.start(cargo(&line), "log");
     dev.says("Ctrl-C stops it")?;
-    let collection = dev.says("/a/link1")?;
-    let about = wait_for("a record", || shell.script(&format!("curl -sf {collection}About.txt")))?;
-    assert!(about.contains("census"));
+    let network = dev.says("/network")?;
+    let front = network.trim_end_matches("network");
+    let about = wait_for("the front page", || shell.script(&format!("curl -sf {front}")))?;
+    assert!(about.contains("The census, maps and letters"));
     assert!(dev.end(Signal::INT)?.success());
 
     assert!(fs::read_to_string(format!("{ROOT}/.ci/run"))?.contains(&readme.take("cargo test")));

@@ -1,4 +1,5 @@
-//! A folder's entries, as HTML or JSON. They are streamed, so a folder of any size can be listed.
+//! A folder's entries, as HTML or JSON, for programs such as wget and rclone. They are streamed in the
+//! order of their names' bytes, so a folder of any size can be listed whole.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde_json::json;
 use super::body::{PIECE_BYTES, Pieces};
 use crate::budget::{Budget, Loan};
 use crate::deny::{Admitted, Listed};
+use crate::gzip::Gzip;
 use crate::html::{size, top};
 use crate::place::escape;
 
@@ -49,6 +51,7 @@ pub(crate) struct Listing {
     admitted: Arc<Admitted>,
     folder: FolderLink,
     format: Format,
+    gzip: Option<Gzip>,
     budget: Arc<Budget>,
     /// What links start with.
     base: String,
@@ -68,6 +71,7 @@ impl Listing {
         admitted: Admitted,
         folder: FolderLink,
         format: Format,
+        gzip: Option<Gzip>,
         path: &str,
         budget: Arc<Budget>,
     ) -> Self {
@@ -81,7 +85,14 @@ impl Listing {
             Format::Json => "{\"entries\":[".to_owned(),
         };
         let (admitted, after, waited) = (Arc::new(admitted), Some(String::new()), Duration::ZERO);
-        Self { admitted, folder, format, budget, base, top, after, rest: None, waited }
+        Self { admitted, folder, format, gzip, budget, base, top, after, rest: None, waited }
+    }
+
+    fn piece(&mut self, text: &str, is_last: bool) -> Bytes {
+        match &mut self.gzip {
+            Some(gzip) => gzip.piece(text, is_last),
+            None => Bytes::copy_from_slice(text.as_bytes()),
+        }
     }
 
     fn row(&self, entry: &Listed, is_first: bool) -> String {
@@ -117,14 +128,14 @@ impl Pieces for Listing {
                 self.rest = loan
                     .or_else(|| self.budget.lend(HELD_BYTES, false))
                     .map(|loan| (entries, loan));
-                return Ok(Some(Bytes::copy_from_slice(text.as_bytes())));
+                return Ok(Some(self.piece(&text, false)));
             }
         }
         text += match self.format {
             Format::Html => "</table>\n",
             Format::Json => "]}\n",
         };
-        Ok(Some(text.into()))
+        Ok(Some(self.piece(&text, true)))
     }
 
     fn note_wait(&mut self, wait: Duration) {

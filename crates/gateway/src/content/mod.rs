@@ -4,6 +4,7 @@
 //! A later failure ends the body with an error, and that cuts the connection short.
 
 mod body;
+mod browse;
 mod download;
 mod fairness;
 mod listing;
@@ -16,12 +17,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get};
+use axum::routing::get;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader};
@@ -30,6 +32,7 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use self::body::{Paced, Pieces};
+use self::browse::Asked;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
 use self::listing::{Format, Listing};
@@ -37,6 +40,7 @@ use self::media::SNIFF_BYTES;
 use self::misses::Misses;
 use self::popularity::Popularity;
 use crate::deny::Admitted;
+use crate::gzip::{self, Gzip};
 use crate::html;
 use crate::place::Place;
 use crate::problem::Problem;
@@ -51,16 +55,22 @@ const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
 struct Content {
     shared: Shared,
+    collection: Option<Link>,
     reader: Reader,
     fairness: Fairness,
     misses: Arc<Misses>,
     popularity: Popularity,
 }
 
-pub(crate) fn route(shared: &Shared) -> MethodRouter {
+pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
     let reader = Reader::new(shared.cache.clone());
-    get(respond).with_state(Arc::new(Content {
+    let mut router = Router::new().route("/a/{*path}", get(respond));
+    if let Some(top) = collection.as_ref().map(Link::to_string) {
+        router = router.route("/", get(|content, request| respond(content, Path(top), request)));
+    }
+    router.with_state(Arc::new(Content {
         shared: shared.clone(),
+        collection,
         reader,
         fairness: Fairness::default(),
         misses: Arc::new(Misses::new()),
@@ -74,7 +84,7 @@ async fn respond(
     request: Parts,
 ) -> Result<Response, Problem> {
     let Shared { budget, metrics, .. } = &content.shared;
-    let asked = (&path, request.headers.get(header::RANGE), &request.method);
+    let asked = (&path, request.uri.query(), request.headers.get(header::RANGE), &request.method);
     let is_popular = content.popularity.note_asked(asked);
     let answer = content.fairness.wait(
         source(&request),
@@ -103,25 +113,29 @@ impl Content {
         let admitted = deny.admit(&place, &self.reader).await?;
         drop(lease);
         let link = admitted.link.clone();
-        let accepted = Format::accepted(&request.headers);
-        let format = matches!(link, Link::Folder(_)).then_some(accepted);
-        let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format.map(Format::mime))));
+        if let Some(asked) = Asked::of(request, &link) {
+            return self.page(request, &place, &admitted, &asked).await;
+        }
+        let headers = &request.headers;
+        let format = matches!(link, Link::Folder(_))
+            .then(|| (Format::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
+        let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
         let mut response = match &link {
             // What a listing leaves out changes with the deny list, so it has no lasting tag.
             Link::Folder(folder) if !deny.is_empty() => {
-                let listing = self.folder(folder, admitted, whole_path, accepted).await?;
+                let listing = self.folder(folder, admitted, whole_path, headers).await?;
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
             _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) => self.file(file, &admitted, &place, &etag, request, began).await?,
-            Link::Folder(folder) => self.folder(folder, admitted, whole_path, accepted).await?,
+            Link::Folder(folder) => self.folder(folder, admitted, whole_path, headers).await?,
         };
         // Only a fetch shows that there is a record for this to match.
         if has_tag(&request.headers, "*") {
             response = StatusCode::NOT_MODIFIED.into_response();
         }
         let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, IMMUTABLE)];
-        Ok((caching, format.map(|_| [(header::VARY, "Accept")]), response).into_response())
+        Ok((caching, format.map(|_| gzip::VARY), response).into_response())
     }
 
     async fn file(
@@ -204,17 +218,19 @@ impl Content {
         folder: &FolderLink,
         admitted: Admitted,
         path: &str,
-        format: Format,
+        request: &HeaderMap,
     ) -> Result<Response, Problem> {
         let budget = &self.shared.budget;
         let lease = budget.lease(0).await?;
-        let mut listing = Listing::new(admitted, *folder, format, path, budget.clone());
+        let (format, gzip) = (Format::accepted(request), Gzip::accepted(request));
+        let encoding = gzip.is_some().then_some(gzip::ENCODING);
+        let mut listing = Listing::new(admitted, *folder, format, gzip, path, budget.clone());
         let first = listing.next().await?.unwrap_or_default();
         let headers = [
             (header::CONTENT_TYPE, format.mime()),
             (header::CONTENT_SECURITY_POLICY, &html::POLICY),
         ];
-        Ok((headers, self.body(body::paced(first, listing, lease))).into_response())
+        Ok((headers, encoding, self.body(body::paced(first, listing, lease))).into_response())
     }
 
     /// Counts the wait for the last of `bytes` that fit the window, less that for the reader.

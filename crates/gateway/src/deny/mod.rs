@@ -171,14 +171,15 @@ impl Admitted {
     ) -> BoxStream<'static, Result<Listed, Error>> {
         let entries = self.reader.list_after(folder, name);
         let judge = move |entry: Entry| {
-            let is_covered = self.paths.step(&self.position, &entry.name, &entry.link).is_none();
-            if is_covered || self.check(entry.link.top()).is_err() {
-                Listed::Denied(entry.name)
-            } else {
-                Listed::Served(entry)
-            }
+            if self.serves(&entry) { Listed::Served(entry) } else { Listed::Denied(entry.name) }
         };
         entries.map_ok(judge).boxed()
+    }
+
+    /// Whether an entry of the folder that the path leads to may be shown with more than its name.
+    pub fn serves(&self, entry: &Entry) -> bool {
+        self.paths.step(&self.position, &entry.name, &entry.link).is_some()
+            && self.check(entry.link.top()).is_ok()
     }
 
     fn check(&self, chunks: &[Address]) -> Result<(), Error> {

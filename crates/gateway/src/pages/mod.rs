@@ -18,6 +18,7 @@ use sectionstore_protocol::{Address, Hash, Prefix};
 use tokio::sync::Semaphore;
 
 use crate::health::Condition;
+use crate::html::number;
 use crate::shared::Shared;
 
 /// Anyone may open the pages that ask nodes, so only this many do that at once.
@@ -37,8 +38,9 @@ struct Site {
 
 pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
     let (asking, histories) = (Semaphore::new(ASKING_AT_ONCE), Cache::new(HISTORIES));
-    Router::new()
-        .route("/", get(network::get))
+    let front = Router::new().route("/", get(network::get));
+    if collection.is_none() { front } else { Router::new() }
+        .route("/network", get(network::get))
         .route("/section/", get(section::root))
         .route("/section/{prefix}", get(section::get))
         .route("/copies", get(copies::get))
@@ -47,7 +49,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
 }
 
 fn home() -> Markup {
-    html! { nav { a href="/" { "← The network" } } }
+    html! { nav { a href="/network" { "← The network" } } }
 }
 
 fn section_link(prefix: Prefix) -> Markup {
@@ -89,13 +91,4 @@ fn words(condition: Condition) -> &'static str {
 /// One figure of a row of them.
 fn figure(name: &str, value: impl maud::Render, remark: impl maud::Render) -> Markup {
     html! { div { dt { (name) } dd { strong { (value) } small { (remark) } } } }
-}
-
-/// With commas between the thousands.
-fn number(value: impl ToString) -> String {
-    let mut digits = value.to_string();
-    for at in (1..digits.len()).rev().skip(2).step_by(3) {
-        digits.insert(at, ',');
-    }
-    digits
 }

@@ -1,4 +1,4 @@
-//! `GET /`: the whole network at a glance.
+//! `GET /network`: the whole network at a glance.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,13 +19,9 @@ const ROWS: usize = 32;
 pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
     let health = site.shared.monitor.watch();
     let body = html! {
-        h1 { "Sectionstore" }
-        p {
-            @if let Some(link) = &site.collection {
-                a #collection href={ "/a/" (link) "/" } { "Open the collection" } ". "
-            }
-            "Every byte that this gateway sends is verified against its link."
-        }
+        @if site.collection.is_some() { nav { a href="/" { "← " (site.shared.title) } } }
+        h1 { "The network" }
+        p { "Every byte that this gateway sends is verified against its link." }
         div #alarms data-live { (alarms(&health)) }
         dl #figures data-live { (figures(&health)) (room(&health)) (reads(&site.shared.metrics.recent_reads)) }
         div #atlas data-live { (atlas::draw(&health)) (legend(&health)) }
@@ -43,7 +39,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
              minutes old in a large network. When a holder goes, a spare has its chunks already. " a href="/metrics" { "Metrics" }
         } }
     };
-    page("Sectionstore", body)
+    page("The network", body)
 }
 
 fn alarms(health: &Health) -> Markup {

@@ -3,11 +3,11 @@
 //! That is the next of the same type in natural order: after `page-9.tiff` comes `page-10.tiff`, and
 //! neither `page-9.xml` nor `page-90.tiff`. But a folder is sorted by its names' bytes.
 
-use alphanumeric_sort::compare_str;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::{Entry, Error, FolderLink, Link, Reader};
 
 use crate::content::media;
+use crate::natural::Key;
 
 /// A folder with up to so many entries is searched in full. That is three or four manifests.
 const SMALL_FOLDER: usize = 1000;
@@ -33,9 +33,10 @@ pub(super) async fn next_file(
         }
     }
     let files = entries.into_iter().filter(|entry| matches!(entry.link, Link::File(_)));
-    let later = files.map(|file| file.name).filter(|other| compare_str(other, name).is_gt());
+    let (key, own) = (|name: &String| Key::new(name, true), Key::new(name, true));
+    let later = files.map(|file| file.name).filter(|other| key(other) > own);
     let mime = media::by_name(name);
-    Ok(later.filter(|other| media::by_name(other) == mime).min_by(|a, b| compare_str(a, b)))
+    Ok(later.filter(|other| media::by_name(other) == mime).min_by_key(key))
 }
 
 /// Adds one to the last number in `name` that is not part of a known extension, as in `.jp2`.

@@ -229,7 +229,10 @@ async fn a_listing_gives_out_no_denied_link() {
     let copies = text(archive.site.get(&format!("/copies?link={}", archive.root), &[]).await).await;
     assert!(copies.contains(&other.top()[0].to_string()), "{copies}");
     assert!(!copies.contains(&denied.top()[0].to_string()), "{copies}");
-    for accept in ["text/html", "application/json"] {
+    let page = text(archive.site.get(&archive.url(""), &[("accept", "text/html")]).await).await;
+    assert!(page.contains("/b/\"") && !page.contains("/a/\""), "{page}");
+    assert!(!page.contains(&denied.to_string()), "{page}");
+    for accept in ["*/*", "application/json"] {
         let headers = [("accept", accept), ("if-none-match", &etag)];
         let listing = archive.site.get(&archive.url(""), &headers).await;
         assert!(!header(&listing, "cache-control").contains("immutable"));

@@ -1,5 +1,6 @@
 //! The routes, over chunks in memory.
 
+mod browse;
 mod capacity;
 mod deny;
 mod disk;
@@ -306,7 +307,7 @@ async fn folders_are_listed_and_their_files_typed_by_name() {
     assert_eq!(header(&notes, "content-type"), "text/plain; charset=utf-8");
 
     let json = site.get(&format!("/a/{root}/"), &[("accept", "application/json")]).await;
-    assert_eq!(header(&json, "vary"), "Accept");
+    assert_eq!(header(&json, "vary"), "Accept, Accept-Encoding");
     let json: serde_json::Value = serde_json::from_slice(&body(json).await).unwrap();
     let [notes, folder] = &json["entries"].as_array().unwrap()[..] else { panic!("{json}") };
     assert!(notes["name"] == "notes" && notes["bytes"] == 11 && folder["kind"] == "folder");

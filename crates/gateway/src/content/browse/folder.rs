@@ -1,0 +1,163 @@
+//! One page of a folder's listing, in natural order. The collection's is the archive's front page.
+
+use std::collections::BTreeMap;
+
+use maud::{Markup, html};
+use sectionstore_client::{Entry, FolderLink, Link};
+
+use super::{Asked, ROWS, TEXT_BYTES, Visit, href, optional, turn};
+use crate::html::{number, size};
+use crate::natural::{Key, fold};
+use crate::place::escape;
+use crate::problem::Problem;
+
+/// A file with one of these names, in any case, is shown above the listing.
+const INTRODUCTIONS: [&str; 2] = ["about.txt", "readme.txt"];
+/// A folder with so few entries has no filter.
+const FEW: usize = 10;
+
+/// What is kept of the entries that match.
+#[derive(Default)]
+struct Window {
+    /// The page's, and the first of the next.
+    rows: BTreeMap<Key, Entry>,
+    /// Those of the previous page.
+    previous: BTreeMap<Key, Entry>,
+    /// How many come before the page.
+    before: usize,
+    total: usize,
+}
+
+impl Window {
+    fn offer(&mut self, entry: Entry, from: Option<&Key>) {
+        let key = Key::of(&entry);
+        self.total += 1;
+        if from.is_some_and(|from| key < *from) {
+            self.before += 1;
+            self.previous.insert(key, entry);
+            if self.previous.len() > ROWS {
+                self.previous.pop_first();
+            }
+        } else {
+            self.rows.insert(key, entry);
+            if self.rows.len() > ROWS + 1 {
+                self.rows.pop_last();
+            }
+        }
+    }
+}
+
+pub(super) async fn page(
+    visit: &Visit<'_>,
+    folder: FolderLink,
+    asked: &Asked,
+) -> Result<Markup, Problem> {
+    let from = asked.from.strip_suffix('/').map_or((&*asked.from, true), |name| (name, false));
+    let from = (!asked.from.is_empty()).then(|| Key::new(from.0, from.1));
+    // No name is longer, and each word costs a search of every name.
+    let filter = fold(&String::from_iter(asked.q.chars().take(255)));
+    let words = Vec::from_iter(filter.split_whitespace());
+    let (mut window, mut introductions) = (Window::default(), BTreeMap::new());
+    let each = |entry: Entry| {
+        if INTRODUCTIONS.iter().any(|name| entry.name.eq_ignore_ascii_case(name)) {
+            introductions.insert(entry.name.clone(), entry.clone());
+        }
+        let name = if words.is_empty() { String::new() } else { fold(&entry.name) };
+        if words.iter().all(|word| name.contains(word)) {
+            window.offer(entry, from.as_ref());
+        }
+    };
+    visit.scan(&visit.admitted.reader, folder, each).await?;
+    let is_opening = words.is_empty() && window.before == 0;
+    let introduction = match introductions.values().find(|entry| visit.admitted.serves(entry)) {
+        Some(Entry { link: Link::File(file), .. }) if is_opening && file.bytes() <= TEXT_BYTES => {
+            optional(visit.start_of(file, TEXT_BYTES)).await
+        }
+        _ => None,
+    };
+
+    let here = visit.folder_url(usize::MAX);
+    let main = html! {
+        h1 { bdi { (visit.name()) } }
+        @if let Some(text) = introduction { (paragraphs(&String::from_utf8_lossy(&text))) }
+        div .bar {
+            p #count { (count(&window, &asked.q, &here)) }
+            @if window.total > FEW || !words.is_empty() {
+                form role="search" action=(here) {
+                    input type="search" name="q" value=(asked.q) placeholder="Part of a name"
+                        aria-label="Filter this folder by name";
+                    button { "Filter" }
+                }
+            }
+        }
+        @if !window.rows.is_empty() {
+            table .entries aria-describedby="count" {
+                thead { tr { th scope="col" { "Name" } th .n scope="col" { "Size" } } }
+                tbody { @for entry in window.rows.values().take(ROWS) { (row(visit, entry, &here)) } }
+            }
+        }
+        (pager(&window, &asked.q, &here))
+        details { summary { "Cite this folder" } (visit.citation()) }
+    };
+    Ok(visit.frame("", main))
+}
+
+fn paragraphs(text: &str) -> Markup {
+    let text = text.trim_start_matches('\u{feff}').replace('\r', "");
+    let paragraphs = text.split("\n\n").filter(|paragraph| !paragraph.trim().is_empty());
+    html! { div .introduction { @for paragraph in paragraphs { p dir="auto" { (paragraph) } } } }
+}
+
+fn count(Window { rows, before, total, .. }: &Window, filter: &str, here: &str) -> Markup {
+    let shown = rows.len().min(ROWS);
+    html! {
+        @if shown > 0 && shown < *total { (number(before + 1)) " to " (number(before + shown)) " of " }
+        @match total { 0 => "No items", 1 => "1 item", _ => { (number(total)) " items" } }
+        @if !filter.trim().is_empty() {
+            " with “" bdi { (filter) } "”. " a href=(here) { "Show all" }
+        }
+    }
+}
+
+fn row(visit: &Visit, entry: &Entry, here: &str) -> Markup {
+    let is_folder = matches!(entry.link, Link::Folder(_));
+    html! {
+        tr .folder[is_folder] {
+            @if visit.admitted.serves(entry) {
+                td { a href={ (here) (href(entry)) } {
+                    bdi { (entry.name) } @if is_folder { span .spoken { " (folder)" } }
+                } }
+                td .n { (size(entry.link.bytes())) }
+            } @else {
+                td { span { bdi { (entry.name) } } } td .n { "taken down" }
+            }
+        }
+    }
+}
+
+fn pager(window: &Window, filter: &str, here: &str) -> Markup {
+    let url = |from: Option<&Entry>| {
+        let from = from.map(|Entry { name, link }| {
+            format!(
+                "from={}{}",
+                escape(name),
+                if matches!(link, Link::Folder(_)) { "/" } else { "" }
+            )
+        });
+        let filter = (!filter.is_empty()).then(|| format!("q={}", escape(filter)));
+        let query = Vec::from_iter(filter.into_iter().chain(from)).join("&");
+        format!("{here}{}{query}", if query.is_empty() { "" } else { "?" })
+    };
+    let previous = window.previous.values().next().filter(|_| window.before > ROWS);
+    let previous = (window.before > 0).then(|| url(previous));
+    let next = window.rows.values().nth(ROWS).map(|next| url(Some(next)));
+    html! {
+        @if previous.is_some() || next.is_some() {
+            nav .bar aria-label="Pages of this listing" {
+                (turn("prev", previous))
+                @if window.before > ROWS { a href=(url(None)) { "First page" } }
+                (turn("next", next))
+            }
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The pages for readers: a [`folder`]'s listing and a [`record`]'s page.
+//!
+//! Neither keeps anything between requests. Each reads its folder's manifests once, in any order, and
+//! holds on to the few entries that it shows. So a folder of any size takes the same memory, and
+//! the deny list is judged afresh each time. `journal/pages.md` has the times.
+
+mod folder;
+mod record;
+
+use std::time::Duration;
+
+use axum::extract::Query;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, header};
+use axum::response::Response;
+use futures_util::TryStreamExt;
+use maud::{Markup, html};
+use sectionstore_client::{Entry, FileLink, FolderLink, Link, Reader};
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use super::{Content, text};
+use crate::deny::Admitted;
+use crate::html;
+use crate::place::{Place, escape};
+use crate::problem::Problem;
+
+/// The manifests that are fetched at once. Each is up to 32 KiB, and lists about 400 files.
+const SCAN_WIDTH: usize = 32;
+/// The entries on one page of a listing.
+const ROWS: usize = 200;
+/// What a page holds for each entry under its folder, up to [`MOST_BYTES`].
+const BYTES_PER_ENTRY: u64 = 512;
+const MOST_BYTES: u64 = 2 << 20;
+/// A page goes without what it can spare, if that takes longer than this.
+const EXTRAS_WITHIN: Duration = Duration::from_secs(5);
+/// So much of a text is shown within a page.
+const TEXT_BYTES: u64 = 32 * 1024;
+
+/// The query of a page's URL.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Asked {
+    view: Option<String>,
+    /// Words that a name must have.
+    q: String,
+    /// The first name to list, with a final slash if it is a folder's.
+    from: String,
+}
+
+impl Asked {
+    /// None if the request is for a record's bytes, or is a program's for a whole listing.
+    pub fn of(request: &Parts, link: &Link) -> Option<Self> {
+        let asked: Self =
+            Query::try_from_uri(&request.uri).map(|query| query.0).unwrap_or_default();
+        let is_for_people = html::is_wanted(&request.headers)
+            || request.uri.path() == "/"
+            || !(asked.q.is_empty() && asked.from.is_empty());
+        (asked.view.is_some() || is_for_people && matches!(link, Link::Folder(_))).then_some(asked)
+    }
+}
+
+/// A request for a page.
+struct Visit<'a> {
+    content: &'a Content,
+    request: &'a Parts,
+    place: &'a Place,
+    admitted: &'a Admitted,
+}
+
+impl Content {
+    pub(super) async fn page(
+        &self,
+        request: &Parts,
+        place: &Place,
+        admitted: &Admitted,
+        asked: &Asked,
+    ) -> Result<Response, Problem> {
+        let visit = Visit { content: self, request, place, admitted };
+        let page = match &admitted.link {
+            Link::Folder(folder) => folder::page(&visit, *folder, asked).await?,
+            Link::File(file) => record::page(&visit, file).await?,
+        };
+        let lease = self.shared.budget.lease(page.0.len() as u64).await?;
+        Ok(html::send(page, &request.headers, lease))
+    }
+}
+
+impl Visit<'_> {
+    /// Gives `each` entry of a folder, in no order.
+    async fn scan(
+        &self,
+        reader: &Reader,
+        folder: FolderLink,
+        mut each: impl FnMut(Entry),
+    ) -> Result<(), Problem> {
+        let bytes = Link::Folder(folder).entries().saturating_mul(BYTES_PER_ENTRY);
+        let _lease = self.content.shared.budget.lease(bytes.min(MOST_BYTES)).await?;
+        let mut pages = reader.list_unordered(folder, SCAN_WIDTH);
+        while let Some(entries) = pages.try_next().await? {
+            entries.into_iter().for_each(&mut each);
+            // Manifests from the cache never make us wait, and others need this thread too.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn names(&self) -> impl DoubleEndedIterator<Item = &str> {
+        self.place.path.split('/').filter(|name| !name.is_empty())
+    }
+
+    fn is_in_collection(&self) -> bool {
+        self.content.collection.as_ref() == Some(&self.place.root)
+    }
+
+    /// What the top of the path is called. Anyone with a grant can save a folder, so only the
+    /// collection goes by the archive's title.
+    fn top_name(&self) -> &str {
+        match (self.is_in_collection(), &self.place.root) {
+            (true, _) => &self.content.shared.title,
+            (false, Link::Folder(_)) => "Folder",
+            (false, Link::File(_)) => "File",
+        }
+    }
+
+    /// What the page is about.
+    fn name(&self) -> &str {
+        self.names().next_back().unwrap_or(self.top_name())
+    }
+
+    /// The URL of the folder that the first `depth` names lead to.
+    fn folder_url(&self, depth: usize) -> String {
+        let top = format!("/a/{}/", self.place.root);
+        self.names().take(depth).fold(top, |url, name| format!("{url}{}/", escape(name)))
+    }
+
+    /// The whole page. `to_here` is the query with which the folder above lists this entry.
+    fn frame(&self, to_here: &str, main: Markup) -> Markup {
+        let (title, depth) = (&self.content.shared.title, self.names().count());
+        let top = if self.is_in_collection() { "Home" } else { self.top_name() };
+        let above = [top].into_iter().chain(self.names()).take(depth).enumerate();
+        let main = html! {
+            @if depth > 0 {
+                nav .path aria-label="Folders above" { ol { @for (at, name) in above {
+                    @let query = if at + 1 == depth { to_here } else { "" };
+                    li { a href={ (self.folder_url(at)) (query) } { bdi { (name) } } }
+                } } }
+            }
+            (main)
+        };
+        html::reading(title, self.name(), main)
+    }
+
+    /// How to cite what the page is about.
+    fn citation(&self) -> Markup {
+        let is_file = matches!(self.admitted.link, Link::File(_));
+        let url = format!("{}{}", self.site(), self.place.url());
+        let url = url + if is_file { "?view" } else { "/" };
+        let parts =
+            self.is_in_collection().then(|| self.top_name()).into_iter().chain(self.names());
+        let words = Vec::from_iter(parts).join(", ");
+        html! {
+            p #citation { @if !words.is_empty() { (words) ". " } a href=(url) { (url) } }
+            p { small {
+                "The link in it is a fingerprint of the content, so it always leads to these very bytes. "
+                a href={ "/copies?link=" (self.admitted.link) } rel="nofollow" { "See who keeps the copies" } "."
+            } }
+        }
+    }
+
+    /// The scheme and host by which the reader has come.
+    fn site(&self) -> String {
+        let headers = &self.request.headers;
+        let scheme = text(headers, HeaderName::from_static("x-forwarded-proto"));
+        let scheme = scheme.filter(|scheme| *scheme == "https").unwrap_or("http");
+        text(headers, header::HOST).map_or(String::new(), |host| format!("{scheme}://{host}"))
+    }
+
+    /// Up to `bytes` from the start of a file.
+    async fn start_of(&self, file: &FileLink, bytes: u64) -> Result<Vec<u8>, Problem> {
+        let _lease = self.content.shared.budget.lease(0).await?;
+        self.admitted.check_around(file, 0).await?;
+        let pieces = self.admitted.reader.read(file, 0..bytes.min(file.bytes()));
+        Ok(pieces.map_ok(Vec::from).try_concat().await?)
+    }
+}
+
+/// The outcome of `work`, if it is good and comes soon.
+async fn optional<T>(work: impl Future<Output = Result<T, Problem>>) -> Option<T> {
+    timeout(EXTRAS_WITHIN, work).await.ok()?.ok()
+}
+
+/// What follows a folder's URL to make that of an entry's page.
+fn href(Entry { name, link }: &Entry) -> String {
+    escape(name) + if matches!(link, Link::Folder(_)) { "/" } else { "?view" }
+}
+
+/// A link to the page before or after this one, or its place if there is none.
+fn turn(rel: &str, url: Option<String>) -> Markup {
+    let label = match rel {
+        "prev" => html! { span aria-hidden="true" { "← " } "Previous" },
+        _ => html! { "Next" span aria-hidden="true" { " →" } },
+    };
+    html! {
+        @if let Some(url) = url {
+            a .button rel=(rel) href=(url) { (label) }
+        } @else {
+            a .button role="link" aria-disabled="true" { (label) }
+        }
+    }
+}

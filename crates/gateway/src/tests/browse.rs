@@ -1,0 +1,199 @@
+//! The pages for readers.
+
+use std::io::Read;
+
+use super::*;
+use crate::metrics::Metrics;
+
+const BROWSER: [(&str, &str); 1] = [("accept", "text/html,application/xml;q=0.9,*/*;q=0.8")];
+
+/// A gateway whose collection has these files. Each holds the words "text of" and its path.
+struct Archive {
+    site: Site,
+    dir: tempfile::TempDir,
+    top: String,
+}
+
+impl Archive {
+    async fn new(paths: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
+        for path in paths {
+            let file = dir.path().join("box").join(path.as_ref());
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, format!("text of {}", path.as_ref())).unwrap();
+        }
+        let root = memory.publisher().put(&dir.path().join("box"), |_| {}).await.unwrap();
+        let (list, top) = (dir.path().join("denied"), format!("/a/{root}/"));
+        fs::write(&list, "").unwrap();
+        let deny = Arc::new(DenyList::open(list, Some(root.clone())).unwrap());
+        let (collection, title) = (Some(root), "Town & <Country>".to_owned());
+        let config =
+            Config { deny: deny.clone(), collection, title, cache_mib: 0, ..Config::default() };
+        let site = Site::with(config, memory.clone()).await;
+        tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+        Self { site, dir, top }
+    }
+
+    async fn open(&self, path: &str) -> Response {
+        let top = if path.starts_with('/') { "" } else { &self.top };
+        self.site.get(&format!("{top}{path}"), &BROWSER).await
+    }
+
+    /// The page's main part, with the collection's URL left out of its links.
+    async fn page(&self, path: &str) -> String {
+        let page = self.open(path).await;
+        assert_eq!(page.status(), 200, "{path}");
+        all(&text(page).await, "<main>", "</main>")[0].replace(&self.top, "")
+    }
+
+    async fn turn(&self, path: &str, rel: &str) -> Option<String> {
+        let found = all(&self.page(path).await, &format!("rel=\"{rel}\" href=\""), "\"").pop();
+        found.map(|url| url.replace("&amp;", "&"))
+    }
+
+    async fn names(&self, path: &str) -> Vec<String> {
+        all(&all(&self.page(path).await, "<tbody>", "</tbody>").concat(), "<bdi>", "</bdi>")
+    }
+
+    async fn deny(&self, paths: &[&str]) {
+        let lines = Vec::from_iter(paths.iter().map(|path| format!("{}{path}\n", self.top)));
+        fs::write(self.dir.path().join("denied"), lines.concat()).unwrap();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+
+    async fn link(&self, path: &str) -> Link {
+        let root = self.top[3..].trim_end_matches('/').parse().unwrap();
+        self.site.memory.reader().resolve(&root, path).await.unwrap()
+    }
+}
+
+/// Each part of `page` that lies between `start` and `end`.
+fn all(page: &str, start: &str, end: &str) -> Vec<String> {
+    page.split(start).skip(1).map(|rest| rest.split(end).next().unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn the_front_page_is_the_collections_under_the_archives_title() {
+    let archive = Archive::new(["README.txt", "maps/1.png"]).await;
+    let front = text(archive.site.get("/", &[]).await).await;
+    assert!(front.contains("<title>Town &amp; &lt;Country&gt;</title>"), "{front}");
+    assert!(front.contains(">text of README.txt<") && front.contains("href=\"/network\""));
+    assert_eq!(archive.names("/").await, ["maps", "README.txt"]);
+    assert!(text(archive.site.get("/network", &[]).await).await.contains("id=\"atlas\""));
+    // Whoever saves a folder must not be able to have it cited as the archive's.
+    let other = archive.page(&format!("/a/{}/1.png?view", archive.link("maps").await)).await;
+    assert!(!other.contains("Town") && archive.page("maps/1.png?view").await.contains("Town"));
+}
+
+#[tokio::test]
+async fn a_listing_has_each_entry_once_in_natural_order_whichever_way_it_is_leafed_through() {
+    let folders = Vec::from_iter((1..=210).map(|number| format!("z {number}")));
+    let files = Vec::from_iter((1..=290).map(|n| format!("{} #{n}+.tif", ["page", "Page"][n % 2])));
+    let paths = folders.iter().map(|name| format!("{name}/x")).chain(files.clone());
+    let archive = Archive::new(paths).await;
+    let (mut pages, mut next) = (Vec::new(), Some(String::new()));
+    while let Some(path) = next {
+        assert_eq!(archive.turn(&path, "prev").await.as_ref(), pages.last().map(|(path, _)| path));
+        next = archive.turn(&path, "next").await;
+        pages.push((path.clone(), archive.names(&path).await));
+    }
+    assert_eq!(Vec::from_iter(pages.iter().map(|(_, names)| names.len())), [200, 200, 100]);
+    assert!(archive.page(&pages[2].0).await.contains("401 to 500 of 500 items"));
+    assert!(pages.into_iter().flat_map(|(_, names)| names).eq([folders, files.clone()].concat()));
+
+    let second = archive.turn("?q=PAGE", "next").await.unwrap();
+    assert_eq!(archive.names(&second).await, files[200..]);
+    assert_eq!(archive.names("?q=tif+%2329").await, ["Page #29+.tif", "page #290+.tif"]);
+    let none = archive.page("?q=%22%3E%3Cb%3E").await;
+    assert!(none.contains("No items") && !none.contains("<b>"), "{none}");
+    let up = all(&archive.page("page%20%23290%2B.tif?view").await, "<li><a href=\"", "\"");
+    assert_eq!(archive.names(&up[0]).await, files[289..]);
+}
+
+#[tokio::test]
+async fn pages_and_whole_listings_are_compressed_for_those_who_ask() {
+    let archive = Archive::new((0..1000).map(|number| format!("Müller {number}"))).await;
+    assert_eq!(archive.names("?q=muller+999").await, ["Müller 999"]);
+    for (accept, rows) in [(BROWSER[0].1, 200), ("*/*", 1000), ("application/json", 1000)] {
+        let get = async |coding| {
+            archive.site.get(&archive.top, &[("accept", accept), ("accept-encoding", coding)]).await
+        };
+        let (plain, packed) = (get("br, gzip;q=0").await, get("br, gzip").await);
+        assert_eq!(header(&packed, "content-encoding"), "gzip");
+        assert_eq!(header(&packed, "vary"), "Accept, Accept-Encoding");
+        assert!(plain.headers().get("etag").is_none_or(|tag| tag != packed.headers()["etag"]));
+        let (plain, packed, mut unpacked) = (text(plain).await, body(packed).await, String::new());
+        flate2::read::GzDecoder::new(&packed[..]).read_to_string(&mut unpacked).unwrap();
+        assert!(unpacked == plain && packed.len() < plain.len() / 2);
+        assert_eq!(plain.matches("Müller").count(), rows);
+    }
+}
+
+#[tokio::test]
+async fn a_master_is_shown_by_its_jpeg_and_next_leads_past_its_other_forms() {
+    let forms = ["9.tif", "9.JPG", "9.alto", "10.tif", "10.jpg", "11.alto", "11.jp2", "11.jpg"];
+    let archive = Archive::new(forms.into_iter().chain(["12.tif", "folder/1.tif"])).await;
+    let shown = async |name| all(&archive.page(name).await, "<img src=\"", "\"");
+    assert_eq!(shown("9.tif?view").await, ["9.JPG"]);
+    assert_eq!(shown("11.jp2?view").await, ["11.jpg"]);
+    assert!(shown("12.tif?view").await.is_empty() && shown("9.alto?view").await.is_empty());
+    let downloads = all(&archive.page("9.tif?view").await, "<li><a class=\"button\" href=\"", "\"");
+    assert_eq!(downloads, ["9.tif", "9.JPG", "9.alto"]);
+    for (from, rel, to) in [
+        ("9.tif", "prev", None),
+        ("9.tif", "next", Some("10.tif")),
+        ("10.tif", "next", Some("11.jp2")),
+        ("10.jpg", "next", Some("11.jpg")),
+        ("11.jpg", "prev", Some("10.jpg")),
+        ("12.tif", "next", None),
+    ] {
+        let turned = archive.turn(&format!("{from}?view"), rel).await;
+        assert_eq!(turned, to.map(|to| format!("{to}?view")), "{rel} from {from}");
+    }
+    assert_eq!(text(archive.open("9.tif").await).await, "text of 9.tif");
+    let proxied = [("host", "archive.example"), ("x-forwarded-proto", "https")];
+    let page = text(archive.site.get(&format!("{}9.tif?view", archive.top), &proxied).await).await;
+    assert!(page.contains(&format!(">https://archive.example{}9.tif?view<", archive.top)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_page_shows_or_leads_to_what_is_denied() {
+    let archive = Archive::new(["a/1.tif", "a/1.jpg", "a/2.txt", "a/3.tif", "a/About.txt"]).await;
+    assert!(archive.page("a/").await.contains("text of a/About.txt"));
+    archive.deny(&["a/1.jpg", "a/2.txt", "a/About.txt"]).await;
+    for a in ["a/".to_owned(), format!("/a/{}/", archive.link("a").await)] {
+        let listing = archive.page(&a).await;
+        assert_eq!(listing.matches("taken down").count(), 3, "{listing}");
+        assert!(!listing.contains("text of") && !listing.contains("2.txt?view"), "{listing}");
+        let master = archive.page(&format!("{a}1.tif?view")).await;
+        assert!(!master.contains("1.jpg") && !master.contains("2.txt"), "{master}");
+        assert!(master.contains("3.tif?view"), "{master}");
+        assert_eq!(archive.open(&format!("{a}2.txt?view")).await.status(), 451);
+    }
+    let own = format!("/a/{}?view", archive.link("a/2.txt").await);
+    assert_eq!(archive.open(&own).await.status(), 451);
+    archive.deny(&[""]).await;
+    assert_eq!(archive.open("/").await.status(), 451);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_browser_gets_each_refusal_as_a_page_and_a_record_outlasts_a_part_of_its_folder() {
+    let archive = Archive::new((100..200).map(|number| format!("{number}.png"))).await;
+    let is_last = |page: &[u8]| page.windows(7).any(|name| name == b"199.png");
+    let chunks = archive.site.memory.state().chunks.clone();
+    let lost = chunks.iter().filter(|(_, chunk)| is_last(chunk)).map(|(address, _)| *address);
+    let lost = lost.chain([Address::of_chunk(b"text of 101.png")]);
+    archive.site.memory.state().unavailable.extend(lost);
+    assert!(archive.page("100.png?view").await.contains("cannot be read just now"));
+    for (path, status) in
+        [("/a/link1", 400), ("/x", 404), ("0%3Cb%3E", 404), ("", 503), ("101.png?view", 503)]
+    {
+        let refusal = archive.open(path).await;
+        assert!(refusal.status() == status && header(&refusal, "cache-control") == "no-store");
+        assert_eq!(refusal.headers().contains_key("retry-after"), status == 503);
+        assert!(header(&refusal, "content-type").starts_with("text/html"));
+        let page = text(refusal).await;
+        assert!(page.contains("<h1>") && !page.contains("<b>"), "{page}");
+    }
+    assert_eq!(text(archive.site.get("/x", &[]).await).await.lines().count(), 1);
+}
