@@ -5,9 +5,9 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sectionstore_client::{Client, Link};
+use sectionstore_client::{Client, Root};
 use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
 
 use crate::access::Access;
@@ -50,10 +50,10 @@ pub struct Args {
     /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
     #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
     deny_list: Option<PathBuf>,
-    /// The folder that is the gateway's front page. Its folders are kept in the cache, and
-    /// the deny list spares it
-    #[arg(long, value_name = "LINK", env = "SECTIONSTORE_COLLECTION")]
-    collection: Option<Link>,
+    /// The name or link of the collection that is the gateway's front page. Its folders are kept in the
+    /// cache, and the deny list spares it
+    #[arg(long, value_name = "NAME-OR-LINK", env = "SECTIONSTORE_COLLECTION")]
+    collection: Option<Root>,
     /// What the pages call the archive
     #[arg(long, value_name = "TEXT", env = "SECTIONSTORE_TITLE", default_value_t = Config::default().title)]
     title: String,
@@ -69,7 +69,14 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let open = |file| DenyList::open(file, self.collection.clone());
+        let link = match &self.collection {
+            Some(Root::Link(link)) => Some(link.clone()),
+            Some(Root::Name(_, Some(_))) => bail!(
+                "--collection follows the newest version: give the name alone, or a version's link"
+            ),
+            _ => None,
+        };
+        let open = |file| DenyList::open(file, link);
         let deny = self.deny_list.clone().map(open).transpose()?.unwrap_or_default();
         let usual_cache_dir = || Some(self.access.map_dir()?.join("gateway-cache"));
         let config = Config {
@@ -94,7 +101,7 @@ impl Args {
                 client.publisher(uploads.grant.clone())?;
             }
             console.word("url", &url)?;
-            note(format_args!("Serving files at {url}/a/LINK. Ctrl-C stops it."));
+            note(format_args!("Serving files at {url}/a/LINK and {url}/c/NAME. Ctrl-C stops it."));
             if config.uploads.is_none() {
                 note("It takes no uploads. For those, give it --grant and --token.");
             }

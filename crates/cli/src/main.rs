@@ -5,6 +5,7 @@
 
 mod access;
 mod audit;
+mod collection;
 mod console;
 mod dev;
 mod gateway;
@@ -68,6 +69,22 @@ enum Command {
     Put(transfer::Put),
     /// Fetch a file or a folder, and verify every byte
     Get(transfer::Get),
+    /// List the named collections, or what is in a folder
+    Ls(collection::show::List),
+    /// List a collection's versions, the newest first
+    Log(collection::show::Log),
+    /// Show what differs between two versions or folders
+    Diff(collection::show::Diff),
+    /// Move or rename something in a collection
+    Mv(collection::Move),
+    /// Remove something from a collection's next version
+    Rm(collection::Remove),
+    /// Put something that is saved already into a collection
+    Cp(collection::Copy),
+    /// Go back to an earlier version, by making it the next
+    Restore(collection::Restore),
+    /// Announce again the versions that a re-founding has undone
+    BringBack(collection::BringBack),
     /// Serve the network's files over HTTP
     Gateway(gateway::Args),
     /// Let nodes behind home routers find and reach each other
@@ -89,6 +106,7 @@ impl Command {
         match self {
             Self::Put(_)
             | Self::Get(_)
+            | Self::Ls(_)
             | Self::Gateway(_)
             | Self::Relay(_)
             | Self::Audit(_)
@@ -120,6 +138,14 @@ impl Command {
             Self::Node(args) => args.run(console).await,
             Self::Put(args) => args.run(console).await,
             Self::Get(args) => args.run(console).await,
+            Self::Ls(args) => args.run(console).await,
+            Self::Log(args) => args.run(console).await,
+            Self::Diff(args) => args.run(console).await,
+            Self::Mv(args) => args.run(console).await,
+            Self::Rm(args) => args.run(console).await,
+            Self::Cp(args) => args.run(console).await,
+            Self::Restore(args) => args.run(console).await,
+            Self::BringBack(args) => args.run(console).await,
             Self::Gateway(args) => args.run(console).await,
             Self::Relay(args) => args.run(console).await,
             Self::Status(args) => args.run(console).await,

@@ -3,17 +3,17 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::TryStreamExt;
 use indicatif::HumanDuration;
-use sectionstore_client::{Client, Link, Progress, Publisher};
+use sectionstore_client::{Client, Link, Progress, Publisher, Reference, Resolved, Root, Version};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
-use crate::access::{Access, Permission};
+use crate::access::Access;
+use crate::collection::{Change, Publishing, Target};
 use crate::console::{self, Console, note, program};
 use crate::last_put::LastPut;
 
@@ -30,30 +30,31 @@ pub struct Put {
     /// Have holders check every chunk on their disks, also those that this folder's last put saved
     #[arg(long)]
     recheck: bool,
-    /// Give up once no chunk has been saved for this long
-    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
-    patience: u64,
+    /// Make it this part of a named collection, in a new version. A folder takes the place of what is
+    /// there, and a file goes into a folder that is there
+    #[arg(long, value_name = "NAME[/PATH]")]
+    into: Option<Target>,
     #[command(flatten)]
-    access: Access,
-    #[command(flatten)]
-    permission: Permission,
+    publishing: Publishing,
 }
 
 impl Put {
     pub async fn run(self, console: Console) -> Result<()> {
-        let grant = self.permission.grant()?;
-        let put = async |client: &Client| {
-            let tell = |wait| console::above_progress(|| note(wait));
-            let publisher =
-                client.publisher(grant)?.with_patience(Duration::from_secs(self.patience), tell);
-            let link = if self.path.as_os_str() == STANDARD_STREAM {
-                publisher.put_stream(tokio::io::stdin()).await?
-            } else {
-                self.put_path(client, publisher).await?
+        if let Some(to) = &self.into {
+            let put = async |client: &Client, publisher: &Publisher| {
+                let own_name = self.path.file_name().and_then(|name| name.to_str());
+                let own_name = own_name.filter(|_| !self.is_stream()).map(str::to_owned);
+                let link = self.save(client, publisher.clone()).await?;
+                Ok(Change::Put { link, to: to.clone(), own_name })
             };
+            return self.publishing.run(console, &to.name, put).await;
+        }
+        let grant = self.publishing.permission.grant()?;
+        let put = async |client: &Client| {
+            let link = self.save(client, self.publishing.publisher(client, grant)?).await?;
             Ok((link, client.stats().await?.written_bytes))
         };
-        let (link, sent) = self.access.run(put).await?;
+        let (link, sent) = self.publishing.access.run(put).await?;
         let json = json!({ "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent });
         console.report(&json, &link)?;
         let (size, sent) = (ByteSize(link.bytes()), ByteSize(sent));
@@ -62,8 +63,16 @@ impl Put {
         Ok(())
     }
 
-    async fn put_path(&self, client: &Client, mut publisher: Publisher) -> Result<Link> {
-        let last = self.access.map_dir().and_then(|dir| LastPut::of(&self.path, client, &dir));
+    fn is_stream(&self) -> bool {
+        self.path.as_os_str() == STANDARD_STREAM
+    }
+
+    async fn save(&self, client: &Client, mut publisher: Publisher) -> Result<Link> {
+        if self.is_stream() {
+            return Ok(publisher.put_stream(tokio::io::stdin()).await?);
+        }
+        let notes = self.publishing.access.map_dir();
+        let last = notes.and_then(|dir| LastPut::of(&self.path, client, &dir));
         if let Some(last) = last.as_ref().filter(|_| !self.recheck) {
             publisher = publisher.skipping(last.chunks(client).await);
         }
@@ -97,8 +106,8 @@ impl FileLimit {
 
 #[derive(clap::Args)]
 pub struct Get {
-    /// What `put` printed
-    link: Link,
+    /// A link, NAME or NAME@VERSION, each with a /path if need be, or a gateway's URL
+    what: Reference,
     /// Where to put the file or folder, or - for standard output
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
@@ -110,18 +119,35 @@ pub struct Get {
 
 impl Get {
     pub async fn run(self, console: Console) -> Result<()> {
-        let Self { link, output, limit, access } = self;
-        if output.as_os_str() == STANDARD_STREAM {
-            return access.run(async |client| print(client, &link).await).await;
-        }
-        limit.check(&link)?;
-        access
-            .run(async |client| Ok(client.reader().get(&link, &output, show("fetching")).await?))
-            .await?;
+        let Self { what, output, limit, access } = self;
+        let get = async |client: &Client| {
+            let found = resolve(client, &what).await?;
+            if output.as_os_str() == STANDARD_STREAM {
+                return print(client, &found.link).await.map(|()| None);
+            }
+            limit.check(&found.link)?;
+            client.reader().get(&found.link, &output, show("fetching")).await?;
+            Ok(Some(found))
+        };
+        let Some(Resolved { link, version }) = access.run(get).await? else { return Ok(()) };
         let (path, bytes) = (output.to_string_lossy(), link.bytes());
         let text = format!("{path}: {}, verified", ByteSize(bytes));
-        console.report(&json!({ "path": path, "bytes": bytes }), text)
+        let version = version.as_ref().map(Version::number);
+        let json =
+            json!({ "path": path, "bytes": bytes, "link": link.to_string(), "version": version });
+        console.report(&json, text)
     }
+}
+
+/// Follows `what`, and says which version a name has led to. A URL's gateway is never asked.
+pub async fn resolve(client: &Client, what: &Reference) -> Result<Resolved> {
+    let found = client.resolve(what).await?;
+    if let Some(version) = &found.version {
+        let is_newest = matches!(what.root, Root::Name(_, None));
+        let which = if is_newest { ", confirmed as the newest," } else { "" };
+        note(format_args!("{}{which} is {}", version.root(), version.link()));
+    }
+    Ok(found)
 }
 
 async fn print(client: &Client, link: &Link) -> Result<()> {

@@ -20,6 +20,7 @@ use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Mark, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::{Map, Rivals};
+use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::{Call, Reply};
 use sectionstore_protocol::{
@@ -158,6 +159,26 @@ impl Client {
         match self.op(move |machine, now| machine.locate(now, address)).await? {
             Outcome::Located(result) => result.map_err(Error::Lookup),
             other => unreachable!("a lookup ended in {other:?}"),
+        }
+    }
+
+    /// The section of `address`, which must have been located, and whether a quorum has confirmed that
+    /// it is no older than this call. One with two certified histories is never confirmed.
+    pub async fn confirmed(&self, address: Address) -> Result<(Section, bool), Error> {
+        let outcome = self.op(move |machine, now| machine.confirm(now, address)).await?;
+        let known = self.look(move |Driver { machine, .. }| {
+            (machine.map().section(&address).cloned(), machine.map().is_forked(&address))
+        });
+        let (section, is_forked) = known.await?;
+        let section = section.ok_or(Error::Lookup(LookupError::Behind))?;
+        Ok((section, !is_forked && matches!(outcome, Outcome::Confirmed(Some(_)))))
+    }
+
+    /// Gives the head with which the version's name has reached its number.
+    pub(crate) async fn petition(&self, stamped: StampedVersion) -> Result<Head, Error> {
+        match self.op(move |machine, now| machine.publish(now, stamped)).await? {
+            Outcome::Published(result) => result.map_err(Error::NotPublished),
+            other => unreachable!("a petition ended in {other:?}"),
         }
     }
 

@@ -4,11 +4,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use sectionstore_protocol::Address;
-use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::client::{PublishError, WriteError};
 use sectionstore_protocol::io::CallError;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::network::BadParams;
+use sectionstore_protocol::{Address, Name};
 
 /// Why an operation failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -23,6 +23,23 @@ pub enum Error {
     TakenDown(Address),
     #[error("not found: there is no {0:?} under this link; check the path")]
     NoSuchPath(String),
+    #[error("not found: no collection is named {0}; check the name and the ticket")]
+    NoSuchName(Name),
+    #[error("not found: the versions of {name} go from 1 to {newest}")]
+    NoSuchVersion { name: Name, newest: u64 },
+    #[error(
+        "unconfirmed: too few elders answer to say which version of {name} is the newest; try again later{}",
+        seen.map(|number| format!(", or ask for {name}@{number}, the last that was seen")).unwrap_or_default()
+    )]
+    Unconfirmed { name: Name, seen: Option<u64> },
+    #[error("not published: another publisher has made {name}@{number} meanwhile")]
+    Overtaken { name: Name, number: u64 },
+    #[error("the version is not published, as {0}")]
+    NotPublished(PublishError),
+    #[error("this grant is for no name: ask the steward for one that is")]
+    NamelessGrant,
+    #[error("cannot change {path:?}, as it {reason}")]
+    BadPath { path: String, reason: &'static str },
     #[error("not found: this link is for a network with another chunk size; check the ticket")]
     Foreign,
     /// The chunk matches its address, so no other copy would be better.

@@ -81,6 +81,11 @@ impl Run {
         Self { link, first: None, next: None, level: 0 }
     }
 
+    /// No name in it comes before this.
+    pub fn first(&self) -> &str {
+        self.first.as_deref().unwrap_or_default()
+    }
+
     /// Whether `name` can only be in this run.
     pub fn covers(&self, name: &str) -> bool {
         self.first.as_deref().is_none_or(|first| first <= name) && self.goes_beyond(name)
@@ -142,7 +147,26 @@ pub(crate) fn build(
     chunk_bytes: usize,
     emit: Emit,
 ) -> Result<FolderLink, Error> {
-    let mut row = pack(entries, |entry| &entry.name, Manifest::Entries, chunk_bytes, emit)?;
+    let row = pack(entries, |entry| &entry.name, Manifest::Entries, chunk_bytes, emit)?;
+    build_index(row, chunk_bytes, emit)
+}
+
+/// Makes one page of the first of `entries`, as [`build`] would if these were all that is left.
+pub(crate) fn take_page(
+    entries: &mut Vec<Entry>,
+    chunk_bytes: usize,
+    emit: Emit,
+) -> Result<(String, FolderLink), Error> {
+    let end = page_end(entries, |entry| &entry.name, Manifest::room(chunk_bytes));
+    emit_page(&Manifest::Entries(entries.drain(..end).collect()), emit)
+}
+
+/// Builds the rest of a folder's tree from its pages of entries, each with its first name.
+pub(crate) fn build_index(
+    mut row: Vec<(String, FolderLink)>,
+    chunk_bytes: usize,
+    emit: Emit,
+) -> Result<FolderLink, Error> {
     while row.len() > 1 {
         row = pack(&row, |(first, _)| first, Manifest::Index, chunk_bytes, emit)?;
     }
@@ -161,15 +185,18 @@ fn pack<T: Clone + Serialize>(
     let mut row = Vec::new();
     while row.is_empty() || !items.is_empty() {
         let (run, rest) = items.split_at(page_end(items, name, Manifest::room(chunk_bytes)));
-        let page = into_page(run.to_vec());
+        row.push(emit_page(&into_page(run.to_vec()), emit)?);
         items = rest;
-        let outline = outline(&page);
-        let first = outline.first().map_or("", |(name, _)| name).to_owned();
-        let size = Size::total(outline.iter().map(|(_, size)| *size));
-        let size = size.expect("what has been read from a disk does not overflow");
-        row.push((first, FolderLink { size, page: emit(page.encode())? }));
     }
     Ok(row)
+}
+
+fn emit_page(page: &Manifest, emit: Emit) -> Result<(String, FolderLink), Error> {
+    let outline = outline(page);
+    let first = outline.first().map_or("", |(name, _)| name).to_owned();
+    let size = Size::total(outline.iter().map(|(_, size)| *size));
+    let size = size.expect("a disk does not hold so much, and an edit has checked");
+    Ok((first, FolderLink { size, page: emit(page.encode())? }))
 }
 
 /// How many of `items` go in the next page: all if they fit, or else at least half as many as fit,

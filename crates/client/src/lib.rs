@@ -35,6 +35,9 @@
 //! into chunks and a [`Link`], and a [`Reader`] turns them back. All three are cheap to clone and
 //! need a Tokio runtime.
 //!
+//! A collection that changes has a [`Name`]. [`Client::resolve`] follows one, an [`Edit`] changes a part
+//! of it, and [`Client::publish`] makes that its next [`Version`].
+//!
 //! - Every byte that a reader gives has been verified against the link.
 //! - The same content has the same link in the same network, whoever saves it.
 //! - Dropping a future or a stream cancels its work. An interrupted [`Publisher::put`] or
@@ -44,7 +47,9 @@
 pub mod audit;
 mod client;
 pub mod cover;
+mod diff;
 mod driver;
+mod edit;
 mod endpoints;
 mod error;
 mod file;
@@ -59,15 +64,19 @@ mod progress;
 mod proofs;
 mod publisher;
 mod reader;
+mod reference;
 mod scan;
 pub mod testing;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod versions;
 mod waits;
 mod window;
 
 pub use client::{Client, Survey};
+pub use diff::Difference;
+pub use edit::Edit;
 pub use error::{Error, Flaw};
 pub use file::Span;
 pub use folder::Entry;
@@ -75,6 +84,8 @@ pub use link::{FileLink, FolderLink, Link};
 pub use progress::Progress;
 pub use publisher::{Publisher, Sink};
 pub use reader::{Reader, Source};
+pub use reference::{BadReference, Reference, Root, escape};
 pub use sectionstore_protocol::client::Stats;
-pub use sectionstore_protocol::{Grant, Ticket};
+pub use sectionstore_protocol::{Grant, Name, Ticket};
+pub use versions::{Resolved, Standing, Version};
 pub use waits::Wait;

@@ -152,6 +152,18 @@ impl Publisher {
         Ok(link)
     }
 
+    /// Saves `chunks` as they are.
+    pub(crate) async fn put_chunks(
+        &self,
+        chunks: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(), Error> {
+        let chunks =
+            Vec::from_iter(chunks.into_iter().map(|chunk| (Address::of_chunk(&chunk), chunk)));
+        let left = Transfer::new(self, false).save_all(stream::iter(chunks), |_| {}).await?;
+        assert!(left.is_empty(), "only chunks that are on the disk are passed over");
+        Ok(())
+    }
+
     fn shape(&self) -> Shape {
         Shape { chunk_bytes: self.sink.chunk_bytes() }
     }

@@ -54,7 +54,7 @@ pub trait Source: Send + Sync {
 /// Turns links into files and folders.
 #[derive(Clone)]
 pub struct Reader {
-    source: Arc<dyn Source>,
+    pub(crate) source: Arc<dyn Source>,
     window_bytes: usize,
 }
 
@@ -194,7 +194,7 @@ impl Reader {
         Ok(link)
     }
 
-    async fn find(&self, folder: FolderLink, name: &str) -> Result<Option<Link>, Error> {
+    pub(crate) async fn find(&self, folder: FolderLink, name: &str) -> Result<Option<Link>, Error> {
         let mut next = Some(Run::whole(folder));
         while let Some(run) = next {
             next = match self.page(&run).await? {

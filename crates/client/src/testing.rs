@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use sectionstore_protocol::client::{WriteError, WriteOptions};
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::{Address, Params, Prefix, codec};
 use tokio::time::Instant;
 
-use crate::{Entry, Error, FileLink, Link, Publisher, Reader, Sink, Source, folder};
+use crate::{Entry, Error, FileLink, Link, Publisher, Reader, Sink, Source, Version, folder};
 
 /// Stands in for a network.
 pub struct Memory {
@@ -78,6 +79,17 @@ impl Memory {
             Ok(address)
         };
         Link::Folder(folder::build(&entries, self.chunk_bytes, &mut emit).expect("it is in memory"))
+    }
+
+    /// Saves the record of the version after `previous`, in a made-up network.
+    pub fn save_version(&self, name: &str, previous: Option<&Version>, link: &Link) -> Version {
+        let (cast, previous) =
+            (Cast::new(Params::default()), previous.map(|version| &*version.record));
+        let stamped =
+            cast.grant_for(name).version(&cast.network, previous, codec::encode(link).into(), 0);
+        let record = stamped.expect("the grant is for a name").version;
+        self.state().chunks.insert(record.address(), record.encode());
+        Version::new(record)
     }
 
     fn stalled(&self, chunk: &Address) -> Option<WriteError> {

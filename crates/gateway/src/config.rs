@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use sectionstore_client::{Grant, Link};
+use sectionstore_client::{Grant, Root};
 
 use crate::deny::DenyList;
 use crate::proxy::TrustedProxy;
@@ -24,8 +24,9 @@ pub struct Config {
     pub uploads: Option<Uploads>,
     /// What it must not serve.
     pub deny: Arc<DenyList>,
-    /// The folder that is its front page, and whose folders it keeps at hand.
-    pub collection: Option<Link>,
+    /// The folder that is its front page, and whose folders it keeps at hand. Of a name, that is
+    /// always the newest version.
+    pub collection: Option<Root>,
     /// What its pages call the archive.
     pub title: String,
     /// Requests from these count under the address that they give in `X-Forwarded-For`.

@@ -19,6 +19,7 @@ mod health;
 mod html;
 mod metrics;
 mod monitor;
+mod names;
 mod natural;
 mod pages;
 mod place;
@@ -74,9 +75,10 @@ pub async fn serve(
     let proxies = config.trusted_proxies.into();
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
-        never = shared.deny.keep_current(client.reader(), &shared.metrics) => Ok(never),
+        never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
         never = shared.tend_cache() => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
+        closed = shared.names.follow() => closed,
         closed = shared.monitor.run() => closed,
     }
 }

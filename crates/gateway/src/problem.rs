@@ -4,8 +4,7 @@ use axum::body::to_bytes;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::html;
-use sectionstore_client::Error;
-use sectionstore_protocol::codec::WordError;
+use sectionstore_client::{BadReference, Error};
 
 use crate::html;
 
@@ -17,7 +16,7 @@ const RETRY_AFTER: HeaderValue = HeaderValue::from_static("2");
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Problem {
     #[error(transparent)]
-    Link(#[from] WordError),
+    Link(#[from] BadReference),
     #[error(transparent)]
     Client(#[from] Error),
     #[error("the range starts beyond the end of the file, which has {0} bytes")]
@@ -42,7 +41,12 @@ impl Problem {
             Self::Link(_) | Self::Prefix | Self::Client(Error::Flawed(..) | Error::Input(_)) => {
                 StatusCode::BAD_REQUEST
             }
-            Self::Client(Error::NoSuchPath(_) | Error::Foreign) => StatusCode::NOT_FOUND,
+            Self::Client(
+                Error::NoSuchPath(_)
+                | Error::NoSuchName(_)
+                | Error::NoSuchVersion { .. }
+                | Error::Foreign,
+            ) => StatusCode::NOT_FOUND,
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Denied | Self::Client(Error::TakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS

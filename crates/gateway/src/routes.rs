@@ -9,7 +9,7 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use sectionstore_client::Link;
+use sectionstore_client::Root;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::metrics::{self, Metrics};
@@ -17,12 +17,13 @@ use crate::shared::Shared;
 use crate::upload::{self, Uploader};
 use crate::{content, html, pages, problem};
 
-const NO_ROUTE: (StatusCode, &str) = (StatusCode::NOT_FOUND, "not found: records are at /a/LINK\n");
+const NO_ROUTE: (StatusCode, &str) =
+    (StatusCode::NOT_FOUND, "not found: records are at /a/LINK and /c/NAME\n");
 
 pub(crate) fn router(
     shared: &Shared,
     uploader: Option<Uploader>,
-    collection: Option<Link>,
+    collection: Option<Root>,
 ) -> Router {
     pages::router(shared, collection.clone())
         .merge(content::router(shared, collection))

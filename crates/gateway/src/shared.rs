@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use sectionstore_client::{Client, Source};
+use sectionstore_client::{Client, Reader, Source};
 
 use crate::budget::Budget;
 use crate::cache::Cache;
@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::deny::DenyList;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
+use crate::names::Names;
 use crate::read_ahead::ReadAhead;
 
 #[derive(Clone)]
@@ -19,6 +20,7 @@ pub(crate) struct Shared {
     /// None without a cache.
     pub read_ahead: Option<Arc<ReadAhead>>,
     pub deny: Arc<DenyList>,
+    pub names: Arc<Names>,
     pub budget: Arc<Budget>,
     pub monitor: Arc<Monitor>,
     pub metrics: Arc<Metrics>,
@@ -32,14 +34,17 @@ impl Shared {
             (Arc::new(Budget::new(config.buffer_mib)), Arc::new(Metrics::new()));
         let cache = Arc::new(Cache::new(source, config, budget.clone(), metrics.clone()));
         let (deny, collection) = (config.deny.clone(), config.collection.clone());
+        let reader = Reader::new(cache.clone());
+        let names = Arc::new(Names::new(client.clone(), reader, deny.clone(), collection));
         let read_ahead = (config.cache_mib > 0).then(|| {
-            ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), collection).into()
+            ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), names.watch()).into()
         });
         let monitor = Arc::new(Monitor::new(client));
         Self {
             cache,
             read_ahead,
             deny,
+            names,
             budget,
             monitor,
             metrics,

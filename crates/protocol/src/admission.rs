@@ -1,9 +1,11 @@
 //! Who may join and write: tickets, invites, grants and stamps.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::word;
 use crate::crypto::Statement;
+use crate::names::{Name, NameGranted, StampedVersion, Version};
 use crate::notice::{Issuer, Notices, StewardKey};
 use crate::{Address, Genesis, Network, Peer, PublicKey, SecretKey, Signature, Zone};
 
@@ -116,6 +118,8 @@ pub struct Grant {
     key: SecretKey,
     issuer: Issuer,
     signature: Signature,
+    /// The name that it may also publish versions of, with the steward's signature.
+    name: Option<(Name, Signature)>,
 }
 word!(Grant, "grant");
 
@@ -137,14 +141,49 @@ impl Grant {
     /// Makes a grant around `key`, which must be fresh.
     pub fn issue(network: &Network, steward: &StewardKey, key: SecretKey) -> Self {
         let signature = network.sign(&steward.secret, &Granted(key.public()));
-        Self { key, issuer: steward.issuer, signature }
+        Self { key, issuer: steward.issuer, signature, name: None }
+    }
+
+    /// Lets the grant publish versions of `name` too. `steward` must be the key that has issued it.
+    #[must_use]
+    pub fn for_name(self, network: &Network, steward: &StewardKey, name: Name) -> Self {
+        let signature = network.sign(&steward.secret, &NameGranted(&name, self.key.public()));
+        Self { name: Some((name, signature)), ..self }
+    }
+
+    /// The name that it may publish versions of.
+    pub fn name(&self) -> Option<&Name> {
+        self.name.as_ref().map(|(name, _)| name)
+    }
+
+    /// Signs the version after `previous`, or the first. None if the grant is for no name.
+    pub fn version(
+        &self,
+        network: &Network,
+        previous: Option<&Version>,
+        link: Bytes,
+        time: u64,
+    ) -> Option<StampedVersion> {
+        let ((name, grant), publisher) = (self.name.clone()?, self.key.public());
+        let number = previous.map_or(1, |previous| previous.number.saturating_add(1));
+        let earlier = previous.map(Version::earlier_of_next).unwrap_or_default();
+        let mut version =
+            Version { name, number, earlier, link, time, publisher, grant, signature: grant };
+        version.signature = network.sign(&self.key, &version.statement());
+        Some(StampedVersion { stamp: self.stamp(network, version.address()), version })
     }
 
     /// Whether a steward of this network signed it. It may have been revoked since.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
+        let key = self.key.public();
+        if let Some((name, signature)) = &self.name
+            && !network.verify_cached(&self.issuer.key, &NameGranted(name, key), signature)
+        {
+            return false;
+        }
         self.issuer.verify(network)
-            && network.verify_cached(&self.issuer.key, &Granted(self.key.public()), &self.signature)
+            && network.verify_cached(&self.issuer.key, &Granted(key), &self.signature)
     }
 
     /// Stamps the chunk at `address`.

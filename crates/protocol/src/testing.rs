@@ -13,6 +13,7 @@ use crate::history::{
     Batch, Certificate, Certified, Change, Draft, Entry, Finding, Join, Petition, Ready, Report,
     Seat, SeatIndex, Section, Vote, VoteKind, Wish,
 };
+use crate::names::{StampedVersion, Version};
 use crate::notice::{self, Epoch, Notices, StewardKey, StewardNotice};
 use crate::{
     Address, Genesis, Grant, Hash, Invite, Network, Params, PublicKey, Radius, SecretKey,
@@ -150,6 +151,22 @@ impl Cast {
     /// A publisher's grant.
     pub fn grant(&self) -> Grant {
         Grant::issue(&self.network, &self.steward, key("grant", 0))
+    }
+
+    /// A grant that is for `name` too.
+    pub fn grant_for(&self, name: &str) -> Grant {
+        self.grant().for_name(
+            &self.network,
+            &self.steward,
+            name.parse().expect("a test's name is sound"),
+        )
+    }
+
+    /// The version of `name` after `previous`, with `link` in the place of a link.
+    pub fn version(&self, name: &str, previous: Option<&Version>, link: &str) -> StampedVersion {
+        let version =
+            self.grant_for(name).version(&self.network, previous, link.to_owned().into(), 0);
+        version.expect("the grant is for a name")
     }
 
     /// The request of node `number` to join `section`.

@@ -135,6 +135,7 @@ impl From<&Request> for Kind {
             Request::Entries { .. } | Request::Split(_) | Request::Refound(_) => Self::Entries,
             Request::Contacts(_) | Request::Notices(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
+            Request::Publish(_) => Self::Petition,
             Request::Recall => Self::Recall,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,
             Request::Read { .. } => Self::Read,

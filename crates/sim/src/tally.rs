@@ -76,6 +76,7 @@ impl Tally {
                 Outcome::Written(result) => format!("write: {:?}", result.as_ref().map(drop)),
                 Outcome::Located(result) => format!("lookup: {:?}", result.as_ref().map(drop)),
                 Outcome::Confirmed(mark) => format!("confirmation: {}", mark.is_some()),
+                Outcome::Published(result) => format!("version: {:?}", result.as_ref().map(drop)),
             };
             self.add(end.replace("Ok(())", "ok"), 1);
         }

@@ -84,5 +84,7 @@ fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> 
         Unfit(address) => format!("rank last {}", name(address)),
         other => format!("{other:?}"),
     });
-    joins.chain(petitions).chain(bans).chain(findings).collect()
+    let versions =
+        batch.versions.iter().map(|v| format!("{}@{}", v.version.name, v.version.number));
+    joins.chain(petitions).chain(bans).chain(findings).chain(versions).collect()
 }

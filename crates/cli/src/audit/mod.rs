@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use sectionstore_client::audit::{
     self, Copies, Gap, Histories, Inventory, Records, Refounding, Scope, Shortfall,
 };
-use sectionstore_client::{Client, Link};
+use sectionstore_client::{Client, Link, Reference};
 use sectionstore_protocol::Address;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -16,16 +16,17 @@ use serde_json::{Value, json};
 use self::fixity::Report;
 use crate::access::{Access, Unconfirmed, raise_alarm};
 use crate::console::{self, Console, count};
-use crate::transfer::FileLimit;
+use crate::transfer::{FileLimit, resolve};
 
 /// Enough to see a pattern. The JSON has them all.
 const SHORTFALLS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Report on each file under this link [default: check the histories, and count every chunk]
-    #[arg(conflicts_with = "histories_only")]
-    link: Option<Link>,
+    /// Report on each file under this link, name or URL, as `get` takes them [default: check the
+    /// histories, and count every chunk]
+    #[arg(value_name = "WHAT", conflicts_with = "histories_only")]
+    link: Option<Reference>,
     #[command(flatten)]
     access: Access,
     /// Do not count copies
@@ -61,15 +62,19 @@ struct Json<'a> {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        self.link.iter().try_for_each(|link| self.limit.check(link))?;
         let audit = async |client: &Client| {
-            let verdict = self.audit(client, console).await;
+            let link = match &self.link {
+                Some(what) => Some(resolve(client, what).await?.link),
+                None => None,
+            };
+            link.iter().try_for_each(|link| self.limit.check(link))?;
+            let verdict = self.audit(client, link, console).await;
             raise_alarm(client).await.and(verdict)
         };
         self.access.run(audit).await
     }
 
-    async fn audit(&self, client: &Client, console: Console) -> Result<()> {
+    async fn audit(&self, client: &Client, link: Option<Link>, console: Console) -> Result<()> {
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
         let unconfirmed = Unconfirmed::ask(client).await?;
@@ -81,7 +86,7 @@ impl Args {
             None => Some(audit::histories(client, &records).await?),
         };
         bar.set_message("counting copies");
-        let inventory = match &self.link {
+        let inventory = match &link {
             Some(link) => Some(Inventory::take(&client.reader(), link).await?),
             None => None,
         };

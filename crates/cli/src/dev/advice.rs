@@ -5,7 +5,7 @@ use sectionstore_protocol::network::HOLDERS;
 use super::roster::{Home, Roster};
 use crate::console::{program, quoted};
 
-/// `saved` is the link of the sample collection.
+/// `saved` is the name of the sample collection.
 pub fn what_next(home: &Home, roster: &Roster, saved: Option<String>, detached: bool) -> String {
     let (program, file) = (program(), quoted(&home.roster()));
     let mut lines = Vec::new();

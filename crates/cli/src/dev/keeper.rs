@@ -185,7 +185,7 @@ impl Keeper {
             let mut command = process::command(&self.program, &log)?;
             command.args(["gateway", "--listen-on-stdin"]).stdin(OwnedFd::from(listener));
             command.args(self.roster.settings.cache_mib.map(|mib| format!("--cache-mib={mib}")));
-            command.args(collection.map(|link| format!("--collection={link}")));
+            command.args(collection.map(|name| format!("--collection={name}")));
             command.args(["--title", super::sample::TITLE]);
             command.arg("--map-dir").arg(&dir);
             for word in ["--ticket", "--grant", "--token"] {

@@ -12,6 +12,7 @@ use tokio::time::{Duration, Instant, sleep, timeout};
 
 use super::control::{self, Request};
 use super::roster::{Home, Node, Process, Roster, State, last_words};
+use super::sample;
 use crate::console;
 use crate::limits::Limits;
 
@@ -106,7 +107,7 @@ fn check(process: &Process) -> Result<()> {
     Ok(())
 }
 
-/// Waits until every gateway has saved a small file.
+/// Waits until every gateway has saved a small file, and serves the sample as its newest version.
 pub async fn gateways(home: &Home) -> Result<()> {
     let deadline = Instant::now() + STALL;
     for index in 0..Roster::load(home)?.gateways.len() {
@@ -114,7 +115,7 @@ pub async fn gateways(home: &Home) -> Result<()> {
             let roster = Roster::load(home)?;
             let gateway = &roster.gateways[index];
             check(&gateway.process).context("a gateway has failed")?;
-            match timeout(STALL, upload(&gateway.url, &roster.token)).await {
+            match timeout(STALL, try_out(&gateway.url, &roster.token)).await {
                 Ok(Ok(())) => break,
                 _ if Instant::now() < deadline => sleep(INTERVAL).await,
                 _ => bail!("a gateway takes no writes: see {}", gateway.process.log.display()),
@@ -124,17 +125,23 @@ pub async fn gateways(home: &Home) -> Result<()> {
     Ok(())
 }
 
-/// One fixed request to our own gateway is not worth an HTTP client in the binary.
-async fn upload(url: &str, token: &str) -> Result<()> {
+async fn try_out(url: &str, token: &str) -> Result<()> {
+    ask(url, &format!("HEAD /c/{}/", sample::NAME), token, 200).await?;
+    ask(url, "POST /upload", token, 201).await
+}
+
+/// Two fixed requests to our own gateway are not worth an HTTP client in the binary.
+async fn ask(url: &str, line: &str, token: &str, status: u16) -> Result<()> {
     let host = url.trim_start_matches("http://");
+    let body = if line.starts_with("POST") { WELCOME } else { "" };
     let request = format!(
-        "POST /upload HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n\
-         Content-Length: {}\r\nConnection: close\r\n\r\n{WELCOME}",
-        WELCOME.len()
+        "{line} HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{body}",
+        body.len()
     );
     let (mut stream, mut response) = (TcpStream::connect(host).await?, String::new());
     stream.write_all(request.as_bytes()).await?;
     stream.read_to_string(&mut response).await?;
-    ensure!(response.starts_with("HTTP/1.1 201"), "not saved");
+    ensure!(response.starts_with(&format!("HTTP/1.1 {status}")), "not ready");
     Ok(())
 }

@@ -4,10 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use sectionstore_client::{Client, Link};
+use sectionstore_client::{Client, Edit, Grant};
 
 use super::roster::{Home, Roster};
 
+/// The name of the collection, which the network's grant is for.
+pub const NAME: &str = "sample";
 /// What the gateways call it.
 pub const TITLE: &str = "Eastmere Town Archive";
 /// Each with the number of its pages.
@@ -43,14 +45,24 @@ stroke='#9c5b43' stroke-width='15' stroke-dasharray='20 7'/>\
 <text x='440' y='175'>Orchard Row</text><text x='200' y='520' font-size='26'>The Harbour</text></g>\
 <text x='40' y='70' font-size='30'>Plan of Eastmere, 1908</text>";
 
-/// Writes the collection into `home`, and saves it in the network.
-pub async fn save(home: &Home) -> Result<Link> {
+/// Writes the collection into `home`, and makes it the first version of [`NAME`]. A network that is
+/// brought back keeps the versions that it has.
+pub async fn save(home: &Home) -> Result<()> {
     let (folder, roster) = (home.path().join("sample"), Roster::load(home)?);
     write(&folder).context("cannot write the sample collection")?;
     let client = Client::connect(&roster.ticket.parse()?, None).await?;
-    let link = client.publisher(roster.grant.parse()?)?.put(&folder, |_| {}).await;
+    let published = publish(&client, &roster.grant.parse()?, &folder).await;
     client.close().await;
-    link.context("cannot save the sample collection")
+    published.context("cannot save the sample collection")
+}
+
+async fn publish(client: &Client, grant: &Grant, folder: &Path) -> Result<()> {
+    let publisher = client.publisher(grant.clone())?;
+    let edit = Edit::new(&client.reader(), Some(&publisher.put(folder, |_| {}).await?));
+    match client.publish((grant, &publisher), None, &edit).await {
+        Ok(_) | Err(sectionstore_client::Error::Overtaken { .. }) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn write(folder: &Path) -> std::io::Result<()> {

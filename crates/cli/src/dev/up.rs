@@ -125,7 +125,7 @@ impl Up {
         let limits = Limits::default();
         Ok(Roster {
             ticket: steward.ticket.to_string(),
-            grant: steward.grant()?.to_string(),
+            grant: steward.grant(Some(sample::NAME.parse()?))?.to_string(),
             token: Hash(secret::entropy()?).to_string(),
             gateways: Vec::new(),
             nodes: Vec::new(),
@@ -154,9 +154,12 @@ impl Up {
         ready::grow(home, &mut nodes, Roster::load(home)?.settings.nodes).await?;
         let sections = ready::settle(home, &nodes).await?;
         let writable = sections.iter().all(|section| section.takes_writes());
-        let link = if writable { Some(sample::save(home).await?.to_string()) } else { None };
+        if writable {
+            sample::save(home).await?;
+        }
+        let collection = writable.then(|| sample::NAME.to_owned());
         // Only now, so that they start with a ticket that names many peers.
-        control::ask(home, &Request::Open { collection: link.clone() }).await?;
+        control::ask(home, &Request::Open { collection: collection.clone() }).await?;
         if writable {
             ready::gateways(home).await?;
         }
@@ -171,7 +174,7 @@ impl Up {
             urls.first().map_or(String::new(), |_| format!(" at {}", urls.join(" ")))
         );
         console.report(&roster, summary)?;
-        note(advice::what_next(home, &roster, link, self.detach));
+        note(advice::what_next(home, &roster, collection, self.detach));
         if !self.detach {
             std::future::pending::<()>().await;
         }

@@ -9,7 +9,8 @@ use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::{
-    Genesis, Grant, Invite, Network, Notices, Params, Peer, Reach, SecretKey, Ticket, Zone, codec,
+    Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Reach, SecretKey, Ticket, Zone,
+    codec,
 };
 
 use crate::secret::{self, fresh_key};
@@ -143,8 +144,11 @@ impl Steward {
         Ok(Invite::issue(&self.network, &self.key, self.ticket.clone(), fresh_key()?, zone))
     }
 
-    /// One more publisher.
-    pub fn grant(&self) -> Result<Grant> {
-        Ok(Grant::issue(&self.network, &self.key, fresh_key()?))
+    /// One more publisher, who may also publish versions of `name`.
+    pub fn grant(&self, name: Option<Name>) -> Result<Grant> {
+        let grant = Grant::issue(&self.network, &self.key, fresh_key()?);
+        Ok(name
+            .into_iter()
+            .fold(grant, |grant, name| grant.for_name(&self.network, &self.key, name)))
     }
 }

@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_protocol::{Notices, Ticket, Zone};
+use sectionstore_protocol::{Name, Notices, Ticket, Zone};
 use serde_json::json;
 
 use self::folder::{Folder, KEY_FILE, TICKET_FILE};
@@ -24,7 +24,7 @@ pub enum Command {
     /// Print invites, one on each line. Each lets one node join
     Invite(Invites),
     /// Print a grant, which lets a publisher write
-    Grant(Folder),
+    Grant(Grants),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
     /// As a last resort, give new elders to a section whose quorum is gone for good
@@ -64,6 +64,15 @@ pub struct Invites {
 }
 
 #[derive(clap::Args)]
+pub struct Grants {
+    #[command(flatten)]
+    folder: Folder,
+    /// Let it publish versions of the collection with this name, too. That is how a name is made
+    #[arg(long)]
+    name: Option<Name>,
+}
+
+#[derive(clap::Args)]
 pub struct NameRelays {
     #[command(flatten)]
     folder: Folder,
@@ -82,11 +91,12 @@ impl Command {
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
             Self::Relays(relays) => relays.run(console),
-            Self::Grant(Folder { dir }) => {
-                console.word("grant", Steward::open(&dir)?.grant()?)?;
+            Self::Grant(Grants { folder, name }) => {
+                let into = name.as_ref().map(|name| format!(" --into {name}")).unwrap_or_default();
+                console.word("grant", Steward::open(&folder.dir)?.grant(name)?)?;
                 note(format_args!(
                     "A grant is secret, and cannot be taken back. Its publisher runs:\n  \
-                     {} put PATH --ticket TICKET --grant GRANT",
+                     {} put PATH{into} --ticket TICKET --grant GRANT",
                     program()
                 ));
                 Ok(())

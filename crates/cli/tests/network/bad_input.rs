@@ -30,7 +30,7 @@ fn mistyped_words_are_named_and_secrets_are_not_repeated() -> Result<()> {
     shell.refuses(&format!("status --ticket {}", ticket.replace("ticket1", "ticket2")), "upgrade");
     shell.refuses("status --ticket no/such/file", "path of a file");
     shell.refuses("status", "--ticket");
-    shell.refuses(&format!("get nonsense -o copy --ticket {ticket}"), "link");
+    shell.refuses(&format!("get Nonsense -o copy --ticket {ticket}"), "link");
     let errors = [
         shell.refuses(&format!("status --ticket {invite}"), "no ticket"),
         shell

@@ -16,6 +16,7 @@ mod flood;
 mod gateway;
 mod history;
 mod keeping;
+mod names;
 mod refound;
 mod repair;
 mod repetitive;

@@ -1,6 +1,7 @@
 //! Files and folders over chunks in memory.
 
 mod cover;
+mod edits;
 mod files;
 mod folders;
 mod hostile;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
 use maud::html;
-use sectionstore_client::{Entry, Error, FolderLink, Link};
+use sectionstore_client::{Entry, Error, FolderLink, Link, escape};
 use serde_json::json;
 
 use super::body::{PIECE_BYTES, Pieces};
@@ -17,7 +17,6 @@ use crate::budget::{Budget, Loan};
 use crate::deny::{Admitted, Listed};
 use crate::gzip::Gzip;
 use crate::html::{size, top};
-use crate::place::escape;
 
 /// What a page of entries and the index above it take, once they are decoded.
 const HELD_BYTES: u64 = 1 << 20;

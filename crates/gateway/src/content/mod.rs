@@ -1,4 +1,4 @@
-//! `GET` and `HEAD /a/LINK/path`.
+//! `GET` and `HEAD /a/LINK/path` and `/c/NAME/path`.
 //!
 //! The first bytes are fetched before the headers go, so that most failures get a proper status.
 //! A later failure ends the body with an error, and that cuts the connection short.
@@ -26,7 +26,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
-use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader};
+use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
 use sectionstore_protocol::{Hash, io};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -42,6 +42,7 @@ use self::popularity::Popularity;
 use crate::deny::Admitted;
 use crate::gzip::{self, Gzip};
 use crate::html;
+use crate::names::Start;
 use crate::place::Place;
 use crate::problem::Problem;
 use crate::read_ahead::Read;
@@ -52,25 +53,26 @@ const HEADERS_WITHIN: Duration = Duration::from_secs(20);
 /// A range from the middle of a file does not wait longer than this for the file's type.
 const SNIFF_WITHIN: Duration = Duration::from_secs(1);
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
+/// For the newest version of a name, which a cache may keep, but must ask about each time.
+const REVALIDATE: &str = "public, no-cache";
 
 struct Content {
     shared: Shared,
-    collection: Option<Link>,
     reader: Reader,
     fairness: Fairness,
     misses: Arc<Misses>,
     popularity: Popularity,
 }
 
-pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
+pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
     let reader = Reader::new(shared.cache.clone());
-    let mut router = Router::new().route("/a/{*path}", get(respond));
-    if let Some(top) = collection.as_ref().map(Link::to_string) {
+    let mut router =
+        Router::new().route("/a/{*path}", get(respond)).route("/c/{*path}", get(respond));
+    if let Some(top) = collection.as_ref().map(Root::to_string) {
         router = router.route("/", get(|content, request| respond(content, Path(top), request)));
     }
     router.with_state(Arc::new(Content {
         shared: shared.clone(),
-        collection,
         reader,
         fairness: Fairness::default(),
         misses: Arc::new(Misses::new()),
@@ -107,8 +109,17 @@ async fn respond(
 
 impl Content {
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
-        let (began, place) = (Instant::now(), Place::parse(whole_path)?);
-        let Shared { budget, deny, .. } = &self.shared;
+        let (began, Shared { budget, deny, names, .. }) = (Instant::now(), &self.shared);
+        let asked = match request.uri.path().get(..3) {
+            Some("/a/") => Reference::by_link(whole_path)?,
+            Some("/c/") => Reference::by_name(whole_path)?,
+            _ => whole_path.parse()?,
+        };
+        let (place, version) = match names.start(&asked).await? {
+            Start::At { place, version } => (place, version),
+            Start::Unconfirmed(last_seen) => return Ok(redirect(&last_seen, request)),
+        };
+        let newest = version.as_ref().filter(|_| matches!(asked.root, Root::Name(_, None)));
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
         let admitted = deny.admit(&place, &self.reader).await?;
         drop(lease);
@@ -134,8 +145,11 @@ impl Content {
         if has_tag(&request.headers, "*") {
             response = StatusCode::NOT_MODIFIED.into_response();
         }
-        let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, IMMUTABLE)];
-        Ok((caching, format.map(|_| gzip::VARY), response).into_response())
+        let lifetime = if newest.is_some() { REVALIDATE } else { IMMUTABLE };
+        let caching = [(header::ETAG, &*etag), (header::CACHE_CONTROL, lifetime)];
+        let numbered = newest.map(|version| Reference::new(version.root(), &asked.path).url());
+        let numbered = numbered.map(|url| [(header::CONTENT_LOCATION, url)]);
+        Ok((caching, numbered, format.map(|_| gzip::VARY), response).into_response())
     }
 
     async fn file(
@@ -261,6 +275,21 @@ impl Content {
             cut.inc();
         }))
     }
+}
+
+/// Sends a reader who has asked for the newest version to one by its number, for now.
+fn redirect(to: &Reference, request: &Parts) -> Response {
+    let slash = if request.uri.path().ends_with('/') { "/" } else { "" };
+    let query = request.uri.query().map(|query| format!("?{query}")).unwrap_or_default();
+    let headers = [
+        (header::LOCATION, format!("{}{slash}{query}", to.url())),
+        (header::CACHE_CONTROL, "no-store".to_owned()),
+    ];
+    let why = format!(
+        "the newest version cannot be confirmed now: {} is the last that was seen\n",
+        to.root
+    );
+    (StatusCode::TEMPORARY_REDIRECT, headers, why).into_response()
 }
 
 fn source(request: &Parts) -> io::Source {

@@ -2,7 +2,8 @@
 //!
 //! A line's paths are refused as soon as it has been read. A line that has been taken out stays in
 //! force until every line of the file is well formed and leads to something, as a slip of the hand
-//! must not bring a record back. Whatever could not be read from the network is tried again.
+//! must not bring a record back. Whatever could not be read from the network is tried again, and
+//! the lines are followed again when a name has moved.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -12,13 +13,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use sectionstore_client::cover::{self, Line, Outcome, Paths, Target};
-use sectionstore_client::{Error, Reader};
-use tokio::time::{Instant, sleep};
+use sectionstore_client::cover::{self, Line, Outcome, Target};
+use sectionstore_client::{Error, Reader, Reference, Root};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info};
 
 use super::DenyList;
+use super::named::{Expansion, NamedLine};
 use crate::metrics::Metrics;
+use crate::names::Names;
 use crate::place::Place;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -35,34 +38,50 @@ const MOST_UNDECIDED: usize = 200_000;
 pub(super) struct Follower<'a> {
     list: &'a DenyList,
     reader: Reader,
+    names: &'a Names,
     metrics: &'a Metrics,
     /// Those in force. Each knows the chunks that it covers.
     lines: Vec<Line>,
     /// Those that are in the file, with their numbers there.
     listed: HashMap<Place, usize>,
+    /// Those in force that start with a name, each with its number if it is in the file.
+    named: HashMap<NamedLine, (Option<usize>, Expansion)>,
     /// How many others in the file are malformed.
     malformed: usize,
     /// Those whose chunks need not be held back during the next search.
     followed: HashSet<Place>,
 }
 
+/// The lines of the file that are well formed, with their numbers, and what is wrong with the others.
+#[derive(Default)]
+pub(super) struct Listed {
+    pub places: HashMap<Place, usize>,
+    pub named: HashMap<NamedLine, usize>,
+    pub mistakes: Vec<String>,
+}
+
 impl<'a> Follower<'a> {
-    pub fn new(list: &'a DenyList, reader: Reader, metrics: &'a Metrics) -> Self {
-        let (lines, listed, followed) = (list.first_lines.clone(), HashMap::new(), HashSet::new());
-        Self { list, reader, metrics, lines, listed, malformed: 0, followed }
+    pub fn new(list: &'a DenyList, reader: Reader, names: &'a Names, metrics: &'a Metrics) -> Self {
+        let (lines, listed, followed) =
+            (list.denied().lines.clone(), HashMap::new(), HashSet::new());
+        let named =
+            list.denied().named.iter().map(|line| (line.clone(), Default::default())).collect();
+        Self { list, reader, names, metrics, lines, listed, named, malformed: 0, followed }
     }
 
     pub async fn watch(&mut self, file: &Path) -> Infallible {
         loop {
             let (seen, path) = (stamp(file).await, file.to_owned());
-            let (listed, mistakes) = (tokio::task::spawn_blocking(move || read(&path)).await)
-                .expect("reading does not panic");
+            let Listed { places, named, mistakes } =
+                (tokio::task::spawn_blocking(move || read(&path)).await)
+                    .expect("reading does not panic");
             mistakes.iter().for_each(|mistake| error!("{mistake}; no line is lifted"));
-            let in_force: HashSet<_> = self.lines.iter().map(place).collect();
-            let new = listed.keys().filter(|place| !in_force.contains(place));
-            self.lines.extend(new.map(|place| Line::new(place.root.clone(), place.path.clone())));
-            (self.listed, self.malformed) = (listed, mistakes.len());
-            self.publish_paths();
+            self.named.values_mut().for_each(|(number, _)| *number = None);
+            for (line, number) in named {
+                self.named.entry(line).or_default().0 = Some(number);
+            }
+            (self.listed, self.malformed) = (places, mistakes.len());
+            self.enforce_listed();
             let changed = async {
                 while stamp(file).await == seen {
                     sleep(LOOK_EVERY).await;
@@ -75,9 +94,22 @@ impl<'a> Follower<'a> {
         }
     }
 
+    /// Puts in force every line of the file, and those that its lines with names stand for.
+    fn enforce_listed(&mut self) {
+        for (number, found) in self.named.values() {
+            self.listed.extend(found.places.iter().filter_map(|at| Some((at.clone(), (*number)?))));
+        }
+        let in_force: HashSet<_> = self.lines.iter().map(place).collect();
+        let new = self.listed.keys().filter(|place| !in_force.contains(place));
+        self.lines.extend(new.map(|place| Line::new(place.root.clone(), place.path.clone())));
+        self.publish_paths();
+    }
+
     async fn follow(&mut self) -> Infallible {
+        let mut moved = self.names.watch();
         loop {
             let began = Instant::now();
+            moved.mark_unchanged();
             let unresolved = self.resolve().await;
             // The search may take long, and the alert must not wait for it or lapse during it.
             let gauge = &self.metrics.deny_mistakes;
@@ -87,25 +119,48 @@ impl<'a> Follower<'a> {
                 (1, true)
             });
             self.metrics.deny_mistakes.set((unresolved + mistakes) as i64);
-            if !must_retry && self.lines.iter().all(|line| line.target != Target::Unknown) {
-                return std::future::pending().await;
-            }
-            sleep(RETRY_AFTER.max(PAUSE_PER_ATTEMPT * began.elapsed())).await;
+            let is_done = !must_retry
+                && self.lines.iter().all(|line| line.target != Target::Unknown)
+                && (unresolved == 0 || self.named.is_empty());
+            let pause = PAUSE_PER_ATTEMPT * began.elapsed();
+            sleep(pause).await;
+            let patience = if is_done { Duration::MAX } else { RETRY_AFTER.saturating_sub(pause) };
+            timeout(patience, moved.changed()).await.ok();
         }
+    }
+
+    /// Finds what the lines with names stand for, and counts those in the file that lead to nothing.
+    async fn expand(&mut self) -> usize {
+        let (names, reader) = (self.names, &self.reader);
+        let expansions = self.named.iter_mut().filter_map(|(line, (number, found))| {
+            let number = (*number)?;
+            Some(async move {
+                let Err(cause) = line.expand(found, names, reader).await else { return 0 };
+                error!("line {number} of the deny list cannot be followed, and no line is lifted until it can: {cause}");
+                1
+            })
+        });
+        let expansions =
+            stream::iter(Vec::from_iter(expansions)).buffer_unordered(RESOLVED_AT_ONCE);
+        let mistakes = expansions.collect::<Vec<usize>>().await.into_iter().sum();
+        self.enforce_listed();
+        mistakes
     }
 
     /// Finds what each line leads to, and counts those in the file that lead to nothing. If there are
     /// none, it drops the lines that have been taken out.
     async fn resolve(&mut self) -> usize {
+        let unexpanded = self.expand().await;
         let (reader, listed) = (&self.reader, &self.listed);
         let resolve = |line| resolve(line, reader, listed);
         stream::iter(&mut self.lines).for_each_concurrent(RESOLVED_AT_ONCE, resolve).await;
         let is_listed = |line: &Line| self.listed.contains_key(&place(line));
         let is_found = |line: &Line| matches!(line.target, Target::Found(_));
         let lost = self.lines.iter().filter(|line| is_listed(line) && !is_found(line));
-        let mistakes = self.malformed + lost.count();
+        let mistakes = self.malformed + unexpanded + lost.count();
         if mistakes == 0 {
             self.lines.retain(is_listed);
+            self.named.retain(|_, (number, _)| number.is_some());
         }
         self.publish_paths();
         mistakes
@@ -122,8 +177,9 @@ impl<'a> Follower<'a> {
                 room[line].fetch_sub(1, Relaxed);
             }
         };
-        let collections = list.collection.as_slice();
-        let cover = cover::compute(&self.reader, &self.lines, collections, &hold_back).await?;
+        let collection = list.denied().collection.clone();
+        let cover =
+            cover::compute(&self.reader, &self.lines, collection.as_slice(), &hold_back).await?;
 
         let (mut mistakes, mut must_retry) = (0, false);
         if let Some(cause) = &cover.unread {
@@ -150,8 +206,18 @@ impl<'a> Follower<'a> {
     }
 
     fn publish_paths(&self) {
-        let paths = Paths::new(&self.lines, self.list.collection.as_slice());
-        self.list.denied_mut().paths = paths.into();
+        let bare = |line: &Line| Line {
+            target: line.target.clone(),
+            ..Line::new(line.root.clone(), line.path.clone())
+        };
+        let held = |(line, (_, found)): (&NamedLine, &(_, Expansion))| NamedLine {
+            number: line.number.filter(|_| !found.places.is_empty()),
+            ..line.clone()
+        };
+        let mut denied = self.list.denied_mut();
+        denied.lines = self.lines.iter().map(bare).collect();
+        denied.named = self.named.iter().map(held).collect();
+        denied.find_paths();
     }
 }
 
@@ -209,18 +275,29 @@ async fn stamp(file: &Path) -> Option<(u64, u64, i64, i64)> {
     Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
 }
 
-/// The lines that are well formed, with their numbers, and what is wrong with the others.
-pub(super) fn read(file: &Path) -> (HashMap<Place, usize>, Vec<String>) {
-    let (mut lines, mut mistakes, name) = (HashMap::new(), Vec::new(), file.display());
+pub(super) fn read(file: &Path) -> Listed {
+    let (mut listed, name) = (Listed::default(), file.display());
     let text = std::fs::read_to_string(file).unwrap_or_else(|cause| {
-        mistakes.push(format!("cannot read the deny list {name}: {cause}"));
+        listed.mistakes.push(format!("cannot read the deny list {name}: {cause}"));
         String::new()
     });
-    for (line, number) in Place::listed(&text) {
-        match line {
-            Ok(line) => drop(lines.insert(line, number)),
-            Err(cause) => mistakes.push(format!("line {number} of {name}: {cause}")),
+    let lines = text.lines().map(str::trim).zip(1..);
+    for (line, at) in lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')) {
+        match line.parse() {
+            Ok(Reference { root: Root::Link(root), path }) => {
+                listed.places.insert(Place { root, path }, at);
+            }
+            // A mistyped link may well be a name, and would take nothing down.
+            Ok(Reference { root: Root::Name(_, None), .. }) if !line.contains('/') => {
+                listed
+                    .mistakes
+                    .push(format!("line {at} of {name} is no link: a whole collection is NAME/"));
+            }
+            Ok(Reference { root: Root::Name(name, number), path }) => {
+                listed.named.insert(NamedLine { name, number, path }, at);
+            }
+            Err(cause) => listed.mistakes.push(format!("line {at} of {name}: {cause}")),
         }
     }
-    (lines, mistakes)
+    listed
 }

@@ -7,6 +7,7 @@
 //! that refuses covered chunks. [`follow`] finds those.
 
 mod follow;
+mod named;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -18,13 +19,15 @@ use std::time::Duration;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::cover::{Line, Paths, Position};
-use sectionstore_client::{Entry, Error, FileLink, FolderLink, Link, Reader};
+use sectionstore_client::{Entry, Error, FileLink, FolderLink, Link, Name, Reader};
 use sectionstore_protocol::Address;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::follow::Follower;
+use self::named::NamedLine;
 use crate::metrics::Metrics;
+use crate::names::Names;
 use crate::place::Place;
 use crate::problem::Problem;
 
@@ -35,9 +38,6 @@ const PURGE_EVERY: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct DenyList {
     file: Option<PathBuf>,
-    collection: Option<Link>,
-    /// The lines that the gateway started with.
-    first_lines: Vec<Line>,
     denied: RwLock<Denied>,
     /// Tells [`Self::keep_purging`] that other chunks are covered.
     covered_anew: Notify,
@@ -45,11 +45,24 @@ pub struct DenyList {
 
 #[derive(Default)]
 struct Denied {
+    /// The link that is spared. It changes with each version of a collection that has a name.
+    collection: Option<Link>,
+    /// Those in force, without their chunks.
+    lines: Vec<Line>,
+    /// Those in force that start with a name. One that has not been followed yet holds in every version.
+    named: Vec<NamedLine>,
+    /// What `lines` cover, given `collection`.
     paths: Arc<Paths>,
     /// Those that the lines cover, sorted.
     chunks: Vec<Address>,
     /// Those under new lines, while the collection is searched for them.
     undecided: HashSet<Address>,
+}
+
+impl Denied {
+    fn find_paths(&mut self) {
+        self.paths = Paths::new(&self.lines, self.collection.as_slice()).into();
+    }
 }
 
 /// A request whose path is not denied.
@@ -72,22 +85,47 @@ pub(crate) enum Listed {
 }
 
 impl DenyList {
-    /// Reads the list in `file`, all of which must be well formed. It spares what `collection` reaches.
+    /// Reads the list in `file`, all of which must be well formed. It spares what `collection`
+    /// reaches, or else the newest version of the gateway's collection, if that has a name.
     pub fn open(file: PathBuf, collection: Option<Link>) -> io::Result<Self> {
-        let (places, mistakes) = follow::read(&file);
+        let follow::Listed { places, named, mistakes } = follow::read(&file);
         if !mistakes.is_empty() {
             return Err(io::Error::other(mistakes.join("; ")));
         }
         let lines = Vec::from_iter(places.into_keys().map(|at| Line::new(at.root, at.path)));
-        let paths = Paths::new(&lines, collection.as_slice()).into();
-        let denied = Denied { paths, ..Denied::default() }.into();
-        Ok(Self { file: Some(file), collection, first_lines: lines, denied, ..Self::default() })
+        let named = named.into_keys().map(|line| NamedLine { number: None, ..line }).collect();
+        let mut denied = Denied { collection, lines, named, ..Denied::default() };
+        denied.find_paths();
+        Ok(Self { file: Some(file), denied: denied.into(), ..Self::default() })
+    }
+
+    /// The collection has a new version. The lines' paths hold in it at once.
+    pub(crate) fn set_collection(&self, link: Link) {
+        let mut denied = self.denied_mut();
+        denied.collection = Some(link);
+        denied.find_paths();
+    }
+
+    /// Fails if a line with this name covers `path` in that version.
+    pub(crate) fn check_name(
+        &self,
+        name: &Name,
+        number: Option<u64>,
+        path: &str,
+    ) -> Result<(), Problem> {
+        let is_covered = self.denied().named.iter().any(|line| line.covers(name, number, path));
+        if is_covered { Err(Problem::Denied) } else { Ok(()) }
     }
 
     /// Takes up every change of the file.
-    pub(crate) async fn keep_current(&self, reader: Reader, metrics: &Metrics) -> Infallible {
+    pub(crate) async fn keep_current(
+        &self,
+        reader: Reader,
+        names: &Names,
+        metrics: &Metrics,
+    ) -> Infallible {
         let Some(file) = &self.file else { return std::future::pending().await };
-        Follower::new(self, reader, metrics).watch(file).await
+        Follower::new(self, reader, names, metrics).watch(file).await
     }
 
     /// Gives each covered chunk to `purge`: after each change, and now and then for what was still on its
@@ -100,7 +138,8 @@ impl DenyList {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.denied().paths.is_empty()
+        let denied = self.denied();
+        denied.paths.is_empty() && denied.named.is_empty()
     }
 
     /// Follows `place` with `reader`, unless it is denied.
@@ -109,11 +148,14 @@ impl DenyList {
         place: &Place,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
-        let paths = self.denied().paths.clone();
+        let (paths, is_collection) = {
+            let denied = self.denied();
+            (denied.paths.clone(), denied.collection.as_ref() == Some(&place.root))
+        };
         if paths.covers(&place.root, &place.path) {
             return Err(Problem::Denied);
         }
-        let is_spared = self.file.is_none() || self.collection.as_ref() == Some(&place.root);
+        let is_spared = self.file.is_none() || is_collection;
         let filter = (!is_spared).then(|| self.clone());
         let reader = match filter.clone() {
             Some(list) => reader.clone().with_filter(move |chunk| list.check(chunk)),

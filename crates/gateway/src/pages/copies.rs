@@ -7,8 +7,8 @@ use axum::extract::{Query, State};
 use axum::response::Response;
 use futures_util::future::join_all;
 use maud::{Markup, html};
-use sectionstore_client::Reader;
 use sectionstore_client::audit::glance;
+use sectionstore_client::{Reader, Reference};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::network::HOLDERS;
 use serde::Deserialize;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::{Site, home, section_link, short, sign};
 use crate::health::{Condition, Health};
 use crate::html::{page, size};
-use crate::place::Place;
+use crate::names::Start;
 use crate::problem::Problem;
 
 /// Each costs seven calls. `sectionstore audit` goes through all of them.
@@ -33,10 +33,17 @@ pub(super) async fn get(
     State(site): State<Arc<Site>>,
     Query(asked): Query<Asked>,
 ) -> Result<Response, Problem> {
-    let (place, reader) = (Place::pasted(&asked.link)?, Reader::new(site.shared.cache.clone()));
+    let (mut asked, reader) =
+        (asked.link.trim().parse::<Reference>()?, Reader::new(site.shared.cache.clone()));
     let _turn = site.asking.try_acquire().map_err(|_| Problem::Busy)?;
     let find = async {
         let (deny, most) = (&site.shared.deny, CHUNKS_SHOWN + 1);
+        let place = loop {
+            match site.shared.names.start(&asked).await? {
+                Start::At { place, .. } => break place,
+                Start::Unconfirmed(last_seen) => asked = last_seen,
+            }
+        };
         let link = deny.admit(&place, &reader).await?.link;
         let mut chunks = reader.explore(&link, most).await?;
         // A chunk's address is as good as a link to it.
@@ -50,7 +57,7 @@ pub(super) async fn get(
     let body = html! {
         (home())
         h1 { "Where the copies are" }
-        p { a href=(place.url()) { "Open the record" } " (" (size(bytes)) ")" }
+        p { a href=(asked.url()) { "Open the record" } " (" (size(bytes)) ")" }
         table {
             thead { tr { th { "Chunk" } th { "Holders" } th { "Spares" } } }
             tbody #copies data-live { @for row in rows { (row) } }

@@ -12,7 +12,7 @@ use axum::Router;
 use axum::routing::get;
 use maud::{Markup, html};
 use quick_cache::sync::Cache;
-use sectionstore_client::Link;
+use sectionstore_client::Root;
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Prefix};
 use tokio::sync::Semaphore;
@@ -30,13 +30,13 @@ const ROBOTS: &str = "User-agent: *\nDisallow: /section/\nDisallow: /copies\n";
 /// What the pages draw on.
 struct Site {
     shared: Shared,
-    collection: Option<Link>,
+    collection: Option<Root>,
     asking: Semaphore,
     /// By the hash of their last entry.
     histories: Cache<Hash, Arc<Vec<Entry>>>,
 }
 
-pub(crate) fn router(shared: &Shared, collection: Option<Link>) -> Router {
+pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
     let (asking, histories) = (Semaphore::new(ASKING_AT_ONCE), Cache::new(HISTORIES));
     let front = Router::new().route("/", get(network::get));
     if collection.is_none() { front } else { Router::new() }

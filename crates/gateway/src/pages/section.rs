@@ -175,6 +175,9 @@ fn tell_batch(network: &Network, batch: &Batch) -> Markup {
             @if same.len() > NAMED { " and " (same.len() - NAMED) " more" }
             ". "
         }
+        @for version in batch.versions.iter().map(|stamped| &stamped.version) {
+            "Published " (version.name) "@" (version.number) ". "
+        }
         @if !batch.bans.is_empty() { "Banned " (batch.bans.len()) " for voting twice." }
         @for finding in &batch.findings {
             @if let Finding::Upgraded(protocol) = finding { "Started on the rules of protocol " (protocol) "." }

@@ -1,6 +1,6 @@
 //! Bringing whole trees of folders into the cache, so that a path takes no more round trips than a link.
 //!
-//! The collection's are read from the start. Another tree's are read once a reader has opened a path in
+//! The collection's are read from the start, and again for each new version. Another tree's are read once a reader has opened a path in
 //! it, as fast as the allowance for that is filled.
 
 use std::convert::Infallible;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use quick_cache::sync::Cache as Table;
 use sectionstore_client::{Error, FolderLink, Link, Reader};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -41,7 +41,7 @@ pub(crate) struct Walks {
     cache: Arc<Cache>,
     deny: Arc<DenyList>,
     budget: Arc<Budget>,
-    collection: Option<FolderLink>,
+    collection: watch::Receiver<Option<Link>>,
     /// When the walk of each other tree began.
     begun: Arc<Table<FolderLink, Instant>>,
     free: Arc<Semaphore>,
@@ -60,17 +60,19 @@ impl Walks {
         cache: Arc<Cache>,
         deny: Arc<DenyList>,
         budget: Arc<Budget>,
-        collection: Option<Link>,
+        collection: watch::Receiver<Option<Link>>,
     ) -> Self {
-        let collection = collection.as_ref().and_then(folder);
         let (begun, free) = (Arc::new(latest(TREES)), Arc::new(Semaphore::new(WALKS_AT_ONCE)));
         Self { cache, deny, budget, collection, begun, free }
     }
 
     pub async fn keep_collection(&self) -> Infallible {
-        let Some(collection) = self.collection else { return std::future::pending().await };
         let mut retry_after = RETRY_AFTER;
         loop {
+            let Some(collection) = self.collection() else {
+                self.until_collection_is_not(None).await;
+                continue;
+            };
             let began = Instant::now();
             let Walked { manifests, unavailable, has_filled_the_cache } =
                 self.walk(collection).await;
@@ -82,15 +84,31 @@ impl Walks {
             if has_filled_the_cache {
                 warn!("not all of the collection's folders fit the cache: raise --disk-cache-mib");
             }
-            sleep(if unavailable == 0 { AGAIN_AFTER } else { retry_after }).await;
+            // Versions may come faster than a large collection is walked, even from the cache.
+            sleep(began.elapsed().min(LONGEST_WALK)).await;
+            let pause = if unavailable == 0 { AGAIN_AFTER } else { retry_after };
+            timeout(pause, self.until_collection_is_not(Some(collection))).await.ok();
             retry_after =
                 if unavailable == 0 { RETRY_AFTER } else { AGAIN_AFTER.min(2 * retry_after) };
         }
     }
 
+    fn collection(&self) -> Option<FolderLink> {
+        self.collection.borrow().as_ref().and_then(folder)
+    }
+
+    async fn until_collection_is_not(&self, known: Option<FolderLink>) {
+        let mut collection = self.collection.clone();
+        if collection.wait_for(|link| link.as_ref().and_then(folder) != known).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// A reader has opened a path that begins at `root`.
     pub fn note(&self, root: &Link) {
-        let Some(root) = folder(root).filter(|root| self.collection != Some(*root)) else { return };
+        let Some(root) = folder(root).filter(|root| self.collection() != Some(*root)) else {
+            return;
+        };
         if self.begun.get(&root).is_none_or(|begun| begun.elapsed() > AGAIN_AFTER)
             && let Ok(permit) = self.free.clone().try_acquire_owned()
         {
@@ -107,7 +125,7 @@ impl Walks {
 
     async fn walk(&self, root: FolderLink) -> Walked {
         self.cache.until_scanned().await;
-        let (is_collection, deny) = (self.collection == Some(root), self.deny.clone());
+        let (is_collection, deny) = (self.collection() == Some(root), self.deny.clone());
         let source = Arc::new(Folders::new(self.cache.clone(), is_collection));
         let reader = Reader::new(source.clone()).with_filter(move |chunk| deny.check(chunk));
         let width = || match is_collection {

@@ -18,7 +18,7 @@ use futures_util::future::join_all;
 use quick_cache::sync::Cache as Table;
 use sectionstore_client::{FileLink, Link, Reader};
 use sectionstore_protocol::io::Source;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::folders::Walks;
@@ -90,7 +90,7 @@ impl ReadAhead {
         cache: Arc<Cache>,
         deny: Arc<DenyList>,
         budget: Arc<Budget>,
-        collection: Option<Link>,
+        collection: watch::Receiver<Option<Link>>,
     ) -> Self {
         Self {
             walks: Walks::new(cache.clone(), deny.clone(), budget.clone(), collection),

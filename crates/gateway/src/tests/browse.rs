@@ -26,11 +26,14 @@ impl Archive {
         let (list, top) = (dir.path().join("denied"), format!("/a/{root}/"));
         fs::write(&list, "").unwrap();
         let deny = Arc::new(DenyList::open(list, Some(root.clone())).unwrap());
-        let (collection, title) = (Some(root), "Town & <Country>".to_owned());
+        let (collection, title) = (Some(Root::Link(root)), "Town & <Country>".to_owned());
         let config =
             Config { deny: deny.clone(), collection, title, cache_mib: 0, ..Config::default() };
         let site = Site::with(config, memory.clone()).await;
-        tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+        let names = site.shared.names.clone();
+        tokio::spawn(
+            async move { deny.keep_current(memory.reader(), &names, &Metrics::new()).await },
+        );
         Self { site, dir, top }
     }
 

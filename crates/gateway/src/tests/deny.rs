@@ -3,7 +3,7 @@
 use super::*;
 use crate::metrics::Metrics;
 
-async fn until(site: &Site, path: &str, status: u16) {
+pub async fn until(site: &Site, path: &str, status: u16) {
     let answered = async {
         while site.get(path, &[]).await.status() != status {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -24,7 +24,7 @@ async fn what_is_denied_is_refused_by_every_way_until_it_is_allowed_again() {
     fs::write(&list, "# nothing yet\n").unwrap();
     let deny = Arc::new(DenyList::open(list.clone(), None).unwrap());
     let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
-    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    let _following = site.follow_deny_list();
 
     let inner = format!("{root}/private%20papers/scan");
     let (own, part) = (site.save(&scan).await, site.save(&scan[CHUNK..2 * CHUNK]).await);
@@ -57,7 +57,7 @@ async fn a_list_is_read_again_although_its_length_and_time_are_the_same() {
     fs::write(&list, "").unwrap();
     let deny = Arc::new(DenyList::open(list.clone(), None).unwrap());
     let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
-    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    let _following = site.follow_deny_list();
     for record in [b"one", b"two"] {
         let path = site.save(record).await;
         fs::write(&draft, &path).unwrap();
@@ -92,7 +92,7 @@ async fn one_manifest_that_cannot_be_read_leaves_the_rest_of_its_folder_denied()
     fs::write(&list, root.to_string()).unwrap();
     let deny = Arc::new(DenyList::open(list, None).unwrap());
     let site = Site::with(Config { deny: deny.clone(), ..Config::default() }, memory.clone()).await;
-    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    let _following = site.follow_deny_list();
     until(&site, &site.save(b"secret").await, 451).await;
 }
 
@@ -107,7 +107,7 @@ async fn what_is_denied_is_refused_while_the_network_is_out_of_reach() {
     let deny = Arc::new(DenyList::open(list, None).unwrap());
     let config = Config { deny: deny.clone(), cache_mib: 0, ..Config::default() };
     let site = Site::with(config, memory.clone()).await;
-    tokio::spawn(async move { deny.keep_current(memory.reader(), &Metrics::new()).await });
+    let _following = site.follow_deny_list();
     until(&site, &site.save(b"secret").await, 451).await;
     site.memory.state().unavailable.extend(root.top());
     assert_eq!(site.get(&format!("/a/{root}/secret"), &[]).await.status(), 451);
@@ -138,10 +138,11 @@ impl Archive {
         let (root, list) = (folder(&memory, &Self::bags()).await, dir.path().join("denied"));
         fs::write(&list, "").unwrap();
         let deny = Arc::new(DenyList::open(list, Some(root.clone())).unwrap());
-        let (collection, metrics) = (Some(root.clone()), Arc::new(Metrics::new()));
+        let (collection, metrics) = (Some(Root::Link(root.clone())), Arc::new(Metrics::new()));
         let config = Config { deny: deny.clone(), collection, cache_mib: 0, ..Config::default() };
         let (site, counted) = (Site::with(config, memory.clone()).await, metrics.clone());
-        tokio::spawn(async move { deny.keep_current(memory.reader(), &counted).await });
+        let names = site.shared.names.clone();
+        tokio::spawn(async move { deny.keep_current(memory.reader(), &names, &counted).await });
         Self { site, dir, root, metrics }
     }
 

@@ -223,7 +223,7 @@ async fn a_denied_record_is_not_served_from_it_and_is_deleted() {
         until(|| files(dir.path(), "chunks").is_empty()).await;
     };
     tokio::select! {
-        _ = deny.keep_current(memory.reader(), &site.shared.metrics) => {}
+        _ = deny.keep_current(memory.reader(), &site.shared.names, &site.shared.metrics) => {}
         () = checks => {}
     }
 }
@@ -250,7 +250,7 @@ async fn the_collections_folders_outlast_a_restart_and_any_number_of_scans() {
     let book = |n| memory.save_folder([entry(format!("{n}.txt"), page.clone())]);
     // More than the memory has room for.
     let root = memory.save_folder((0..100).map(|n| entry(format!("book-{n}"), book(n))));
-    let config = || Config { collection: Some(root.clone()), ..config(dir.path()) };
+    let config = || Config { collection: Some(Root::Link(root.clone())), ..config(dir.path()) };
     let site = start(config(), &memory).await;
     let tending = site.tend_cache();
     until(|| files(dir.path(), "manifests").len() == 101).await;

@@ -4,6 +4,7 @@ mod browse;
 mod capacity;
 mod deny;
 mod disk;
+mod names;
 mod pages;
 mod read_ahead;
 mod slow;
@@ -16,10 +17,10 @@ use axum::http::Request;
 use axum::response::Response;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt};
-use sectionstore_client::Link;
 use sectionstore_client::testing::Memory;
+use sectionstore_client::{Link, Root, Version};
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::{Address, Params};
+use sectionstore_protocol::{Address, Params, Prefix};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -39,6 +40,9 @@ struct Site {
     budget: Arc<Budget>,
     monitor: Arc<Monitor>,
     shared: Shared,
+    /// The generation of a made-up section that has all names, and their newest versions.
+    decided:
+        std::sync::Mutex<(u64, std::collections::BTreeMap<sectionstore_client::Name, Version>)>,
 }
 
 impl Site {
@@ -58,6 +62,7 @@ impl Site {
             budget: shared.budget.clone(),
             monitor: shared.monitor.clone(),
             shared,
+            decided: Default::default(),
         }
     }
 
@@ -65,6 +70,32 @@ impl Site {
     fn tend_cache(&self) -> AbortOnDropHandle<Infallible> {
         let shared = self.shared.clone();
         AbortOnDropHandle::new(tokio::spawn(async move { shared.tend_cache().await }))
+    }
+
+    /// Follows the deny list's file, until this is dropped.
+    fn follow_deny_list(&self) -> AbortOnDropHandle<Infallible> {
+        let (Shared { deny, names, metrics, .. }, reader) =
+            (self.shared.clone(), self.memory.reader());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            deny.keep_current(reader, &names, &metrics).await
+        }))
+    }
+
+    /// Makes `link` the next version of `name`, which is current for five seconds.
+    fn publish(&self, name: &str, link: &Link) -> Version {
+        let previous = self.decided.lock().unwrap().1.get(&name.parse().unwrap()).cloned();
+        self.decide(self.memory.save_version(name, previous.as_ref(), link))
+    }
+
+    /// Has the next generation, with `version` as its name's newest, confirmed.
+    fn decide(&self, version: Version) -> Version {
+        let (generation, newest) = &mut *self.decided.lock().unwrap();
+        *generation += 1;
+        newest.insert(version.name().clone(), version.clone());
+        let heads = newest.iter().map(|(name, version)| (name.clone(), version.head())).collect();
+        self.shared.names.note(version.clone(), *generation);
+        self.shared.names.note_confirmed(Prefix::ROOT, *generation, heads, Instant::now());
+        version
     }
 
     /// Saves a file, and gives its path on the site.

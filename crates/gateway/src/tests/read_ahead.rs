@@ -175,7 +175,14 @@ async fn nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied(
     fs::write(&list, format!("{book}/p-2.jp2")).unwrap();
     let deny = Arc::new(DenyList::open(list, None).unwrap());
     for (method, config) in [
-        ("GET", Config { cache_mib: 0, collection: Some(book.clone()), ..Config::default() }),
+        (
+            "GET",
+            Config {
+                cache_mib: 0,
+                collection: Some(Root::Link(book.clone())),
+                ..Config::default()
+            },
+        ),
         ("HEAD", Config::default()),
         ("GET", Config { deny, ..Config::default() }),
     ] {
@@ -230,7 +237,9 @@ async fn a_path_in_the_collection_takes_one_round_trip_even_if_a_folder_was_unav
     let lost = memory.reader().resolve(&root, "box-9").await.unwrap().top()[0];
     memory.state().unavailable.insert(lost);
     (memory.state().delay, memory.state().reads) = (ROUND_TRIP, 0);
-    let site = Site::with(Config { collection: Some(root), ..Config::default() }, memory).await;
+    let site =
+        Site::with(Config { collection: Some(Root::Link(root)), ..Config::default() }, memory)
+            .await;
     let _tending = site.tend_cache();
     sleep(LOOK).await;
     assert_eq!(site.memory.state().reads, 1 + 20 + 19 * 30);
@@ -262,7 +271,14 @@ async fn a_vast_tree_is_read_only_as_far_as_the_allowance_or_the_cache_goes() {
     let root = memory.save_folder(books.chain([page.clone()]));
     for (config, most) in [
         (Config::default(), 18 * MIB),
-        (Config { cache_mib: 64, collection: Some(root.clone()), ..Config::default() }, 9 * MIB),
+        (
+            Config {
+                cache_mib: 64,
+                collection: Some(Root::Link(root.clone())),
+                ..Config::default()
+            },
+            9 * MIB,
+        ),
     ] {
         let site = Site::with(config, memory.clone()).await;
         memory.state().read_bytes = 0;

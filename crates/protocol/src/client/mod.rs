@@ -14,6 +14,7 @@ mod link;
 mod op;
 mod outcome;
 mod proof;
+mod publish;
 mod read;
 mod round;
 mod speeds;
@@ -31,8 +32,9 @@ use serde::{Deserialize, Serialize};
 use bootstrap::Bootstrap;
 use cx::{Input, Shared};
 use op::{Kind, Op};
-pub use outcome::{OpId, Outcome, ReadError, Stats, WriteError};
+pub use outcome::{OpId, Outcome, PublishError, ReadError, Stats, WriteError};
 pub use proof::{BadProof, Confirmed, Proof};
+use publish::Publish;
 use read::Read;
 use write::Write;
 pub use write::WriteOptions;
@@ -43,6 +45,7 @@ use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, earliest};
 use crate::lookup::{LookupError, Navigator};
 use crate::map::{Map, tiles};
+use crate::names::StampedVersion;
 use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
 
 /// What a client keeps between runs. One from another network is ignored.
@@ -143,6 +146,13 @@ impl Client {
     /// current, and follows them if it is not. Ends in [`Outcome::Confirmed`].
     pub fn confirm(&mut self, now: Time, address: Address) -> OpId {
         self.start(now, address, Kind::Confirm)
+    }
+
+    /// Asks for a version to become its name's newest. All chunks under its link must have been saved,
+    /// and so should its own. Ends in [`Outcome::Published`].
+    pub fn publish(&mut self, now: Time, stamped: StampedVersion) -> OpId {
+        let address = stamped.version.name.address(&self.shared.network);
+        self.start(now, address, Kind::Publish(Box::new(Publish::new(stamped))))
     }
 
     /// What a write of `address` is waiting for. None if there is none, or if it is waiting for its

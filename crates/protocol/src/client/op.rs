@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::cx::{Common, Cx, Input, Shared};
-use super::outcome::{OpId, Outcome, ReadError, WriteError};
+use super::outcome::{OpId, Outcome, PublishError, ReadError, WriteError};
+use super::publish::Publish;
 use super::read::Read;
 use super::write::Write;
 use crate::lookup::LookupError;
@@ -14,6 +15,7 @@ use crate::{Address, Time};
 pub(super) enum Kind {
     Read(Box<Read>),
     Write(Box<Write>),
+    Publish(Box<Publish>),
     Locate,
     Confirm,
 }
@@ -52,6 +54,7 @@ impl Op {
         match (&mut self.kind, input) {
             (Kind::Read(read), input) => read.handle(cx, input).map(Outcome::Read),
             (Kind::Write(write), input) => write.handle(cx, input).map(Outcome::Written),
+            (Kind::Publish(publish), input) => publish.handle(cx, input).map(Outcome::Published),
             (Kind::Locate, Input::Refreshed(result)) => {
                 let section = cx.map().section(&cx.op.address).cloned();
                 Some(Outcome::Located(result.and(section.ok_or(LookupError::Behind))))
@@ -81,6 +84,9 @@ impl Op {
         match self.kind {
             Kind::Read(_) => Outcome::Read(Err(ReadError::Unavailable)),
             Kind::Write(_) => Outcome::Written(Err(WriteError::Lookup(error))),
+            Kind::Publish(_) => {
+                Outcome::Published(Err(PublishError::Undecided(WriteError::Lookup(error))))
+            }
             Kind::Locate => Outcome::Located(Err(error)),
             Kind::Confirm => Outcome::Confirmed(None),
         }

@@ -5,8 +5,9 @@ use serde::Serialize;
 
 use super::proof::Proof;
 use crate::chunk::BadChunk;
-use crate::history::{Mark, Section};
+use crate::history::{Invalid, Mark, Section};
 use crate::lookup::LookupError;
+use crate::names::Head;
 use crate::network::{HOLDERS, RECEIPTS};
 
 /// Names an operation of a [`Client`](super::Client).
@@ -24,6 +25,19 @@ pub enum Outcome {
     Located(Result<Section, LookupError>),
     /// A generation that was current at some moment of the operation. None if no quorum said so.
     Confirmed(Option<Mark>),
+    /// The name has reached the version's number, with this version or with a rival.
+    Published(Result<Head, PublishError>),
+}
+
+/// Why a name is not known to have reached a version's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum PublishError {
+    #[error("the section refuses it: {0}")]
+    Refused(Invalid),
+    /// An elder may have it, and then it can still be decided.
+    #[error("it is not decided yet, though it may still be: {0}")]
+    Undecided(WriteError),
 }
 
 /// Why a read gave no bytes.

@@ -50,6 +50,7 @@ use repair::{Repair, Report};
 use serve::Server;
 use shelf::{Ask, Purpose, Question, Shelf, Work};
 
+use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
 use crate::history::{Generation, Section};
@@ -60,6 +61,8 @@ use crate::{Address, PublicKey, Radius, Time};
 
 /// Nobody waits for the answer to a complaint. It is repeated for as long as it matters.
 const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A chunk that is being stored is on disk by then. If not, the next entry has it handed over.
+const KEPT_WITHIN: Duration = Duration::from_secs(4);
 
 /// What a node's owner allows it to use. None is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -276,6 +279,15 @@ impl Custody {
             refusal.into_iter().for_each(|(holder, chunk)| self.complain(cx, holder, chunk));
         }
         self.drive(cx);
+    }
+
+    /// Stores a verified chunk that nobody else may have, if it fits, and hands it to its holders.
+    pub fn keep(&mut self, cx: &mut Context, address: Address, chunk: Chunk) {
+        if !self.shelf.expects(&address) && self.shelf.fits(&address, &chunk) {
+            self.shelf.submit(cx, address, Work::Store(chunk), Purpose::Nobody);
+            self.handoff.hurry(cx.now + KEPT_WITHIN);
+            self.drive(cx);
+        }
     }
 
     /// A holder has not taken a write that this node passed on to it.

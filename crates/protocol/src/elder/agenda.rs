@@ -7,6 +7,7 @@ use crate::history::{
     Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Seat, SeatIndex,
     Section, Slot, Wish, are_quorum,
 };
+use crate::names::{MAX_NAMES, Name, StampedVersion, most_names};
 use crate::wire::Refusal;
 use crate::{Address, Contact, Network, PublicKey, Signature};
 
@@ -19,6 +20,8 @@ pub struct Agenda {
     joins: BTreeMap<Address, (Join, Contact)>,
     petitions: BTreeMap<Address, Petition>,
     bans: BTreeMap<PublicKey, Equivocation>,
+    /// The first that came for each name.
+    versions: BTreeMap<Name, StampedVersion>,
     evidence: Evidence,
 }
 
@@ -83,8 +86,8 @@ impl Evidence {
 
 impl Agenda {
     pub fn new(network: &Network, section: &Section) -> Self {
-        let (joins, petitions, bans) = Default::default();
-        Self { joins, petitions, bans, evidence: Evidence::new(network, section) }
+        let (joins, petitions, bans, versions) = Default::default();
+        Self { joins, petitions, bans, versions, evidence: Evidence::new(network, section) }
     }
 
     /// Keeps the requests that still apply, and drops the evidence of the last slot.
@@ -92,6 +95,7 @@ impl Agenda {
         self.joins.retain(|_, (join, _)| section.joiner(network, join).is_ok());
         self.petitions.retain(|_, petition| section.petitioner(petition).is_ok());
         self.bans.retain(|_, evidence| section.equivocator(evidence).is_ok());
+        self.versions.retain(|_, v| section.check_version(network, &v.version).is_ok());
         self.evidence = Evidence::new(network, section);
     }
 
@@ -134,6 +138,26 @@ impl Agenda {
         }
         self.petitions.insert(petition.address, petition);
         Ok(())
+    }
+
+    /// Says whether it is the first for its name. A rival is no error: it may yet win through another
+    /// elder, and the history will tell.
+    pub fn add_version(
+        &mut self,
+        network: &Network,
+        section: &Section,
+        stamped: StampedVersion,
+    ) -> Result<bool, Invalid> {
+        section.check_version(network, &stamped.version)?;
+        if self.versions.contains_key(&stamped.version.name) {
+            return Ok(false);
+        } else if self.versions.len() >= MAX_NAMES {
+            return Err(Invalid::TooManyNames);
+        } else if !stamped.verify(network) {
+            return Err(Invalid::Forged);
+        }
+        self.versions.insert(stamped.version.name.clone(), stamped);
+        Ok(true)
     }
 
     pub fn add_ban(
@@ -249,7 +273,7 @@ impl Agenda {
         asked.or(depth.map(|depth| Change::Pledge { depth, reports: BTreeMap::new() }))
     }
 
-    /// As many changes to members as fit together, the most urgent first.
+    /// As many changes to members and names as fit together, the most urgent first.
     pub fn batch(&self, network: &Network, section: &Section) -> Option<Change> {
         let mut room =
             Room { section, named: BTreeSet::new(), unnamed: 0, adults: section.adults().count() };
@@ -284,6 +308,12 @@ impl Agenda {
         let joins =
             self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
         batch.joins = joins.map(|(_, (join, _))| join.clone()).collect();
+
+        let mut new_names = section.names.len()..most_names(section.prefix());
+        let mut fits = |name: &Name| section.names.contains_key(name) || new_names.next().is_some();
+        let room = Batch::MAX_CHANGES.saturating_sub(batch.changes());
+        let versions = self.versions.iter().filter(|(name, _)| fits(name)).take(room);
+        batch.versions = versions.map(|(_, stamped)| stamped.clone()).collect();
         (batch.changes() > 0).then_some(Change::Batch(batch))
     }
 }

@@ -169,7 +169,7 @@ impl Elder {
         self.agenda.contact(address)
     }
 
-    /// Takes [`Request::Join`], [`Request::Recall`] and [`Request::Confirm`].
+    /// Takes [`Request::Join`], [`Request::Publish`], [`Request::Recall`] and [`Request::Confirm`].
     pub fn handle_request(
         &mut self,
         cx: &mut Context,
@@ -177,12 +177,20 @@ impl Elder {
         from: Origin,
         request: Request,
     ) {
-        if let Request::Join(join) = request {
-            let taken = self.take_join(cx, from, join.0, join.1);
-            cx.out.reply(id, taken.map_or_else(Response::Refused, |()| Response::Noted));
-        } else {
-            self.voter.handle_request(cx, id, from.key, request);
-        }
+        let taken = match request {
+            Request::Join(join) => self.take_join(cx, from, join.0, join.1),
+            Request::Publish(stamped)
+                if !self.throttles.allow_version(cx.now, &stamped.version.name) =>
+            {
+                Err(Refusal::TooSoon)
+            }
+            Request::Publish(stamped) => {
+                let taken = self.agenda.add_version(cx.network, cx.section, *stamped);
+                taken.map(|is_new| self.stirred |= is_new).map_err(Refusal::Invalid)
+            }
+            request => return self.voter.handle_request(cx, id, from.key, request),
+        };
+        cx.out.reply(id, taken.map_or_else(Response::Refused, |()| Response::Noted));
     }
 
     fn take_join(

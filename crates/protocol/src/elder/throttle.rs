@@ -1,4 +1,4 @@
-//! Keeps a member that comes and goes from filling the history.
+//! Keeps a member that comes and goes, or a publisher in a loop, from filling the history.
 //!
 //! This is each elder's own policy, not a rule of validity, so it may read the clock.
 
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::history::{Petition, Role, Section, Wish};
 use crate::io::back_off;
-use crate::{Address, Time};
+use crate::{Address, Name, Time};
 
 /// Admissions of one address that come without a wait, and the first and the longest wait after them.
 const ADMISSIONS: (u32, Waits) = (2, (Duration::from_secs(5), Duration::from_secs(30 * 60)));
@@ -15,6 +15,9 @@ const ADMISSIONS: (u32, Waits) = (2, (Duration::from_secs(5), Duration::from_sec
 const PROMOTIONS: (u32, Waits) = (0, (Duration::from_secs(60), Duration::from_secs(30 * 60)));
 /// The same for a larger radius. A radius can shrink only so often before it must grow again.
 const GROWTH: (u32, Waits) = (0, (Duration::from_secs(60), Duration::from_secs(24 * 3600)));
+
+/// Versions of one name that come without a wait, and the pace after them. A publisher waits twice as long.
+const VERSIONS: (u32, Duration) = (500, Duration::from_secs(30));
 
 /// Each wait is twice the last, and an address that was calm for twice the longest is forgiven.
 type Waits = (Duration, Duration);
@@ -24,6 +27,8 @@ pub struct Throttles {
     pub admissions: Throttle,
     promotions: Throttle,
     growth: Throttle,
+    /// When each name's versions so far would have been due, at the pace of [`VERSIONS`].
+    versions: BTreeMap<Name, Time>,
 }
 
 impl Throttles {
@@ -34,7 +39,12 @@ impl Throttles {
             (Throttle::new(ADMISSIONS), Throttle::new(PROMOTIONS));
         section.departures.iter().for_each(|gone| admissions.record(now, gone.address));
         section.demoted().for_each(|address| promotions.record(now, *address));
-        Self { admissions, promotions, growth: Throttle::new(GROWTH) }
+        Self { admissions, promotions, growth: Throttle::new(GROWTH), versions: BTreeMap::new() }
+    }
+
+    /// Whether to take up a version of `name` now.
+    pub fn allow_version(&self, now: Time, name: &Name) -> bool {
+        self.versions.get(name).is_none_or(|due| *due < now + VERSIONS.0 * VERSIONS.1)
     }
 
     /// Whether to take up a petition now.
@@ -47,8 +57,15 @@ impl Throttles {
         throttle.allows(now, &petition.address)
     }
 
-    /// Records who has been admitted or demoted since `before`, or has grown.
+    /// Records who has been admitted or demoted since `before`, or has grown, and which names have moved.
     pub fn handle_section(&mut self, now: Time, section: &Section, before: &Section) {
+        self.versions.retain(|_, due| *due > now);
+        for (name, head) in &section.names {
+            if before.names.get(name) != Some(head) {
+                let due = self.versions.entry(name.clone()).or_insert(now);
+                *due = *due + VERSIONS.1;
+            }
+        }
         for (address, member) in &section.members {
             let throttle = match (before.members.get(address), member.role) {
                 (None, Role::Newcomer) => &mut self.admissions,

@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use super::{Generation, SeatIndex, Section, SignedVote, Slot, Vote};
 use crate::admission::Invitation;
 use crate::crypto::Statement;
+use crate::names::StampedVersion;
 use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone};
 
 /// What one entry does: it changes members, or authority, never both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Change {
-    /// Members come, go and change role.
+    /// Members come, go and change role, and names move on.
     Batch(Batch),
     /// Installs the preferred elders, a quorum of whom are [`Ready`].
     Handover { ready: BTreeMap<Address, Option<Signature>> },
@@ -42,7 +43,7 @@ impl Change {
     }
 }
 
-/// Changes to members. No address appears twice.
+/// Changes to members and names. No address or name appears twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Admitted as newcomers.
@@ -55,15 +56,19 @@ pub struct Batch {
     pub findings: BTreeSet<Finding>,
     /// The evidence for the findings.
     pub reports: BTreeMap<SeatIndex, Report>,
+    /// Each becomes its name's newest.
+    pub versions: Vec<StampedVersion>,
 }
 
 impl Batch {
     /// Bounds the size of an entry and the time to check it.
     pub const MAX_CHANGES: usize = 128;
 
-    /// How many members it concerns.
+    /// How many members and names it concerns.
     pub fn changes(&self) -> usize {
-        self.joins.len() + self.petitions.len() + self.bans.len() + self.findings.len()
+        let members =
+            self.joins.len() + self.petitions.len() + self.bans.len() + self.findings.len();
+        members + self.versions.len()
     }
 }
 

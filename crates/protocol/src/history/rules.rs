@@ -8,6 +8,7 @@ use super::{
     Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
     Section, State, Wish, are_quorum,
 };
+use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
 use crate::{Address, Network, Params, Prefix, PublicKey, Radius, Signature};
 
@@ -49,6 +50,10 @@ pub enum Invalid {
     WrongHeader,
     #[error("the certificate is bad")]
     Uncertified,
+    #[error("the version does not follow its name's newest")]
+    NotNext,
+    #[error("the section has as many names as it takes")]
+    TooManyNames,
 }
 
 impl From<BadCertificate> for Invalid {
@@ -114,6 +119,7 @@ impl Section {
                 ensure(batch.changes() <= Batch::MAX_CHANGES, Invalid::BadBatch)?;
                 ensure(batch.joins.iter().all(|join| join.verify(network)), Invalid::Forged)?;
                 ensure(batch.bans.iter().all(|ban| ban.verify(network)), Invalid::Forged)?;
+                ensure(batch.versions.iter().all(|v| v.verify(network)), Invalid::Forged)?;
                 for petition in &batch.petitions {
                     let member = self.petitioner(petition)?;
                     ensure(petition.verify(network, &member.key), Invalid::Forged)?;
@@ -199,6 +205,7 @@ impl Section {
                 return Ok(Vec::from(children.map(|(prefix, seats)| {
                     let mut child = next.clone();
                     child.restrict(prefix);
+                    child.names.retain(|name, _| prefix.covers(&name.address(network)));
                     self.install(&mut child, prefix, seats);
                     child
                 })));
@@ -257,6 +264,17 @@ impl State {
         Ok(member)
     }
 
+    /// Whether `version` can become its name's newest. Checks no signature.
+    pub fn check_version(&self, network: &Network, version: &Version) -> Result<(), Invalid> {
+        ensure(self.prefix().covers(&version.name.address(network)), Invalid::WrongSection)?;
+        let head = self.names.get(&version.name);
+        ensure(version.follows(head), Invalid::NotNext)?;
+        ensure(
+            head.is_some() || self.names.len() < most_names(self.prefix()),
+            Invalid::TooManyNames,
+        )
+    }
+
     /// The address that `evidence` would ban. Checks no signature.
     pub fn equivocator(&self, evidence: &Equivocation) -> Result<Address, Invalid> {
         let address = self.addresses_of(evidence.voter()).find(|a| !self.banned.contains(a));
@@ -310,6 +328,12 @@ impl State {
             let address = once(parent.equivocator(evidence)?)?;
             self.depart(address);
             self.banned.insert(address);
+        }
+        for version in batch.versions.iter().map(|stamped| &stamped.version) {
+            // The first refuses a version that follows another in this batch, and the second its rival.
+            parent.check_version(network, version)?;
+            self.check_version(network, version)?;
+            self.names.insert(version.name.clone(), version.head());
         }
         let mut floor = 1;
         for finding in &batch.findings {
@@ -388,6 +412,7 @@ impl State {
         self.departures.extend(&sealed.departures);
         self.unfit.extend(&sealed.unfit);
         self.banned.extend(&sealed.banned);
+        self.names.extend(sealed.names.clone());
         let pledges = [self.pledge, sealed.pledge].into_iter().flatten();
         self.pledge = pledges.min().filter(|depth| *depth < parent.depth());
         Ok(())

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::tolerated;
 use super::{Ancestry, Authority, Certified, Finding, Generation, Outcome, Seat, Slot, Term};
+use crate::names::{Head, Name};
 use crate::network::HOLDERS;
 use crate::radius::Coverage;
 use crate::release::{FIRST_PROTOCOL, PROTOCOL};
@@ -92,6 +93,8 @@ pub struct State {
     pub unfit: BTreeMap<Address, Generation>,
     /// Addresses that are never admitted again.
     pub banned: BTreeSet<Address>,
+    /// The names that have a version, and whose addresses the section owns.
+    pub names: BTreeMap<Name, Head>,
     /// The depth that the section has pledged to merge up to. Until then it does not split.
     pub pledge: Option<u8>,
     /// Whether its chain has ended, to be absorbed by its sibling.
@@ -339,6 +342,7 @@ impl Section {
             departures: BTreeSet::new(),
             unfit: BTreeMap::new(),
             banned: BTreeSet::new(),
+            names: BTreeMap::new(),
             pledge: None,
             sealed: false,
         };

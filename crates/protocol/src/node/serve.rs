@@ -84,14 +84,16 @@ impl Node {
                 self.take_entry(now, from.key, &entry, Vec::new());
                 Response::Noted
             }
-            Request::Join(_) | Request::Recall | Request::Confirm { .. } => match &mut self.elder {
-                None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
-                None => Response::Refused(Refusal::NotResponsible),
-                Some(elder) => {
-                    elder.handle_request(&mut chain.cx(now), id, from, request);
-                    return None;
+            Request::Join(_) | Request::Publish(_) | Request::Recall | Request::Confirm { .. } => {
+                match &mut self.elder {
+                    None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
+                    None => Response::Refused(Refusal::NotResponsible),
+                    Some(elder) => {
+                        elder.handle_request(&mut chain.cx(now), id, from, request);
+                        return None;
+                    }
                 }
-            },
+            }
         })
     }
 

@@ -8,6 +8,7 @@ use crate::consensus::Logged;
 use crate::disk::{DiskOp, Record};
 use crate::elder::{Elder, Need, Senses};
 use crate::history::{Change, Draft, Entry, Section};
+use crate::names::StampedVersion;
 use crate::wire::Notice;
 use crate::{Address, Contact, Network, PublicKey, Time};
 
@@ -88,6 +89,11 @@ impl Node {
                 let own: Vec<_> = own.filter(|contact| !contacts.contains(contact)).collect();
                 contacts.extend(own);
                 self.chain.announce(entry, &contacts);
+                // An honest publisher has saved the record. But one who has not would cut its name off
+                // from all earlier versions, and leave nothing for the next version to follow.
+                for (address, chunk) in versions(entry).iter().map(StampedVersion::chunk) {
+                    self.custody.keep(&mut self.chain.cx(now), address, chunk);
+                }
             }
             self.follow_map(now, Some(entry), contacts);
         }
@@ -195,6 +201,10 @@ impl Node {
             self.events.extend(rivals().cloned().map(Event::Rivals));
         }
     }
+}
+
+fn versions(entry: &Entry) -> &[StampedVersion] {
+    if let Change::Batch(batch) = &*entry.change { &batch.versions } else { &[] }
 }
 
 /// The addresses that `entry` admits.

@@ -26,6 +26,7 @@ use crate::history::{
     Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
 };
 use crate::map::Correction;
+use crate::names::StampedVersion;
 use crate::notice::Swap;
 use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, consensus};
 
@@ -123,6 +124,8 @@ pub enum Request {
     /// Passes a request on to another member of the node's section, whom the caller cannot reach
     /// or who refuses it. Gives that member's reply, with that member's mark.
     Forward { to: PublicKey, request: Forwarded },
+    /// Asks an elder to make this its name's newest version. Gives [`Response::Noted`].
+    Publish(Box<StampedVersion>),
 }
 
 /// The requests that a node passes on. Their answers are signed, so it need not be trusted.
@@ -185,6 +188,7 @@ impl Request {
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
             Self::Consent | Self::Refound(_) => Priority::Reader,
+            Self::Publish(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
             Self::Forward { request: Forwarded::Confirm { .. }, .. } => Priority::Agreement,

@@ -19,6 +19,7 @@ use sectionstore_protocol::history::{
     Petition, Report, SeatIndex, Section, SignedVote, Slot, Vote, VoteKind,
 };
 use sectionstore_protocol::io::NetOp;
+use sectionstore_protocol::names::{StampedVersion, Version};
 use sectionstore_protocol::notice::Issuer;
 use sectionstore_protocol::wire::{Note, Notice, Request, Response, custody};
 use sectionstore_protocol::{Address, Contact, Hash, Network, PublicKey, Signature, codec};
@@ -271,6 +272,7 @@ impl Signatures<'_> {
         batch.joins.iter().try_for_each(|join| self.join(join))?;
         batch.petitions.iter().try_for_each(|petition| self.petition(section, petition))?;
         batch.bans.iter().try_for_each(|evidence| self.equivocation(evidence))?;
+        batch.versions.iter().try_for_each(|stamped| self.version(stamped))?;
         self.reports(section, &batch.reports, batch.findings.iter().copied())?;
         has_no_garbage(batch)
     }
@@ -281,6 +283,15 @@ impl Signatures<'_> {
         self.signed(self.issuer(&invitation.issuer)?, "invite", invited, &invitation.signature)?;
         self.signed(&invitation.key, "join", (invitation, key, zone, seen), by_invite)?;
         self.signed(key, "join", (invitation, key, zone, seen), by_node)
+    }
+
+    fn version(&self, StampedVersion { version, stamp }: &StampedVersion) -> Verdict {
+        let Version { name, number, earlier, link, time, publisher, grant, signature } = version;
+        self.signed(&stamp.issuer.key, "name", (name, publisher), grant)?;
+        self.signed(publisher, "version", (name, number, earlier, link, time), signature)?;
+        ensure(stamp.publisher == *publisher, Violation::Forged("version"))?;
+        let bytes = codec::encode(version);
+        self.chunk(&Address::of_chunk(&bytes), &Chunk { stamp: *stamp, bytes: bytes.into() })
     }
 
     fn petition(&self, section: &Section, petition: &Petition) -> Verdict {

@@ -17,13 +17,14 @@ use sectionstore_protocol::history::{
     Batch, Certificate, Certified, Change, Consent, Draft, Entry, Equivocation, Finding, Join,
     Motion, Petition, Ready, Report, Section, SignedVote, Slot, Vote, Wish,
 };
+use sectionstore_protocol::names::StampedVersion;
 use sectionstore_protocol::testing::impostor;
 use sectionstore_protocol::wire::{
     Call, Confirmation, Note, Notice, Receipt, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{
-    Address, Contact, Genesis, Grant, Hash, Invite, Network, PublicKey, Radius, Reach, SecretKey,
-    Signature, Ticket, Zone,
+    Address, Contact, Genesis, Grant, Hash, Invite, Name, Network, PublicKey, Radius, Reach,
+    SecretKey, Signature, Ticket, Zone,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -264,7 +265,7 @@ impl Forger {
         let (section, own) = (cx.section?, cx.key.public());
         let (&victim, member) = cx.rng.choice(&section.members).filter(|(_, m)| m.key != own)?;
         let batch = |batch| Some(Change::Batch(batch));
-        let change = match cx.rng.u8(..10) {
+        let change = match cx.rng.u8(..11) {
             0 => {
                 let wish =
                     cx.rng.choice([Wish::Leave, Wish::Serve(Radius::least(section.prefix()))])?;
@@ -292,6 +293,7 @@ impl Forger {
             6 => self.changes.last().and_then(|change| self.tamper(cx, &**change)),
             7 => return redirect(cx, member.key),
             8 => return store_unstamped(cx),
+            9 => batch(Batch { versions: vec![false_version(cx)?], ..Batch::default() }),
             _ => return refound(cx, member.key),
         };
         let draft = redraft(cx, change?)?;
@@ -427,6 +429,20 @@ fn store_unstamped(cx: &mut Lies) -> Option<()> {
     let (_, holder) = *cx.section?.holders(&address).first()?;
     cx.send(holder, Message::Call(Call { known: cx.mark(), request }));
     Some(())
+}
+
+/// A first version under a grant that the liar has issued itself, which it also offers to an elder.
+fn false_version(cx: &mut Lies) -> Option<StampedVersion> {
+    let (section, network) = (cx.section?, cx.network);
+    let mut names = (0..64).filter_map(|number| format!("forged-{number}").parse::<Name>().ok());
+    let name = names.find(|name| section.prefix().covers(&name.address(network)))?;
+    let steward = impostor(network, cx.key);
+    let grant = Grant::issue(network, &steward, new_key(cx)).for_name(network, &steward, name);
+    let stamped = grant.version(network, None, bytes::Bytes::new(), 0)?;
+    let (elder, request) =
+        (cx.rng.choice(&section.authority.seats)?, Request::Publish(stamped.clone().into()));
+    cx.send(elder.key, Message::Call(Call { known: cx.mark(), request }));
+    Some(stamped)
 }
 
 /// Re-founds the section, with its own consent in every adult's name, and as its own steward.

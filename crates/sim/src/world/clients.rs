@@ -11,6 +11,7 @@ use sectionstore_protocol::client::{
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::io::CallResult;
 use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::names::StampedVersion;
 use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, PublicKey, Ticket, Time};
 
@@ -125,6 +126,14 @@ impl World {
         self.begin(client, address, None, |client, now| client.locate(now, address))
     }
 
+    /// Begins to publish a version, whether or not its chunk has been saved.
+    pub fn begin_publish(&mut self, client: HostId, stamped: StampedVersion) -> Op {
+        let (record, chunk) = stamped.chunk();
+        self.contents.insert(record, chunk.bytes);
+        let address = stamped.version.name.address(self.network());
+        self.begin(client, address, None, |client, now| client.publish(now, stamped))
+    }
+
     fn begin(
         &mut self,
         host: HostId,
@@ -167,8 +176,11 @@ impl World {
 
     /// Whether the operation has ended without an error.
     pub fn succeeded(&self, op: Op) -> bool {
-        use Outcome::{Located, Read, Written};
-        matches!(self.outcome(op), Some(Read(Ok(_)) | Written(Ok(_)) | Located(Ok(_))))
+        use Outcome::{Located, Published, Read, Written};
+        matches!(
+            self.outcome(op),
+            Some(Read(Ok(_)) | Written(Ok(_)) | Located(Ok(_)) | Published(Ok(_)))
+        )
     }
 
     /// Lets time pass until the operation ends.
@@ -260,6 +272,7 @@ impl World {
             Outcome::Written(result) => format_args!("write {:?}", result.as_ref().map(drop)),
             Outcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.mark())),
             Outcome::Confirmed(mark) => format_args!("confirmation {:?}", *mark),
+            Outcome::Published(result) => format_args!("version {:?}", *result),
         };
         self.tell(format_args!("{host:?} {address:?} after {:.3?}: {summary}", self.now - began));
         require(self.judge(op, &outcome));

@@ -17,6 +17,7 @@ mod found;
 mod handovers;
 mod leaving;
 mod maps;
+mod names;
 mod nights;
 mod outages;
 mod refounding;

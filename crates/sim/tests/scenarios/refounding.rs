@@ -20,7 +20,7 @@ fn stances(world: &mut World, nodes: &[HostId]) -> Vec<Stance> {
 }
 
 /// Asks the `survivors` of `section` for their consent, waits as long as they want, and signs.
-fn order(world: &mut World, section: &Section, survivors: &[HostId]) -> Entry {
+pub fn order(world: &mut World, section: &Section, survivors: &[HostId]) -> Entry {
     stances(world, survivors);
     world.run_for(REFOUND_AFTER + secs(1));
     let mut consents = BTreeMap::new();
@@ -33,13 +33,13 @@ fn order(world: &mut World, section: &Section, survivors: &[HostId]) -> Entry {
 }
 
 /// One survivor is told, and the others must hear it from that one.
-fn deliver(world: &mut World, entry: Entry, survivor: HostId) {
+pub fn deliver(world: &mut World, entry: Entry, survivor: HostId) {
     world.expect_refounding(&entry);
     assert!(world.ask(survivor, Request::Refound(entry)).unwrap().mark.generation > JUMP);
 }
 
 /// Kills `count` elders of `section`, and gives those and the other members.
-fn behead(world: &mut World, section: &Section, count: usize) -> (Vec<HostId>, Vec<HostId>) {
+pub fn behead(world: &mut World, section: &Section, count: usize) -> (Vec<HostId>, Vec<HostId>) {
     let dead = world.elders(section)[..count].to_vec();
     dead.iter().for_each(|elder| world.kill(*elder));
     let survivors = world.members(section).into_iter().filter(|node| !dead.contains(node));

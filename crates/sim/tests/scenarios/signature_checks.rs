@@ -222,6 +222,22 @@ fn forge_for_the_steward() {
     assert!(!Notices::default().merge(network, &forged));
 }
 
+/// A publisher has a true grant for the name, and alters what it has signed. Or it names its own name.
+fn forge_a_version() {
+    let mut world = world();
+    let (network, elder) = (world.network().clone(), elders(&world)[0]);
+    let mut stamped = world.cast().version("maps", None, "one");
+    stamped.version.time += 1;
+    let reply = world.ask(elder, Request::Publish(stamped.into())).unwrap();
+    assert_eq!(reply.response, Response::Refused(Refusal::Invalid(Invalid::Forged)));
+    let own = world.cast().grant().for_name(
+        &network,
+        &impostor(&network, &key("thief", 0)),
+        "maps".parse().unwrap(),
+    );
+    assert!(!own.verify(&network));
+}
+
 #[test]
 fn every_signature_check_refuses_something() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
@@ -234,6 +250,7 @@ fn every_signature_check_refuses_something() {
     forge_a_complaint();
     forge_for_a_go_between();
     forge_a_proof();
+    forge_a_version();
     forge_for_the_steward();
     // Some checks are reached in few runs, so it goes on until all have been.
     let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };

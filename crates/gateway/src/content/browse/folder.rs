@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FolderLink, Link};
+use sectionstore_client::{Entry, FolderLink, Link, escape};
 
 use super::{Asked, ROWS, TEXT_BYTES, Visit, href, optional, turn};
 use crate::html::{number, size};
 use crate::natural::{Key, fold};
-use crate::place::escape;
 use crate::problem::Problem;
 
 /// A file with one of these names, in any case, is shown above the listing.

@@ -15,14 +15,14 @@ use axum::http::{HeaderName, header};
 use axum::response::Response;
 use futures_util::TryStreamExt;
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FileLink, FolderLink, Link, Reader};
+use sectionstore_client::{Entry, FileLink, FolderLink, Link, Reader, escape};
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{Content, text};
 use crate::deny::Admitted;
 use crate::html;
-use crate::place::{Place, escape};
+use crate::place::Place;
 use crate::problem::Problem;
 
 /// The manifests that are fetched at once. Each is up to 32 KiB, and lists about 400 files.
@@ -110,7 +110,7 @@ impl Visit<'_> {
     }
 
     fn is_in_collection(&self) -> bool {
-        self.content.collection.as_ref() == Some(&self.place.root)
+        self.content.shared.names.watch().borrow().as_ref() == Some(&self.place.root)
     }
 
     /// What the top of the path is called. Anyone with a grant can save a folder, so only the

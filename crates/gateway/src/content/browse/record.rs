@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FileLink, Link};
+use sectionstore_client::{Entry, FileLink, Link, escape};
 
 use super::{ROWS, TEXT_BYTES, Visit, href, optional, turn};
 use crate::content::media::{self, SNIFF_BYTES};
 use crate::html::size;
 use crate::natural::{Key, split};
-use crate::place::{Place, escape};
+use crate::place::Place;
 use crate::problem::Problem;
 
 /// The images that every browser shows, in the order in which they stand in for one that it does not.

@@ -1,5 +1,6 @@
 mod certificates;
 mod evidence;
+mod names;
 mod refounding;
 mod rules;
 mod state;

@@ -1,0 +1,217 @@
+//! Making a change to a collection its next version.
+//!
+//! A publisher that loses a race is told. It tries again on top of the winner's version, unless that
+//! has touched the same paths: then somebody has to look.
+
+use std::io::{BufRead, IsTerminal};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use sectionstore_client::{Client, Edit, Error, Grant, Link, Name, Publisher, Version};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::Target;
+use super::summary::Summary;
+use crate::access::{Access, Permission};
+use crate::console::{self, Console, note, program};
+
+/// Between attempts to have the newest version confirmed.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// What every command that writes takes.
+#[derive(clap::Args)]
+pub struct Publishing {
+    /// Do not ask before a large removal from a collection
+    #[arg(long)]
+    yes: bool,
+    /// Give up once no chunk has been saved for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    patience: u64,
+    #[command(flatten)]
+    pub access: Access,
+    #[command(flatten)]
+    pub permission: Permission,
+}
+
+pub enum Change {
+    /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
+    Put {
+        link: Link,
+        to: Target,
+        own_name: Option<String>,
+    },
+    /// Takes the place of whatever is at `path`.
+    Restore {
+        link: Link,
+        path: String,
+    },
+    Move {
+        from: String,
+        to: Target,
+    },
+    Remove(Vec<String>),
+}
+
+/// The paths that a change sets, each with what it is to have.
+type Steps = Vec<(String, Option<Link>)>;
+
+impl Publishing {
+    pub fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
+        let tell = |wait| console::above_progress(|| note(wait));
+        Ok(client.publisher(grant)?.with_patience(Duration::from_secs(self.patience), tell))
+    }
+
+    /// Publishes the change that `prepare` gives, and prints the new version's link. `prepare` may take
+    /// hours, so the newest version is looked up only after it.
+    pub async fn run(
+        &self,
+        console: Console,
+        name: &Name,
+        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<Change>,
+    ) -> Result<()> {
+        let grant = self.permission.grant()?;
+        ensure!(
+            grant.name() == Some(name),
+            "this grant is not for the name {name}: ask the steward for one (`steward grant --name {name}`)"
+        );
+        let publish = async |client: &Client| {
+            let publisher = self.publisher(client, grant.clone())?;
+            let change = prepare(client, &publisher).await?;
+            let done = self.publish(client, (&grant, &publisher), name, &change).await?;
+            Ok((done, client.stats().await?.written_bytes))
+        };
+        let ((version, summary), sent) = self.access.run(publish).await?;
+        let link = version.link();
+        let json = json!({
+            "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent, "name": name,
+            "version": version.number(), "record": version.address().to_string(), "changes": summary,
+        });
+        console.report(&json, link)?;
+        note(match summary {
+            Some(_) => format!(
+                "Published {}, which has {} in all.",
+                version.root(),
+                ByteSize(link.bytes())
+            ),
+            None => format!("Nothing changes, so {} is still the newest version.", version.root()),
+        });
+        Ok(())
+    }
+
+    /// Gives the newest version, and what it has changed if it is new.
+    async fn publish(
+        &self,
+        client: &Client,
+        writer: (&Grant, &Publisher),
+        name: &Name,
+        change: &Change,
+    ) -> Result<(Version, Option<Summary>)> {
+        // What the change's paths had when the user was shown its summary.
+        let mut shown: Option<(Steps, Summary)> = None;
+        loop {
+            let newest = self.newest(client, name).await?;
+            let is_new = matches!(change, Change::Put { .. });
+            ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
+            let mut edit = Edit::new(&client.reader(), newest.as_ref().map(Version::link));
+            let (old, mut found) = (edit.link().clone(), Steps::new());
+            for (path, link) in change.steps(&edit).await? {
+                found.push((path.clone(), edit.get(&path).await?));
+                edit.set(&path, link).await?;
+            }
+            if let Some(newest) = newest.as_ref().filter(|_| *edit.link() == old) {
+                return Ok((newest.clone(), None));
+            }
+            let summary = match shown {
+                None => self.confirm(&edit, &old, change).await?,
+                Some((expected, summary)) if expected == found => summary,
+                Some(_) => bail!(
+                    "not published: another publisher has changed the same part of {name} meanwhile; \
+                     see `{} diff {name}`, and run this again if it is still right",
+                    program()
+                ),
+            };
+            match client.publish(writer, newest.as_ref(), &edit).await {
+                Err(Error::Overtaken { number, .. }) => {
+                    note(format_args!(
+                        "Another publisher was first with {name}@{number}. Going on from there."
+                    ));
+                    shown = Some((found, summary));
+                }
+                published => return Ok((published?, Some(summary))),
+            }
+        }
+    }
+
+    async fn newest(&self, client: &Client, name: &Name) -> Result<Option<Version>> {
+        let began = Instant::now();
+        loop {
+            match client.newest(name).await {
+                Err(Error::Unconfirmed { .. }) if began.elapsed().as_secs() < self.patience => {
+                    note(format_args!("Waiting for a quorum of the elders who keep {name}."));
+                    sleep(RETRY_AFTER).await;
+                }
+                newest => return Ok(newest?),
+            }
+        }
+    }
+
+    /// Prints what the edit does to `old`, and fails if it removes much and the user does not agree.
+    async fn confirm(&self, edit: &Edit, old: &Link, change: &Change) -> Result<Summary> {
+        let summary = match Summary::of(&edit.reader(), old, edit.link()).await {
+            // A version that cannot be read must not stand in the way of the one that mends it.
+            Err(cause) if self.yes => {
+                note(format_args!("warning: cannot tell what this changes: {cause}"));
+                return Ok(Summary::default());
+            }
+            summary => summary.context("cannot tell what this changes (--yes goes on without)")?,
+        };
+        note(&summary);
+        if self.yes || matches!(change, Change::Move { .. }) || !summary.removes_much_of(old) {
+            return Ok(summary);
+        }
+        let question = format!("this removes {}", summary.removed);
+        ensure!(
+            std::io::stdin().is_terminal(),
+            "not published, as {question}: if that is meant, add --yes"
+        );
+        note(format_args!("Careful: {question}. Type yes to publish it."));
+        let read = tokio::task::spawn_blocking(|| std::io::stdin().lock().lines().next());
+        let answer = read.await?.transpose()?.unwrap_or_default();
+        ensure!(answer.trim() == "yes", "not published, as you have not typed yes");
+        Ok(summary)
+    }
+}
+
+impl Change {
+    async fn steps(&self, edit: &Edit) -> Result<Steps> {
+        Ok(match self {
+            Self::Put { link: link @ Link::File(_), to, own_name } => {
+                vec![(inside(edit, to, own_name.as_deref()).await?, Some(link.clone()))]
+            }
+            Self::Put { link, to: Target { path, .. }, .. } | Self::Restore { link, path } => {
+                vec![(path.clone(), Some(link.clone()))]
+            }
+            Self::Remove(paths) => paths.iter().map(|path| (path.clone(), None)).collect(),
+            Self::Move { from, to } => {
+                let link = edit.get(from).await?.ok_or_else(|| Error::NoSuchPath(from.clone()))?;
+                let to = inside(edit, to, from.rsplit('/').next()).await?;
+                let is_within = from.is_empty() || to.starts_with(&format!("{from}/"));
+                ensure!(!is_within, "a folder cannot be moved into itself");
+                ensure!(edit.get(&to).await?.is_none(), "{to:?} exists already: remove it first");
+                vec![(from.clone(), None), (to, Some(link))]
+            }
+        })
+    }
+}
+
+/// The path of `to`, or of `own_name` in it if it is a folder.
+async fn inside(edit: &Edit, to: &Target, own_name: Option<&str>) -> Result<String> {
+    if !to.is_folder && !matches!(edit.get(&to.path).await?, Some(Link::Folder(_))) {
+        return Ok(to.path.clone());
+    }
+    let own_name =
+        own_name.context("that is a folder: give the path that the file is to have in it")?;
+    Ok(format!("{}/{own_name}", to.path).trim_start_matches('/').to_owned())
+}

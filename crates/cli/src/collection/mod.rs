@@ -1,0 +1,155 @@
+//! The commands that keep up a named collection. `change` publishes, and `show` only looks.
+
+mod change;
+pub mod show;
+mod summary;
+
+use anyhow::{Result, bail, ensure};
+use sectionstore_client::{Client, Link, Name, Reference, Root, Source};
+use sectionstore_protocol::Address;
+use serde_json::json;
+
+pub use self::change::{Change, Publishing};
+use crate::access::Access;
+use crate::console::Console;
+
+/// So many of a link's chunks are read before it goes into a collection.
+const SAMPLED_CHUNKS: usize = 16;
+
+/// A place in a collection's newest version, which is the only one that can be changed.
+#[derive(Clone)]
+pub struct Target {
+    pub name: Name,
+    pub path: String,
+    /// Whether it was typed with a slash at the end, as a folder to put something in.
+    pub is_folder: bool,
+}
+
+impl std::str::FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let Reference { root, path } = text.parse()?;
+        let Root::Name(name, None) = root else {
+            bail!("a link or a numbered version never changes: give NAME/path")
+        };
+        ensure!(
+            !path.split('/').any(|name| matches!(name, "." | "..")),
+            "a path in a collection has no `.` or `..` in it"
+        );
+        Ok(Self { name, path, is_folder: text.ends_with('/') })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Move {
+    /// The file or folder
+    #[arg(value_name = "NAME/FROM")]
+    from: Target,
+    /// Its new path, or a folder to move it into
+    #[arg(value_name = "NAME/TO")]
+    to: Target,
+    #[command(flatten)]
+    publishing: Publishing,
+}
+
+impl Move {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let Self { from, to, publishing } = self;
+        ensure!(from.name == to.name, "mv stays within a collection: use `cp`, and then `rm`");
+        let name = to.name.clone();
+        publishing.run(console, &name, async |_, _| Ok(Change::Move { from: from.path, to })).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Remove {
+    /// Files and folders, all of one collection. Earlier versions keep them
+    #[arg(value_name = "NAME/PATH", required = true)]
+    targets: Vec<Target>,
+    #[command(flatten)]
+    publishing: Publishing,
+}
+
+impl Remove {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let name = self.targets[0].name.clone();
+        ensure!(
+            self.targets.iter().all(|t| t.name == name),
+            "remove from one collection at a time"
+        );
+        let paths = self.targets.into_iter().map(|target| target.path).collect();
+        self.publishing.run(console, &name, async |_, _| Ok(Change::Remove(paths))).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Copy {
+    /// A link, NAME or NAME@VERSION, each with a /path if need be
+    #[arg(value_name = "WHAT")]
+    from: Reference,
+    /// What to add or replace with it
+    #[arg(value_name = "NAME/PATH")]
+    to: Target,
+    #[command(flatten)]
+    publishing: Publishing,
+}
+
+impl Copy {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let Self { from, to, publishing } = self;
+        let name = to.name.clone();
+        let copy = async |client: &Client, _: &_| {
+            let link = client.resolve(&from).await?.link;
+            ensure_saved(client, &link).await?;
+            let own_name = from.path.rsplit('/').next().filter(|name| !name.is_empty());
+            Ok(Change::Put { link, to, own_name: own_name.map(str::to_owned) })
+        };
+        publishing.run(console, &name, copy).await
+    }
+}
+
+/// A link is given out only once all of it is saved, so a few chunks tell a mistaken one.
+async fn ensure_saved(client: &Client, link: &Link) -> Result<()> {
+    let chunks = client.reader().explore(link, SAMPLED_CHUNKS).await?;
+    let reads = chunks.into_iter().map(|chunk| client.read(chunk, Some(0..1), 1));
+    Ok(futures_util::future::try_join_all(reads).await.map(drop)?)
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The version to go back to. With a path, only that part goes back
+    #[arg(value_name = "NAME@VERSION[/PATH]")]
+    from: Reference,
+    #[command(flatten)]
+    publishing: Publishing,
+}
+
+impl Restore {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let Self { from, publishing } = self;
+        let Root::Name(name, Some(_)) = &from.root else {
+            bail!("say which version to go back to, as in NAME@3: `log NAME` lists them")
+        };
+        let restore = async |client: &Client, _: &_| {
+            Ok(Change::Restore { link: client.resolve(&from).await?.link, path: from.path.clone() })
+        };
+        publishing.run(console, name, restore).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct BringBack {
+    /// The address of the last version's record, from `log --json` or from a gateway's log
+    record: Address,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl BringBack {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let bring_back = async |client: &Client| Ok(client.bring_back(self.record).await?);
+        let version = self.access.run(bring_back).await?;
+        console.report(&json!(show::Listed::new(&version)), version.root())
+    }
+}

@@ -1,0 +1,201 @@
+//! Keeping up a named collection, and reading it by name.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use sectionstore_lab::{Network, wait_until};
+
+use crate::shell::Shell;
+use crate::start;
+
+/// Makes the name, and leaves a grant for it in the file of that name.
+fn grant(network: &Network, shell: &Shell, name: &str) -> Result<()> {
+    let dir = network.dir().join("steward");
+    shell.write(name, shell.run(&format!("steward grant --dir {} --name {name}", dir.display()))?);
+    Ok(())
+}
+
+/// The status of `path` at the first gateway, and the body or else where it redirects to.
+fn fetch(network: &Network, shell: &Shell, path: &str) -> Result<(u16, String)> {
+    let url = &network.dev()?.gateways[0].url;
+    let text =
+        shell.script(&format!("curl -s -w '\\n%{{http_code}} %{{redirect_url}}' '{url}{path}'"))?;
+    let (body, last) = text.rsplit_once('\n').unwrap();
+    let (status, redirect) = last.split_once(' ').unwrap_or((last, ""));
+    Ok((status.parse()?, redirect.strip_prefix(url).unwrap_or(body).to_owned()))
+}
+
+fn await_page(network: &Network, shell: &Shell, path: &str, expected: (u16, &str)) -> Result<()> {
+    wait_until(path, || Ok(fetch(network, shell, path)? == (expected.0, expected.1.to_owned())))
+}
+
+/// What the command says on standard error, and whether it succeeds.
+fn says(shell: &Shell, line: &str) -> (String, bool) {
+    let output = shell.command(line).output().unwrap();
+    (String::from_utf8(output.stderr).unwrap(), output.status.success())
+}
+
+#[test]
+fn a_collection_is_kept_up_without_its_files_and_every_version_stays() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --chunk-kib 1");
+    let shell = Shell::of(&network);
+    shell.script(
+        "mkdir -p all/box; for n in $(seq 120); do echo $n > all/box/$n; done; echo a > all/a",
+    )?;
+    shell.refuses("put all --into maps", "not for the name maps");
+    grant(&network, &shell, "maps")?;
+    let edit = |line: &str| shell.run(&format!("{line} --grant maps"));
+    shell.refuses("rm maps/a --grant maps", "no collection is named maps");
+    let first = edit("put all --into maps")?;
+    assert_eq!(first, shell.run("put all")?);
+
+    shell.script("mv all elsewhere; mkdir new; echo b > new/b; echo fixed > 7")?;
+    let (said, _) = says(&shell, "put new --into maps/1911/spring --grant maps");
+    assert!(said.contains("+ 1911/") && said.contains("Adds 3 items"), "{said}");
+    let (said, _) = says(&shell, "put 7 --into maps/box --grant maps");
+    assert!(said.contains("~ box/7") && said.contains("Published maps@3"), "{said}");
+    assert!(says(&shell, "put 7 --into maps/box/7 --grant maps").0.contains("Nothing changes"));
+    shell.refuses("mv maps/box maps/box/inner --grant maps", "into itself");
+    shell.refuses("mv maps/a maps/box/1 --grant maps", "exists already");
+    shell.refuses("rm maps@1/a --grant maps", "never changes");
+    edit("mv maps/box maps/1911")?;
+    let fifth = edit("rm maps/a maps/1911/box/120")?;
+    shell.script("cd elsewhere; mkdir 1911; mv box 1911; cp -r ../new 1911/spring; cp ../7 1911/box; rm a 1911/box/120")?;
+    assert_eq!(fifth, shell.run("put elsewhere")?, "an edit gives the link that a put would");
+
+    // A subfolder that is not mounted looks empty.
+    fs::create_dir(shell.path("unmounted"))?;
+    let (said, is_done) = says(&shell, "put unmounted --into maps/1911/box --grant maps");
+    assert!(!is_done && said.contains("removes 119 items") && said.contains("--yes"), "{said}");
+    assert_eq!(shell.json("log maps")?["versions"][0]["link"], fifth);
+    edit("put unmounted --into maps/1911/box --yes")?;
+    assert_eq!(edit("restore maps@5")?, fifth);
+    edit("restore maps@1/a")?;
+    edit(&format!("cp {first}/box/120 maps/1911/box"))?;
+
+    let (reader, ticket) = (Shell::new(), format!("--ticket {}", network.dev()?.ticket));
+    let read = |line: &str| reader.json(&format!("{line} {ticket}"));
+    let names = read("ls")?;
+    assert_eq!([&names["names"][0]["name"], &names["names"][1]["name"]], ["maps", "sample"]);
+    assert_eq!(names["names"][0]["version"], 9);
+    assert_eq!(read("log maps")?["versions"][8]["link"], first);
+    assert_eq!(read("ls maps@1/box")?["entries"].as_array().unwrap().len(), 120);
+    assert_eq!(reader.run(&format!("diff maps@3 {ticket}"))?, "~ box/7  (6 B, was 2 B)");
+    assert_eq!(read("diff maps@5 maps")?["differences"][1]["path"], "a");
+    let old = [
+        format!("{first}/box/7"),
+        "maps@2/box/7".into(),
+        "https://any.example/c/maps@1/box/7?view".into(),
+    ];
+    for (what, expected) in
+        old.iter().map(|old| (&**old, "7")).chain([("maps/1911/box/7", "fixed")])
+    {
+        assert_eq!(reader.run(&format!("get {what} -o - {ticket}"))?, expected);
+    }
+    reader.refuses(&format!("get maps@10 -o x {ticket}"), "from 1 to 9");
+    reader.refuses(&format!("get map -o x {ticket}"), "no collection is named map");
+    wait_until("a sound audit", || {
+        Ok(read("audit http://any.example/c/maps/1911/spring/").is_ok())
+    })?;
+    let record = read("log maps")?["versions"][1]["record"].as_str().unwrap().to_owned();
+    assert_eq!(read(&format!("bring-back {record}"))?["version"], 8, "it is there already");
+
+    await_page(&network, &shell, "/c/maps/1911/box/120", (200, "120\n"))?;
+    assert_eq!(fetch(&network, &shell, "/c/maps@1/box/7")?, (200, "7\n".into()));
+    wait_until("404", || Ok(fetch(&network, &shell, "/c/map/")?.0 == 404))
+}
+
+#[test]
+fn without_a_quorum_a_name_leads_only_to_the_last_version_by_its_number() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let shell = Shell::of(&network);
+    shell.script("echo -n two | sectionstore put - --into sample/note")?;
+    await_page(&network, &shell, "/c/sample/note", (200, "two"))?;
+    let elders = network.settle()?.elders().into_iter().take(2).map(|elder| network.node(&elder));
+    let paused = elders.collect::<Result<Vec<_>>>()?;
+    paused.iter().try_for_each(|node| network.pause(node))?;
+
+    await_page(&network, &shell, "/c/sample/note?view", (307, "/c/sample@2/note?view"))?;
+    assert_eq!(fetch(&network, &shell, "/c/sample@2/note")?, (200, "two".into()));
+    assert_eq!(fetch(&network, &shell, "/c/other/")?.0, 503);
+    shell.refuses("get sample/note -o -", "ask for sample@2");
+    assert_eq!(shell.run("get sample@2/note -o -")?, "two");
+
+    paused.iter().try_for_each(|node| network.resume(node))?;
+    shell.script("echo -n three | sectionstore put - --into sample/note")?;
+    await_page(&network, &shell, "/c/sample/note", (200, "three"))
+}
+
+/// Each publisher adds a file of its own, and tries to replace one that both want, until after the split.
+#[test]
+fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
+    let network = start("--nodes 9 --elders 4 --split-at 7 --merge-at 7");
+    let shell = Shell::of(&network);
+    let is_over = AtomicBool::new(false);
+    let publish = |who: &str| {
+        let (mut announced, mut told, mut rounds_after) = (BTreeMap::new(), 0, 0);
+        for round in 0.. {
+            rounds_after += usize::from(is_over.load(Relaxed));
+            if rounds_after > 3 {
+                break;
+            }
+            for path in [format!("own/{who}{round}"), "shared".to_owned()] {
+                let line =
+                    format!("echo {who}{round} | sectionstore put - --into sample/{path} --json");
+                let output = shell.bash(&line).output()?;
+                let said = String::from_utf8(output.stderr)?;
+                told += said.matches("Another publisher was first").count();
+                if output.status.success() {
+                    let result: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+                    announced.insert(
+                        result["version"].as_u64().unwrap(),
+                        (result["link"].clone(), path),
+                    );
+                } else {
+                    ensure!(path == "shared" && said.contains("changed the same part"), "{said}");
+                }
+            }
+        }
+        Ok((announced, told))
+    };
+    let watch = || {
+        let (url, mut seen) = (&network.dev()?.gateways[0].url, Vec::new());
+        while !is_over.load(Relaxed) {
+            let headers = shell.script(&format!("curl -sI {url}/c/sample/"))?;
+            let number =
+                headers.split("/c/sample@").nth(1).and_then(|rest| rest.split(['/', '\r']).next());
+            seen.push(number.expect(&headers).parse::<u64>()?);
+        }
+        anyhow::Ok(seen)
+    };
+    let (left, right, seen) = std::thread::scope(|scope| {
+        let [left, right] = ["left", "right"].map(|who| scope.spawn(move || publish(who)));
+        let seen = scope.spawn(watch);
+        let grow = || {
+            while network.settle()?.sections.len() < 2 {
+                network.add(4)?;
+            }
+            anyhow::Ok(())
+        };
+        let grown = grow();
+        is_over.store(true, Relaxed);
+        grown.and_then(|()| {
+            Ok((left.join().unwrap()?, right.join().unwrap()?, seen.join().unwrap()?))
+        })
+    })?;
+    assert!(left.1 + right.1 > 0, "there was no race");
+    assert!(seen.is_sorted() && seen.first() < seen.last(), "the gateway gave {seen:?}");
+
+    let log = shell.json("log sample")?;
+    let (log, own) = (log["versions"].as_array().unwrap(), shell.run("ls sample/own")?);
+    assert_eq!(log.len(), 1 + left.0.len() + right.0.len());
+    assert!(left.0.keys().all(|number| !right.0.contains_key(number)));
+    for (number, (link, path)) in left.0.iter().chain(&right.0) {
+        assert_eq!(&log[log.len() - *number as usize]["link"], link);
+        let name = path.strip_prefix("own/");
+        assert!(name.is_none_or(|name| own.split_whitespace().any(|word| word == name)), "{path}");
+    }
+    shell.run("get sample -o copy").map(drop)
+}

@@ -1,0 +1,114 @@
+//! What differs between two folders. Whatever they share is passed over unread.
+
+use std::cmp::{Ordering, Reverse};
+
+use crate::folder::{MAX_NESTING, Page, Run};
+use crate::reader::walk;
+use crate::{Entry, Error, Flaw, FolderLink, Link, Reader};
+
+/// A path that has been added, replaced or removed. A folder that only one side has is one difference.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Difference {
+    /// Names with `/` between them.
+    pub path: String,
+    /// What was there.
+    pub old: Option<Link>,
+    /// What is there.
+    pub new: Option<Link>,
+}
+
+/// Two folders that differ, their path, and how many lie around them.
+type Job = (String, [FolderLink; 2], u32);
+
+/// What is left of one folder, with the first name last.
+struct Rest(Vec<Item>);
+
+enum Item {
+    Run(Run),
+    Entry(Entry),
+}
+
+impl Reader {
+    /// Tells `found` of every difference, in no order.
+    pub async fn diff(
+        &self,
+        old: &Link,
+        new: &Link,
+        found: &(dyn Fn(Difference) + Sync),
+    ) -> Result<(), Error> {
+        let top = compare(String::new(), [Some(old.clone()), Some(new.clone())], 0, found);
+        walk(Vec::from_iter(top), |job| self.diff_folders(job, found)).await
+    }
+
+    async fn diff_folders(
+        &self,
+        (path, folders, nesting): Job,
+        found: &(dyn Fn(Difference) + Sync),
+    ) -> Result<Vec<Job>, Error> {
+        if nesting == MAX_NESTING {
+            return Err(Error::Flawed(folders[1].page, Flaw::TooDeep));
+        }
+        let [mut old, mut new] = folders.map(|folder| Rest(vec![Item::Run(Run::whole(folder))]));
+        let mut jobs = Vec::new();
+        loop {
+            let order = match (old.0.last(), new.0.last()) {
+                (None, None) => return Ok(jobs),
+                (Some(Item::Run(a)), Some(Item::Run(b))) if a.link == b.link => {
+                    drop((old.0.pop(), new.0.pop()));
+                    continue;
+                }
+                (Some(a), Some(b)) => a.rank().cmp(&b.rank()),
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+            };
+            let (a, b) =
+                tokio::try_join!(old.step(self, order.is_le()), new.step(self, order.is_ge()))?;
+            if let Some(name) = a.as_ref().or(b.as_ref()).map(|entry| &entry.name) {
+                let path = [&*path, if path.is_empty() { "" } else { "/" }, name].concat();
+                let links = [a, b].map(|entry| Some(entry?.link));
+                jobs.extend(compare(path, links, nesting + 1, found));
+            }
+        }
+    }
+}
+
+fn compare(
+    path: String,
+    links: [Option<Link>; 2],
+    nesting: u32,
+    found: &dyn Fn(Difference),
+) -> Option<Job> {
+    match links {
+        [old, new] if old == new => {}
+        [Some(Link::Folder(old)), Some(Link::Folder(new))] => {
+            return Some((path, [old, new], nesting));
+        }
+        [old, new] => found(Difference { path, old, new }),
+    }
+    None
+}
+
+impl Item {
+    /// What to look at first. Of runs that start alike that is the longer, which may have the other in it.
+    fn rank(&self) -> (&str, Reverse<Option<u64>>) {
+        match self {
+            Self::Run(run) => (run.first(), Reverse(Some(run.link.size.entries))),
+            Self::Entry(entry) => (&entry.name, Reverse(None)),
+        }
+    }
+}
+
+impl Rest {
+    /// If it is this side's turn, gives its first entry, or opens its first run.
+    async fn step(&mut self, reader: &Reader, has_turn: bool) -> Result<Option<Entry>, Error> {
+        match self.0.pop_if(|_| has_turn) {
+            Some(Item::Entry(entry)) => return Ok(Some(entry)),
+            Some(Item::Run(run)) => match reader.page(&run).await? {
+                Page::Index(runs) => self.0.extend(runs.into_iter().rev().map(Item::Run)),
+                Page::Entries(entries) => self.0.extend(entries.into_iter().rev().map(Item::Entry)),
+            },
+            None => {}
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,227 @@
+//! Changing a folder that is in the network, without having it on the disk.
+//!
+//! An edit reads and rewrites only the pages on the way to what changes. It ends with the link that
+//! `put` would give the changed folder: pages are packed again from far enough before the change, until
+//! one ends where an old one did.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sectionstore_protocol::{Address, codec};
+
+use crate::folder::{self, MAX_NESTING, Page, Run, is_safe_name};
+use crate::link::Size;
+use crate::manifest::Manifest;
+use crate::{Entry, Error, Flaw, FolderLink, Link, Reader, Source};
+
+/// A folder of 10 million entries has about 50 index pages, which then take one round trip.
+const PAGES_AT_ONCE: usize = 64;
+
+/// A folder with changes that have not been saved. [`Client::publish`](crate::Client::publish) saves them.
+pub struct Edit {
+    root: Link,
+    source: Arc<dyn Source>,
+    pages: Arc<Mutex<HashMap<Address, Known>>>,
+}
+
+struct Known {
+    bytes: Bytes,
+    /// Whether it was read from the network, and not made here.
+    is_saved: bool,
+}
+
+impl Edit {
+    /// Starts from `root`, or from an empty folder.
+    pub fn new(reader: &Reader, root: Option<&Link>) -> Self {
+        let (source, pages) = (reader.source.clone(), Arc::default());
+        let placeholder =
+            Link::Folder(FolderLink { size: Size::default(), page: Address([0; 32]) });
+        let mut edit = Self { root: placeholder, source, pages };
+        edit.root = root.cloned().unwrap_or_else(|| Link::Folder(edit.empty_folder()));
+        edit
+    }
+
+    /// The folder as it is now.
+    pub fn link(&self) -> &Link {
+        &self.root
+    }
+
+    /// A reader that has the unsaved pages too.
+    pub fn reader(&self) -> Reader {
+        self.overlay(false)
+    }
+
+    /// What is at `path` now.
+    pub async fn get(&self, path: &str) -> Result<Option<Link>, Error> {
+        match self.overlay(true).resolve(&self.root, path).await {
+            Err(Error::NoSuchPath(_)) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    /// Puts `link` at `path` in place of whatever is there, and makes the folders on the way. With
+    /// none, it removes what is there. All chunks under `link` must have been saved.
+    pub async fn set(&mut self, path: &str, link: Option<Link>) -> Result<(), Error> {
+        let bad = |reason| Error::BadPath { path: path.to_owned(), reason };
+        let names = Vec::from_iter(path.split('/').filter(|name| !name.is_empty()));
+        if !names.iter().all(|name| is_safe_name(name)) || names.len() >= MAX_NESTING as usize {
+            return Err(bad("has `.`, `..` or too long a name in it, or is nested too deeply"));
+        } else if names.is_empty() && matches!(link, Some(Link::File(_))) {
+            return Err(bad("is the collection itself, which must be a folder"));
+        } else if !names.is_empty() && link.is_none() && self.get(path).await?.is_none() {
+            return Err(Error::NoSuchPath(path.to_owned()));
+        }
+        let (reader, mut folders, mut next) =
+            (self.overlay(true), Vec::new(), Some(self.root.clone()));
+        for name in &names {
+            let folder = match next {
+                Some(Link::Folder(folder)) => folder,
+                Some(Link::File(_)) => return Err(bad("leads through a file")),
+                None => self.empty_folder(),
+            };
+            folders.push(folder);
+            next = reader.find(folder, name).await?;
+        }
+        let on_the_way = Size { bytes: 0, entries: names.len() as u64 };
+        let sizes =
+            folders.first().map(|top| top.size).into_iter().chain(link.as_ref().map(Link::size));
+        Size::total(sizes.chain([on_the_way])).ok_or(bad("would hold more than can be counted"))?;
+
+        let mut link = link;
+        for (folder, name) in folders.into_iter().zip(names).rev() {
+            link = Some(Link::Folder(self.set_entry(folder, name, link).await?));
+        }
+        self.root = link.unwrap_or_else(|| Link::Folder(self.empty_folder()));
+        Ok(())
+    }
+
+    /// The pages that it has made.
+    pub(crate) fn unsaved(&self) -> Vec<Bytes> {
+        let pages = lock(&self.pages);
+        pages.values().filter(|page| !page.is_saved).map(|page| page.bytes.clone()).collect()
+    }
+
+    async fn set_entry(
+        &self,
+        folder: FolderLink,
+        name: &str,
+        link: Option<Link>,
+    ) -> Result<FolderLink, Error> {
+        let (chunk_bytes, emit) = (self.source.chunk_bytes(), &mut |page| Ok(self.keep(page)));
+        let (old, at) = self.bottom_row(folder, name).await?;
+        let overflows = |entries: &[Entry]| {
+            entries.iter().map(codec::encoded_len).sum::<usize>() > Manifest::room(chunk_bytes)
+        };
+        let before = |entries: &[Entry]| entries.partition_point(|entry| &*entry.name < name);
+        let (mut loaded, mut entries) = (at..at + 1, self.entries(&old[at]).await?);
+        // Where a page ends depends on all that would have fitted it, and on one entry more.
+        while loaded.start > 0 && !overflows(&entries[..before(&entries)]) {
+            loaded.start -= 1;
+            entries.splice(..0, self.entries(&old[loaded.start]).await?);
+        }
+        entries.retain(|entry| entry.name != name);
+        let place = before(&entries);
+        entries.splice(place..place, link.map(|link| Entry { name: name.to_owned(), link }));
+
+        let listed = |run: &Run| (run.first().to_owned(), run.link);
+        let mut row = Vec::from_iter(old[..loaded.start].iter().map(listed));
+        let rest = loop {
+            while loaded.end < old.len() && !overflows(&entries) {
+                entries.extend(self.entries(&old[loaded.end]).await?);
+                loaded.end += 1;
+            }
+            row.push(folder::take_page(&mut entries, chunk_bytes, emit)?);
+            let Some(next) = entries.first().map(|entry| &*entry.name) else { break old.len() };
+            if let Some(same) = (at + 1..loaded.end).find(|page| old[*page].first() == next) {
+                break same;
+            }
+        };
+        row.extend(old[rest..].iter().map(listed));
+        folder::build_index(row, chunk_bytes, emit)
+    }
+
+    /// The folder's pages of entries, unread, and the one that `name` belongs in.
+    async fn bottom_row(&self, folder: FolderLink, name: &str) -> Result<(Vec<Run>, usize), Error> {
+        let (reader, mut row) = (&self.overlay(true), vec![Run::whole(folder)]);
+        loop {
+            let at = row.partition_point(|run| run.first() <= name).saturating_sub(1);
+            if let Page::Entries(_) = reader.page(&row[at]).await? {
+                return Ok((row, at));
+            }
+            let below = stream::iter(row).map(|run| async move {
+                match reader.page(&run).await? {
+                    Page::Index(runs) if !runs.is_empty() => Ok(runs),
+                    _ => Err(Error::Flawed(run.link.page, Flaw::Malformed)),
+                }
+            });
+            row = below.buffered(PAGES_AT_ONCE).try_concat().await?;
+        }
+    }
+
+    async fn entries(&self, run: &Run) -> Result<Vec<Entry>, Error> {
+        match self.overlay(true).page(run).await? {
+            Page::Entries(entries) => Ok(entries),
+            Page::Index(_) => Err(Error::Flawed(run.link.page, Flaw::Malformed)),
+        }
+    }
+
+    fn empty_folder(&self) -> FolderLink {
+        let built = folder::build(&[], self.source.chunk_bytes(), &mut |page| Ok(self.keep(page)));
+        built.expect("keeping a page cannot fail")
+    }
+
+    fn keep(&self, bytes: Bytes) -> Address {
+        let address = Address::of_chunk(&bytes);
+        lock(&self.pages).entry(address).or_insert(Known { bytes, is_saved: false });
+        address
+    }
+
+    fn overlay(&self, remembers: bool) -> Reader {
+        let (source, pages) = (self.source.clone(), self.pages.clone());
+        Reader::new(Arc::new(Overlay { source, pages, remembers }))
+    }
+}
+
+/// An edit's pages in front of the network's.
+struct Overlay {
+    source: Arc<dyn Source>,
+    pages: Arc<Mutex<HashMap<Address, Known>>>,
+    /// Whether it keeps what it reads. Only the edit's own reads are known to be few.
+    remembers: bool,
+}
+
+impl Source for Overlay {
+    fn chunk_bytes(&self) -> usize {
+        self.source.chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.source.read(address, range, len)
+    }
+
+    fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            if let Some(page) = lock(&self.pages).get(&address) {
+                return Ok(page.bytes.clone());
+            }
+            let bytes = self.source.read_manifest(address).await?;
+            if self.remembers {
+                lock(&self.pages).insert(address, Known { bytes: bytes.clone(), is_saved: true });
+            }
+            Ok(bytes)
+        })
+    }
+}
+
+fn lock<T>(pages: &Mutex<T>) -> MutexGuard<'_, T> {
+    pages.lock().expect("nothing panics under this lock")
+}

@@ -1,0 +1,113 @@
+//! Editing and comparing folders that are only in the network.
+
+use std::sync::Mutex;
+
+use super::*;
+use crate::{Difference, Edit, Entry};
+
+type Listing = BTreeMap<String, Link>;
+
+fn file(number: u64) -> Link {
+    let top = vec![sectionstore_protocol::Address::of_chunk(&number.to_le_bytes())];
+    Link::File(FileLink { bytes: number % 1000 + 1, top })
+}
+
+fn folder(memory: &Memory, listing: &Listing) -> Link {
+    memory.save_folder(listing.clone().into_iter().map(|(name, link)| Entry { name, link }))
+}
+
+async fn commit(memory: &Arc<Memory>, edit: &Edit) {
+    memory.publisher().put_chunks(edit.unsaved()).await.unwrap();
+}
+
+async fn differences(memory: &Arc<Memory>, old: &Link, new: &Link) -> Vec<Difference> {
+    let found = Mutex::new(Vec::new());
+    memory.reader().diff(old, new, &|d| found.lock().unwrap().push(d)).await.unwrap();
+    let mut found = found.into_inner().unwrap();
+    found.sort_by(|a, b| a.path.cmp(&b.path));
+    found
+}
+
+/// The folder grows to three levels of pages and shrinks to nothing, with names of very unequal length.
+#[tokio::test]
+async fn an_edited_folder_has_the_link_that_put_would_give_it_and_diff_finds_each_change() {
+    let (memory, elsewhere) = (Memory::new(KIB), Memory::new(KIB));
+    let (mut rng, mut listing) = (fastrand::Rng::with_seed(1), Listing::new());
+    let (mut root, mut earlier) =
+        (folder(&memory, &listing), (folder(&memory, &listing), Listing::new()));
+    for round in 0.. {
+        let is_growing = round < 900;
+        let (name, link) =
+            match rng.choice(listing.keys()).filter(|_| !is_growing || rng.u8(..5) == 0) {
+                Some(name) => (name.clone(), (rng.u8(..4) == 0).then(|| file(round))),
+                None if is_growing => {
+                    let padding = if rng.u8(..6) == 0 { rng.usize(..240) } else { 0 };
+                    (format!("{}{}", rng.u32(..100_000), "x".repeat(padding)), Some(file(round)))
+                }
+                None => break,
+            };
+        match link.clone() {
+            Some(link) => listing.insert(name.clone(), link),
+            None => listing.remove(&name),
+        };
+        let mut edit = Edit::new(&memory.reader(), Some(&root));
+        edit.set(&name, link).await.unwrap();
+        commit(&memory, &edit).await;
+        root = edit.link().clone();
+        assert_eq!(root, folder(&elsewhere, &listing), "round {round}");
+
+        if rng.u8(..20) == 0 {
+            let (old_root, old) = std::mem::replace(&mut earlier, (root.clone(), listing.clone()));
+            let names = std::collections::BTreeSet::from_iter(old.keys().chain(listing.keys()));
+            let expected = names.into_iter().map(|name| {
+                let [old, new] = [&old, &listing].map(|side| side.get(name).cloned());
+                Difference { path: name.clone(), old, new }
+            });
+            let expected = Vec::from_iter(expected.filter(|d| d.old != d.new));
+            assert_eq!(differences(&memory, &old_root, &root).await, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_edit_and_its_diff_read_and_write_few_pages_of_a_large_folder() {
+    let memory = Memory::new(MIB);
+    let root = folder(&memory, &(0..200_000).map(|n| (format!("{n:08}.tif"), file(n))).collect());
+    let pages = memory.state().chunks.len();
+    let mut edit = Edit::new(&memory.reader(), Some(&root));
+    edit.set("00123456/new/page.tif", Some(file(1))).await.unwrap();
+    commit(&memory, &edit).await;
+    let found = differences(&memory, &root, edit.link()).await;
+    assert_eq!((found.len(), &*found[0].path), (1, "00123456"));
+    let (reads, written) = {
+        let state = memory.state();
+        (state.reads, state.chunks.len() - pages)
+    };
+    assert!(pages > 400 && reads < 25 && written < 12, "{reads} and {written} of {pages}");
+}
+
+#[tokio::test]
+async fn an_edit_makes_folders_on_the_way_and_refuses_what_cannot_be() {
+    let memory = Memory::new(KIB);
+    let mut edit = Edit::new(&memory.reader(), None);
+    edit.set("a/b/c", Some(file(1))).await.unwrap();
+    edit.set("a/d", edit.get("a/b").await.unwrap()).await.unwrap();
+    edit.set("a/b/c", None).await.unwrap();
+    let before = edit.link().clone();
+    for path in ["", "a/d/c/e", "a/../x", &"x".repeat(256), &"x/".repeat(128)] {
+        assert!(
+            matches!(edit.set(path, Some(file(2))).await, Err(Error::BadPath { .. })),
+            "{path}"
+        );
+    }
+    let vast = Link::File(FileLink { bytes: u64::MAX, top: Vec::new() });
+    assert!(matches!(edit.set("vast", Some(vast)).await, Err(Error::BadPath { .. })));
+    assert!(matches!(edit.set("x/y", None).await, Err(Error::NoSuchPath(_))));
+    assert_eq!(*edit.link(), before);
+
+    commit(&memory, &edit).await;
+    assert_eq!(memory.reader().resolve(&before, "a/d/c").await.unwrap(), file(1));
+    assert_eq!(memory.reader().resolve(&before, "a/b").await.unwrap().entries(), 0);
+    edit.set("", None).await.unwrap();
+    assert_eq!(edit.link().entries(), 0);
+}

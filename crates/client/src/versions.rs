@@ -1,0 +1,236 @@
+//! Finding a collection's versions, and publishing the next.
+//!
+//! A section's certified state names the newest version's chunk, and each version names earlier ones.
+//! So every version is reached by hashes from that state. One that lost a race is signed and stored
+//! too, but nothing leads to it.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use sectionstore_protocol::names::{self, Head, StampedVersion};
+use sectionstore_protocol::wire::{Call, Response, custody};
+use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
+
+use crate::{Client, Edit, Error, FileLink, Flaw, Link, Publisher, Reader, Reference, Root};
+
+/// For a record of a few hundred bytes, over a new connection.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One state of a named collection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub(crate) record: Arc<names::Version>,
+    address: Address,
+    link: Link,
+}
+
+impl Version {
+    /// A record with no link in it counts as an empty file, so that the next version can follow it.
+    pub fn new(record: names::Version) -> Self {
+        let empty = Link::File(FileLink { bytes: 0, top: Vec::new() });
+        let link = codec::decode(&record.link).unwrap_or(empty);
+        Self { address: record.address(), link, record: record.into() }
+    }
+
+    /// The collection.
+    pub fn name(&self) -> &Name {
+        &self.record.name
+    }
+
+    /// Counted from 1.
+    pub fn number(&self) -> u64 {
+        self.record.number
+    }
+
+    /// `NAME@NUMBER`.
+    pub fn root(&self) -> Root {
+        Root::Name(self.name().clone(), Some(self.number()))
+    }
+
+    /// What the collection held: a folder, if this library has published it.
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    /// Seconds since 1970, by the publisher's clock. Nobody has checked it.
+    pub fn time(&self) -> u64 {
+        self.record.time
+    }
+
+    /// The key of the publisher's grant.
+    pub fn publisher(&self) -> PublicKey {
+        self.record.publisher
+    }
+
+    /// What its section's state has while it is the newest.
+    pub fn head(&self) -> Head {
+        self.record.head()
+    }
+
+    /// The address of its own chunk.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+}
+
+/// Where a name stands.
+#[derive(Clone, Copy, Debug)]
+pub struct Standing {
+    /// None if it has no version.
+    pub head: Option<Head>,
+    /// Whether a quorum has said, since this was asked for, that there is nothing later.
+    pub is_confirmed: bool,
+}
+
+impl Standing {
+    /// The head of `name`. It takes a quorum to say that there is none.
+    pub fn head_of(&self, name: &Name) -> Result<Head, Error> {
+        self.head.ok_or_else(|| match self.is_confirmed {
+            true => Error::NoSuchName(name.clone()),
+            false => Error::Unconfirmed { name: name.clone(), seen: None },
+        })
+    }
+}
+
+/// What a [`Reference`] leads to.
+#[derive(Clone, Debug)]
+pub struct Resolved {
+    /// The file or folder at its path.
+    pub link: Link,
+    /// The version that this is in, unless the path starts at a link.
+    pub version: Option<Version>,
+}
+
+impl Reader {
+    /// The version whose chunk is at `address`. It counts only if a certified state leads there.
+    pub async fn version(&self, address: Address) -> Result<Version, Error> {
+        let record = codec::decode(&self.source.read_manifest(address).await?);
+        record.map(Version::new).map_err(|_| Error::Flawed(address, Flaw::Malformed))
+    }
+
+    /// Version `number` of the same name as `later`, in as many reads as that has binary digits.
+    pub async fn version_before(&self, later: &Version, number: u64) -> Result<Version, Error> {
+        let mut version = later.clone();
+        while let Some((_, earlier)) = version.record.towards(number) {
+            version = self.version(earlier).await?;
+        }
+        let missing =
+            || Error::NoSuchVersion { name: later.name().clone(), newest: later.number() };
+        (version.number() == number).then_some(version).ok_or_else(missing)
+    }
+}
+
+impl Client {
+    /// Asks the name's section, and its elders. Without a quorum this takes five seconds.
+    pub async fn standing(&self, name: &Name) -> Result<Standing, Error> {
+        let address = name.address(self.network());
+        self.locate(address).await?;
+        let (section, is_confirmed) = self.confirmed(address).await?;
+        Ok(Standing { head: section.names.get(name).copied(), is_confirmed })
+    }
+
+    /// The version that a quorum confirms to be the newest, or none if it confirms that there is none.
+    pub async fn newest(&self, name: &Name) -> Result<Option<Version>, Error> {
+        match self.standing(name).await? {
+            Standing { head, is_confirmed: false } => {
+                Err(Error::Unconfirmed { name: name.clone(), seen: head.map(|head| head.number) })
+            }
+            Standing { head: Some(head), .. } => self.reader().version(head.record).await.map(Some),
+            Standing { head: None, .. } => Ok(None),
+        }
+    }
+
+    /// The version with this number, or the newest. One that has been seen by number needs no quorum.
+    pub async fn version(&self, name: &Name, number: Option<u64>) -> Result<Version, Error> {
+        let reader = self.reader();
+        if let Some(number) = number {
+            let section = self.locate(name.address(self.network())).await?;
+            if let Some(head) = section.names.get(name).filter(|head| head.number >= number) {
+                return reader.version_before(&reader.version(head.record).await?, number).await;
+            }
+        }
+        let newest = self.newest(name).await?.ok_or_else(|| Error::NoSuchName(name.clone()))?;
+        reader.version_before(&newest, number.unwrap_or(newest.number())).await
+    }
+
+    /// Follows `reference` to its file or folder.
+    pub async fn resolve(&self, reference: &Reference) -> Result<Resolved, Error> {
+        let (root, version) = match &reference.root {
+            Root::Link(link) => (link.clone(), None),
+            Root::Name(name, number) => {
+                let version = self.version(name, *number).await?;
+                (version.link().clone(), Some(version))
+            }
+        };
+        Ok(Resolved { link: self.reader().resolve(&root, &reference.path).await?, version })
+    }
+
+    /// Makes `edit` the version after `previous` of the grant's name. It saves the edit's manifests and
+    /// the version's own chunk with `publisher`, and only then announces it.
+    ///
+    /// [`Error::Overtaken`] says that another publisher's version has got that number.
+    pub async fn publish(
+        &self,
+        (grant, publisher): (&Grant, &Publisher),
+        previous: Option<&Version>,
+        edit: &Edit,
+    ) -> Result<Version, Error> {
+        let (previous, link) =
+            (previous.map(|version| &*version.record), codec::encode(edit.link()));
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let stamped = grant.version(self.network(), previous, link.into(), time);
+        let stamped = stamped.ok_or(Error::NamelessGrant)?;
+        publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;
+        self.decide(stamped).await
+    }
+
+    /// Announces once more the version whose chunk is at `record`, after those that lead up to it. It
+    /// needs no grant. This is for versions that a re-founding has undone.
+    pub async fn bring_back(&self, record: Address) -> Result<Version, Error> {
+        let reader = self.reader();
+        let last = reader.version(record).await?;
+        let reached = self.newest(last.name()).await?.map_or(0, |newest| newest.number());
+        // Starting with one that has been decided shows whether it is on the same chain.
+        for number in reached.clamp(1, last.number())..=last.number() {
+            let Version { record, address, .. } = reader.version_before(&last, number).await?;
+            self.decide(StampedVersion {
+                version: Arc::unwrap_or_clone(record),
+                stamp: self.stamp(address).await?,
+            })
+            .await?;
+        }
+        Ok(last)
+    }
+
+    async fn decide(&self, stamped: StampedVersion) -> Result<Version, Error> {
+        let (own, reader) = (Version::new(stamped.version.clone()), self.reader());
+        let head = self.petition(stamped).await?;
+        // The name may have moved on already, from this version or from its rival.
+        let decided = match head.number == own.number() {
+            true => head.record,
+            false => {
+                let newest = reader.version(head.record).await?;
+                reader.version_before(&newest, own.number()).await?.address
+            }
+        };
+        let overtaken = Error::Overtaken { name: own.name().clone(), number: own.number() };
+        (decided == own.address).then_some(own).ok_or(overtaken)
+    }
+
+    /// The stamp that some holder has with the chunk.
+    async fn stamp(&self, address: Address) -> Result<Stamp, Error> {
+        let section = self.locate(address).await?;
+        for (_, holder) in section.holders(&address) {
+            let request = custody::Request::Fetch { address, need: custody::Need::Spare }.into();
+            let reply =
+                self.call(holder, Call { known: section.mark(), request }, FETCH_TIMEOUT).await;
+            if let Ok(Response::Custody(custody::Response::Chunk(chunk))) =
+                reply.map(|r| r.response)
+                && chunk.verify(self.network(), address).is_ok()
+            {
+                return Ok(chunk.stamp);
+            }
+        }
+        Err(Error::Unavailable(address))
+    }
+}

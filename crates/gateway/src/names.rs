@@ -1,0 +1,318 @@
+//! Following names in the background, so that no reader waits for a quorum.
+//!
+//! Every two seconds the gateway has the sections of its names confirmed. A version is *current* for
+//! five seconds from the start of such a round, and only a current one is passed off as the newest.
+//!
+//! What has been seen is ordered by its section's generation, so a name never goes backwards in the
+//! history. Its number falls only if a re-founding has undone versions.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use quick_cache::sync::Cache;
+use sectionstore_client::{Client, Error, Link, Name, Reader, Reference, Root, Version};
+use sectionstore_protocol::history::{Generation, Section};
+use sectionstore_protocol::map::Map;
+use sectionstore_protocol::names::Head;
+use sectionstore_protocol::{Address, Prefix};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, interval, timeout};
+use tracing::warn;
+
+use crate::deny::DenyList;
+use crate::place::Place;
+use crate::problem::Problem;
+
+/// The most that the newest version may lag.
+const CURRENT_FOR: Duration = Duration::from_secs(5);
+/// Leaves a round three seconds, which is enough for one that meets an entry.
+const CONFIRM_EVERY: Duration = Duration::from_secs(2);
+/// How soon a section is taken up once it is wanted.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// So many sections of 13 elders cost 400 calls a second. Names in others are never current.
+const MOST_SECTIONS: usize = 64;
+/// A network with no more is followed whole, so that even a name's absence is known at once.
+const FEW_SECTIONS: usize = 8;
+/// A section without names is followed for so long after a reader has asked for a name in it.
+const WANTED_FOR: Duration = Duration::from_secs(600);
+/// Requests are remembered by so many bits of the name's address, which bounds their memory.
+const ASKED_BITS: u8 = 14;
+/// For one lookup, or for the records of one section's new versions.
+const FETCH_WITHIN: Duration = Duration::from_secs(2);
+const RECORDS_AT_ONCE: usize = 32;
+/// Anyone can ask for a name that does not exist, so only so many such requests ask the network.
+const LOOKUPS_AT_ONCE: usize = 8;
+/// Earlier versions that are kept at hand, of under 1 KiB each.
+const EARLIER_VERSIONS: usize = 4096;
+
+pub(crate) struct Names {
+    client: Client,
+    /// Through the cache, for earlier versions.
+    reader: Reader,
+    deny: Arc<DenyList>,
+    collection: Option<Root>,
+    state: Mutex<State>,
+    /// The collection's link. It is sent again whenever any name has moved.
+    moved: watch::Sender<Option<Link>>,
+    /// By the record of the version from which they were found, as a re-founding may start a new chain.
+    earlier: Cache<(Address, u64), Version>,
+    lookups: Semaphore,
+}
+
+#[derive(Default)]
+struct State {
+    /// The last version that was seen, and at which generation.
+    seen: HashMap<Name, (Version, Generation)>,
+    confirmed: HashMap<Prefix, Confirmed>,
+    asked: BTreeMap<Address, Instant>,
+}
+
+/// A section's names, which were its newest at some moment after `began`.
+struct Confirmed {
+    began: Instant,
+    generation: Generation,
+    heads: BTreeMap<Name, Head>,
+}
+
+/// What the gateway knows of a name.
+pub(crate) struct Latest {
+    /// The last version that it has seen.
+    pub version: Option<Version>,
+    /// Whether a quorum has lately said that there is none after that.
+    pub is_current: bool,
+}
+
+/// Where a request's path starts.
+pub(crate) enum Start {
+    /// At a link, which is that of `version` if the request has a name.
+    At { place: Place, version: Option<Version> },
+    /// The newest version was asked for, and this is the last that was seen.
+    Unconfirmed(Reference),
+}
+
+impl Names {
+    pub fn new(
+        client: Client,
+        reader: Reader,
+        deny: Arc<DenyList>,
+        collection: Option<Root>,
+    ) -> Self {
+        let link = if let Some(Root::Link(link)) = &collection { Some(link.clone()) } else { None };
+        Self {
+            client,
+            reader,
+            deny,
+            collection,
+            state: Mutex::default(),
+            moved: watch::Sender::new(link),
+            earlier: Cache::new(EARLIER_VERSIONS),
+            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+        }
+    }
+
+    /// Gives the collection's link, once that is known, and tells when any name has moved.
+    pub fn watch(&self) -> watch::Receiver<Option<Link>> {
+        self.moved.subscribe()
+    }
+
+    /// This asks nobody, but has the name's section followed from now on.
+    pub fn latest(&self, name: &Name) -> Latest {
+        let (address, mut state) = (name.address(self.client.network()), self.state());
+        state.asked.insert(Prefix::of(&address, ASKED_BITS).first(), Instant::now());
+        let seen = state.seen.get(name);
+        let confirms = |(prefix, confirmed): (&Prefix, &Confirmed)| {
+            prefix.covers(&address)
+                && confirmed.began.elapsed() < CURRENT_FOR
+                && (confirmed.heads.get(name).map(|head| head.record)
+                    == seen.map(|(version, _)| version.address())
+                    || seen.is_some_and(|(_, generation)| *generation > confirmed.generation))
+        };
+        let is_current = state.confirmed.iter().any(confirms);
+        Latest { version: seen.map(|(version, _)| version.clone()), is_current }
+    }
+
+    /// Finds the link that `asked` starts at. It may wait for records, and for one node's map.
+    pub async fn start(&self, asked: &Reference) -> Result<Start, Problem> {
+        let at = |root: &Link, version| Start::At {
+            place: Place { root: root.clone(), path: asked.path.clone() },
+            version,
+        };
+        let (name, number) = match &asked.root {
+            Root::Link(link) => return Ok(at(link, None)),
+            Root::Name(name, number) => (name, *number),
+        };
+        self.deny.check_name(name, number, &asked.path)?;
+        let (latest, is_current) = self.reaching(name, number.unwrap_or(1)).await?;
+        let version = match number {
+            Some(number) => self.before(&latest, number).await?,
+            None if is_current => latest,
+            None => return Ok(Start::Unconfirmed(Reference::new(latest.root(), &asked.path))),
+        };
+        self.deny.check_name(name, Some(version.number()), &asked.path)?;
+        Ok(at(&version.link().clone(), Some(version)))
+    }
+
+    /// The last version that has been seen, if that is at least `number`, and whether it is current.
+    pub async fn reaching(&self, name: &Name, number: u64) -> Result<(Version, bool), Error> {
+        let reaches =
+            |latest: &Latest| latest.version.as_ref().is_some_and(|v| v.number() >= number);
+        let mut latest = self.latest(name);
+        // Its publisher may be looking at it a moment after it was decided.
+        if !reaches(&latest)
+            && let Ok(_turn) = self.lookups.try_acquire()
+        {
+            let locate = self.client.locate(name.address(self.client.network()));
+            if let Ok(Ok(section)) = timeout(FETCH_WITHIN, locate).await {
+                self.take(&section).await;
+            }
+            latest = self.latest(name);
+        }
+        let (name, seen) = (name.clone(), latest.version.as_ref().map(Version::number));
+        match (reaches(&latest), latest.is_current, latest.version) {
+            (true, is_current, Some(version)) => Ok((version, is_current)),
+            (_, false, _) => Err(Error::Unconfirmed { name, seen }),
+            (_, true, Some(version)) => {
+                Err(Error::NoSuchVersion { name, newest: version.number() })
+            }
+            (_, true, None) => Err(Error::NoSuchName(name)),
+        }
+    }
+
+    /// The version with `number`, which is `later` or one before it.
+    pub async fn before(&self, later: &Version, number: u64) -> Result<Version, Error> {
+        if later.number() == number {
+            return Ok(later.clone());
+        }
+        let find = self.reader.version_before(later, number);
+        self.earlier.get_or_insert_async(&(later.address(), number), find).await
+    }
+
+    /// Has sections confirmed, each at its own pace, so that one without a quorum holds up no other.
+    pub async fn follow(&self) -> Result<Infallible, Error> {
+        let (mut looks, mut running) = (interval(LOOK_EVERY), FuturesUnordered::new());
+        looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        // When each section's next round is due. None while one is under way.
+        let mut due = HashMap::<Prefix, Option<Instant>>::new();
+        loop {
+            tokio::select! {
+                Some((prefix, next)) = running.next() => drop(due.insert(prefix, Some(next))),
+                _ = looks.tick() => {
+                    let (map, now) = (self.client.map().await?, Instant::now());
+                    due.retain(|_, at| at.is_none_or(|at| at > now));
+                    for prefix in self.wanted(&map) {
+                        let is_known = map.section(&prefix.first()).is_some();
+                        due.entry(prefix).or_insert_with(|| {
+                            running.push(async move {
+                                self.confirm(prefix.first(), is_known).await.ok();
+                                (prefix, now + CONFIRM_EVERY - LOOK_EVERY / 2)
+                            });
+                            None
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// The sections to follow: the collection's, then those with names, and the latest asked for first.
+    fn wanted(&self, map: &Map) -> Vec<Prefix> {
+        let mut state = self.state();
+        state.asked.retain(|_, at| at.elapsed() < WANTED_FOR);
+        state.confirmed.retain(|_, confirmed| confirmed.began.elapsed() < CURRENT_FOR);
+        let collection = self.collection_name().map(|name| name.address(self.client.network()));
+        let ranked = map.anchors().iter().map(|(prefix, anchor)| {
+            let asked =
+                state.asked.range(prefix.truncate(ASKED_BITS).range()).map(|(_, at)| *at).max();
+            let has_names = anchor.last_seen.as_ref().is_some_and(|seen| !seen.names.is_empty());
+            (Reverse((collection.is_some_and(|at| prefix.covers(&at)), has_names, asked)), *prefix)
+        });
+        let is_few = map.anchors().len() <= FEW_SECTIONS;
+        let mut ranked =
+            Vec::from_iter(ranked.filter(|(rank, _)| is_few || rank.0 != (false, false, None)));
+        ranked.sort_unstable();
+        ranked.into_iter().take(MOST_SECTIONS).map(|(_, prefix)| prefix).collect()
+    }
+
+    /// A failure needs no word of its own: the section's names cease to be current.
+    async fn confirm(&self, address: Address, is_known: bool) -> Result<(), Error> {
+        if !is_known {
+            self.client.locate(address).await?;
+        }
+        let began = Instant::now();
+        let (section, is_confirmed) = self.client.confirmed(address).await?;
+        // First, or each new version would make its name unconfirmed for a moment.
+        self.take(&section).await;
+        if is_confirmed {
+            self.note_confirmed(section.prefix(), section.generation, section.names.clone(), began);
+        }
+        Ok(())
+    }
+
+    /// Reads the records of the section's newest versions. One that cannot be read is tried next time.
+    async fn take(&self, section: &Section) {
+        let (reader, network) = (&self.client.reader(), self.client.network());
+        let moved = {
+            let mut state = self.state();
+            state.seen.retain(|name, (_, generation)| {
+                section.names.contains_key(name)
+                    || *generation >= section.generation
+                    || !section.prefix().covers(&name.address(network))
+            });
+            let is_seen = |name, head: &Head| {
+                state.seen.get(name).is_some_and(|(seen, _)| seen.address() == head.record)
+            };
+            let moved = section.names.iter().filter(|(name, head)| !is_seen(*name, head));
+            Vec::from_iter(moved.map(|(_, head)| head.record))
+        };
+        let all = stream::iter(moved).for_each_concurrent(RECORDS_AT_ONCE, |record| async move {
+            match reader.version(record).await {
+                Ok(version) => self.note(version, section.generation),
+                Err(cause) => warn!("cannot read the newest version of a name: {cause}"),
+            }
+        });
+        timeout(FETCH_WITHIN, all).await.ok();
+    }
+
+    /// Takes the version that a certified state of this generation has, unless a later one has been seen.
+    pub fn note(&self, version: Version, generation: Generation) {
+        let (mut state, name) = (self.state(), version.name().clone());
+        match state.seen.get(&name) {
+            Some((_, seen_at)) if *seen_at >= generation => return,
+            Some((seen, _)) if seen.number() >= version.number() => warn!(
+                "a re-founding has undone {}: `sectionstore bring-back {}` brings it back",
+                seen.root(),
+                seen.address()
+            ),
+            _ => {}
+        }
+        let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
+        // Before any reader gets the new link, as the deny list's paths must hold in it.
+        link.iter().for_each(|link| self.deny.set_collection(link.clone()));
+        state.seen.insert(name, (version, generation));
+        self.moved.send_modify(|collection| *collection = link.or(collection.take()));
+    }
+
+    /// A quorum has confirmed these `heads`, in a round that `began` then.
+    pub fn note_confirmed(
+        &self,
+        prefix: Prefix,
+        generation: Generation,
+        heads: BTreeMap<Name, Head>,
+        began: Instant,
+    ) {
+        self.state().confirmed.insert(prefix, Confirmed { began, generation, heads });
+    }
+
+    fn collection_name(&self) -> Option<&Name> {
+        if let Some(Root::Name(name, _)) = &self.collection { Some(name) } else { None }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+}

@@ -1,0 +1,137 @@
+//! Reading by name. What a quorum confirms is given by hand here; real processes test the following.
+
+use sectionstore_client::Entry;
+
+use super::*;
+
+async fn folder(site: &Site, files: &[(&str, &str)]) -> Link {
+    let mut entries = Vec::new();
+    for (name, text) in files {
+        let link = site.memory.publisher().put_stream(text.as_bytes()).await.unwrap();
+        entries.push(Entry { name: (*name).to_owned(), link });
+    }
+    site.memory.save_folder(entries)
+}
+
+async fn statuses<const N: usize>(site: &Site, paths: [&str; N]) -> [u16; N] {
+    let responses = join_all(paths.map(|path| site.get(path, &[]))).await;
+    Vec::from_iter(responses.iter().map(|response| response.status().as_u16())).try_into().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_version_is_revalidated_and_a_numbered_one_is_immutable() {
+    let site = Site::new(64, 64).await;
+    site.publish("maps", &folder(&site, &[("a b", "one"), ("same", "same")]).await);
+    let [first, same] = ["/c/maps/a%20b", "/c/maps/same"].map(|path| site.get(path, &[]));
+    let (first, same) = (first.await, same.await);
+    assert_eq!(header(&first, "cache-control"), "public, no-cache");
+    assert_eq!(header(&first, "content-location"), "/c/maps@1/a%20b");
+    for _ in 2..=9 {
+        site.publish("maps", &folder(&site, &[("a b", "two"), ("same", "same")]).await);
+    }
+    let changed = site.get("/c/maps/a%20b", &[("if-none-match", header(&first, "etag"))]).await;
+    assert_eq!(text(changed).await, "two");
+    let kept = site.get("/c/maps/same", &[("if-none-match", header(&same, "etag"))]).await;
+    assert!(kept.status() == 304 && header(&kept, "cache-control") == "public, no-cache");
+
+    let old = site.get("/c/maps@1/a%20b", &[("range", "bytes=1-")]).await;
+    assert!(old.status() == 206 && header(&old, "cache-control").contains("immutable"));
+    assert_eq!(text(old).await, "ne");
+    let paths = [
+        "/c/maps",
+        "/c/maps@9/",
+        "/c/maps/x",
+        "/c/maps@10/",
+        "/c/other/",
+        "/c/maps@0/",
+        "/c/Maps/",
+    ];
+    assert_eq!(statuses(&site, paths).await, [200, 200, 404, 404, 404, 400, 400]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_quorum_nothing_is_passed_off_as_the_newest_or_as_absent() {
+    let site = Site::new(64, 64).await;
+    let first = site.publish("maps", &folder(&site, &[("a", "one")]).await);
+    site.publish("maps", &folder(&site, &[("a", "two")]).await);
+    // A lookup that was slow comes back with an earlier generation.
+    site.shared.names.note(first, 1);
+    assert_eq!(text(site.get("/c/maps/a", &[]).await).await, "two");
+
+    sleep(Duration::from_secs(5)).await;
+    let began = Instant::now();
+    for (path, location) in [("/c/maps/a?view", "/c/maps@2/a?view"), ("/c/maps/", "/c/maps@2/")] {
+        let moved = site.get(path, &[]).await;
+        assert_eq!((moved.status().as_u16(), header(&moved, "location")), (307, location));
+        assert_eq!(header(&moved, "cache-control"), "no-store");
+    }
+    assert_eq!(text(site.get("/c/maps@2/a", &[]).await).await, "two");
+    assert_eq!(began.elapsed(), Duration::ZERO, "it has waited for nothing");
+    assert_eq!(statuses(&site, ["/c/maps@3/a", "/c/other/"]).await, [503, 503]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_re_founding_a_number_leads_to_the_version_that_the_history_has() {
+    let site = Site::new(64, 64).await;
+    let first = site.publish("maps", &folder(&site, &[("a", "one")]).await);
+    for text in ["undone", "undone too"] {
+        site.publish("maps", &folder(&site, &[("a", text)]).await);
+    }
+    assert_eq!(text(site.get("/c/maps@2/a", &[]).await).await, "undone");
+    site.decide(first);
+    assert_eq!(text(site.get("/c/maps/a", &[]).await).await, "one");
+    for text in ["two", "three"] {
+        site.publish("maps", &folder(&site, &[("a", text)]).await);
+    }
+    assert_eq!(text(site.get("/c/maps@2/a", &[]).await).await, "two");
+}
+
+#[tokio::test]
+async fn a_line_with_a_name_holds_in_every_version_and_spares_what_the_newest_has_elsewhere() {
+    let dir = tempfile::tempdir().unwrap();
+    let (list, collection) = (dir.path().join("denied"), Some("maps".parse().unwrap()));
+    fs::write(&list, "https://archive.example/c/maps/secret?view\nmaps@1/draft\n").unwrap();
+    let deny = Arc::new(DenyList::open(list.clone(), None).unwrap());
+    let site =
+        Site::with(Config { deny, collection, ..Config::default() }, Memory::new(CHUNK)).await;
+    let first = folder(&site, &[("secret", "old"), ("draft", "rough"), ("secrets", "open")]).await;
+    site.publish("maps", &first);
+    site.publish("maps", &folder(&site, &[("secret", "new"), ("draft", "rough")]).await);
+    let early = ["/c/maps/secret", "/c/maps@1/secret", "/c/maps@1/draft", "/c/maps/draft"];
+    assert_eq!(statuses(&site, early).await, [451; 4], "before any line has been followed");
+
+    let _following = site.follow_deny_list();
+    let [old, new, rough] =
+        [site.save(b"old").await, site.save(b"new").await, site.save(b"rough").await];
+    for way in [&old, &new, &rough, &format!("/a/{first}/secret"), "/c/maps/draft"] {
+        deny::until(&site, way, 451).await;
+    }
+    deny::until(&site, "/c/maps@1/secrets", 200).await;
+
+    // The draft's path now leads to another file, and another path to the bytes that were secret.
+    let third = folder(&site, &[("secret", "newer"), ("draft", "fair"), ("open", "old")]).await;
+    site.publish("maps", &third);
+    assert_eq!(statuses(&site, ["/c/maps/secret", "/c/maps/open"]).await, [451, 200]);
+    deny::until(&site, "/c/maps/draft", 200).await;
+    deny::until(&site, &site.save(b"newer").await, 451).await;
+    deny::until(&site, &old, 200).await;
+    assert_eq!(statuses(&site, ["/c/maps@1/secret", "/c/maps@2/draft"]).await, [451, 451]);
+
+    fs::write(&list, "").unwrap();
+    deny::until(&site, "/c/maps@2/secret", 200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_folders_of_each_new_version_of_the_collection_are_read_into_the_cache() {
+    let collection = Some("maps".parse().unwrap());
+    let site = Site::with(Config { collection, ..Config::default() }, Memory::new(CHUNK)).await;
+    let _tending = site.tend_cache();
+    for name in ["one", "two"] {
+        let inner = Entry { name: name.into(), link: folder(&site, &[(name, "")]).await };
+        site.publish("maps", &site.memory.save_folder([inner]));
+        sleep(Duration::from_secs(1)).await;
+        let reads = site.memory.state().reads;
+        assert_eq!(site.get(&format!("/c/maps/{name}/{name}"), &[]).await.status(), 200);
+        assert_eq!(site.memory.state().reads, reads);
+    }
+}

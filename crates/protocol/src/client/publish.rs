@@ -1,0 +1,89 @@
+//! Asking a name's section to take a version.
+//!
+//! The version goes to all elders, and one is enough to have it proposed. Their answers promise
+//! nothing: the operation ends when a certified state has the name at that number or beyond. The
+//! version there may be a rival's, which the caller tells from the [`Head`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::cx::{Cx, Input};
+use super::outcome::{PublishError, WriteError};
+use crate::PublicKey;
+use crate::history::{Invalid, Mark};
+use crate::names::{Head, StampedVersion};
+use crate::wire::{Refusal, Reply, Request, Response};
+
+/// As for a write: long enough for a handover or a merge.
+const MAX_TIME: Duration = Duration::from_secs(60);
+/// For a new connection.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(super) struct Publish {
+    stamped: StampedVersion,
+    /// The elders that find it invalid, and at which generation.
+    refusals: BTreeMap<PublicKey, (Mark, Invalid)>,
+    tries: u32,
+}
+
+impl Publish {
+    pub fn new(stamped: StampedVersion) -> Self {
+        Self { stamped, refusals: BTreeMap::new(), tries: 0 }
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Head, PublishError>> {
+        match input {
+            Input::Reply(id, result) => {
+                let from = cx.receive(id, &result).to;
+                if let Ok(Reply { mark, response: Response::Refused(Refusal::Invalid(why)) }) =
+                    result
+                {
+                    self.refusals.insert(from, (mark, why));
+                }
+            }
+            _ if cx.age() >= MAX_TIME => {
+                return self.end(cx).or(Some(Err(PublishError::Undecided(WriteError::NoQuorum))));
+            }
+            Input::Refreshed(_) => self.ask(cx),
+            _ => {
+                cx.refresh();
+                cx.wake_after(MAX_TIME - cx.age());
+            }
+        }
+        self.end(cx)
+    }
+
+    /// An elder that restarts or is newly seated has never heard of it, so all are asked each time.
+    fn ask(&mut self, cx: &mut Cx) {
+        let section = cx.map().section(&cx.op.address).filter(|_| self.end(cx).is_none());
+        let seats = section.map(|section| section.authority.seats.clone()).unwrap_or_default();
+        for seat in seats {
+            if cx.op.calls.values().all(|sent| sent.to != seat.key) {
+                cx.call(seat.key, Request::Publish(self.stamped.clone().into()), CALL_TIMEOUT);
+            }
+        }
+        let pause = cx.backoff(self.tries);
+        cx.wake_after(pause);
+        self.tries += 1;
+    }
+
+    fn end(&self, cx: &Cx) -> Option<Result<Head, PublishError>> {
+        if cx.map().is_forked(&cx.op.address) {
+            return Some(Err(PublishError::Undecided(WriteError::Fork)));
+        }
+        let (section, version) = (cx.map().section(&cx.op.address)?, &self.stamped.version);
+        if let Some(head) = section.names.get(&version.name).filter(|h| h.number >= version.number)
+        {
+            return Some(Ok(*head));
+        }
+        // More than f include an honest one. Whoever is at another generation may know better or worse.
+        let refusers = |why: Invalid| {
+            let said = |key| self.refusals.get(key) == Some(&(section.mark(), why));
+            section.authority.seats.iter().filter(|seat| said(&seat.key)).count()
+        };
+        let mut reasons = self.refusals.values().map(|(_, why)| *why);
+        let why = reasons.find(|why| refusers(*why) > section.authority.tolerated())?;
+        Some(Err(PublishError::Refused(why)))
+    }
+}

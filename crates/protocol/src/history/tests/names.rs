@@ -1,0 +1,93 @@
+//! Which versions an entry may have, and where names go.
+
+use super::*;
+use crate::names::{StampedVersion, Version, most_names};
+
+fn publish(versions: &[&StampedVersion]) -> Change {
+    let versions = versions.iter().copied().cloned().collect();
+    Change::Batch(Batch { versions, ..Batch::default() })
+}
+
+#[test]
+fn a_version_must_follow_the_newest_in_its_number_and_in_every_pointer() {
+    let (cast, mut section) = grown(SMALL, 5);
+    let mut chain = Vec::<Version>::new();
+    for _ in 0..3 {
+        let version = cast.version("maps", chain.last(), "true");
+        section = next(&cast, &section, publish(&[&version]));
+        chain.push(version.version);
+    }
+    let fourth = cast.version("maps", chain.last(), "true");
+    assert_eq!(judge(&cast, &section, publish(&[&fourth])), Ok(()));
+
+    let loser = cast.version("maps", Some(&chain[1]), "lost");
+    let rival = cast.version("maps", chain.last(), "rival");
+    let fifth = cast.version("maps", Some(&fourth.version), "true");
+    let after_loser = cast.version("maps", Some(&loser.version), "pipelined");
+    let first = cast.version("maps", None, "again");
+    let unnamed = cast.version("other", Some(&chain[0]), "second");
+    let batches: [&[_]; 7] = [
+        &[&loser],
+        &[&after_loser],
+        &[&fifth],
+        &[&first],
+        &[&unnamed],
+        &[&fourth, &rival],
+        &[&fourth, &fifth],
+    ];
+    for versions in batches {
+        assert_eq!(judge(&cast, &section, publish(versions)), Err(Invalid::NotNext));
+    }
+
+    let head = section.names.values().next();
+    assert_eq!(fourth.version.earlier, [chain[2].address(), chain[1].address()]);
+    let earlier = vec![chain[2].address(), loser.version.address()];
+    assert!(!Version { earlier, ..fourth.version.clone() }.follows(head));
+    assert!(!Version { number: 5, ..fourth.version.clone() }.follows(head));
+    assert!(!Version { earlier: vec![chain[0].address()], ..first.version }.follows(None));
+    assert!(!Version { earlier: Vec::new(), ..unnamed.version }.follows(None));
+
+    let mut forged = fourth;
+    forged.version.time += 1;
+    assert_eq!(judge(&cast, &section, publish(&[&forged])), Err(Invalid::Forged));
+}
+
+#[test]
+fn names_follow_their_addresses_through_a_split_and_a_merge() {
+    let (cast, root) = grown(SMALL, 24);
+    let firsts = Vec::from_iter((0..16).map(|n| cast.version(&format!("n{n}"), None, "one")));
+    let root = next(&cast, &root, publish(&Vec::from_iter(&firsts)));
+    let [mut zero, one] = split(&cast, &root);
+    assert!(!zero.names.is_empty() && !one.names.is_empty());
+    assert_eq!(zero.names.len() + one.names.len(), 16);
+
+    let mut expected = root.names.clone();
+    for first in firsts.iter().map(|first| &first.version) {
+        let second = cast.version(&first.name.to_string(), Some(first), "two");
+        if zero.prefix().covers(&first.name.address(&cast.network)) {
+            assert_eq!(judge(&cast, &one, publish(&[&second])), Err(Invalid::WrongSection));
+            zero = next(&cast, &zero, publish(&[&second]));
+            expected.insert(first.name.clone(), second.version.head());
+        }
+    }
+    let (zero, sealed) = (pledge(&cast, &zero), seal(&cast, &one));
+    assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &sealed)).names, expected);
+}
+
+#[test]
+fn a_section_takes_only_so_many_names_and_they_leave_its_state_room_in_a_message() {
+    let (cast, mut section) = grown(SMALL, 5);
+    let [first, second, third] = ["a", "b", "c"].map(|name| cast.version(name, None, "one"));
+    let names = (1..most_names(Prefix::ROOT)).map(|n| format!("{n:040}").parse().unwrap());
+    let state = std::sync::Arc::make_mut(&mut section.state);
+    state.names.extend(names.map(|name| (name, first.version.head())));
+    assert!(crate::codec::encoded_len(state) < crate::wire::MAX_CONTROL_BYTES / 4);
+
+    assert_eq!(judge(&cast, &section, publish(&[&first, &second])), Err(Invalid::TooManyNames));
+    let full = next(&cast, &section, publish(&[&first]));
+    assert_eq!(judge(&cast, &full, publish(&[&third])), Err(Invalid::TooManyNames));
+    let later = cast.version("a", Some(&first.version), "two");
+    assert_eq!(judge(&cast, &full, publish(&[&later])), Ok(()));
+    let at = |depth| most_names(Prefix::of(&Address([0; 32]), depth));
+    assert_eq!([0, 1, 2, 5, 9, 64].map(at), [1000, 1000, 500, 62, 24, 24]);
+}

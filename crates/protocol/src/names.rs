@@ -1,0 +1,288 @@
+//! Names, and the versions that they point to.
+//!
+//! A [`Name`] has an address, and lives in the state of the section that owns that address. All
+//! that the state keeps of it is its [`Head`]. A [`Version`] is a small signed record, which is stored
+//! as a chunk and is valid only as the successor of that head. So the section's history decides
+//! between two publishers, and a name's versions form one chain.
+//!
+//! A version names the one before it, and a few earlier ones as in a skip list. So a reader finds any
+//! of n versions in log n reads. Elders check all of these pointers, or a publisher could make an old
+//! number lead to other bytes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Chunk;
+use crate::crypto::Statement;
+use crate::{Address, Hash, Network, Prefix, PublicKey, Signature, Stamp, codec};
+
+/// The most names in a network. All may fall to one section, whose state travels in one message.
+pub const MAX_NAMES: usize = 1000;
+
+/// How many names the section of `prefix` takes: twice its part of them, and some for chance. No section
+/// can count the network's. But whoever has stolen the steward's key must not be able to fill many
+/// sections so that their states, once merged, no longer fit a message.
+pub fn most_names(prefix: Prefix) -> usize {
+    (2 * MAX_NAMES).checked_shr(prefix.depth().into()).unwrap_or(0).clamp(24, MAX_NAMES)
+}
+
+/// What a collection is called. It needs no escaping in a URL or a shell, and is no link.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(String);
+
+/// Text that is no [`Name`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a name is up to {} of a-z, 0-9, `-`, `_` and `.`, starts with a letter or digit, and does not start with \"link\" and a digit",
+    Name::MAX_BYTES
+)]
+pub struct BadName;
+
+impl Name {
+    /// A thousand heads with such names take 110 KB.
+    pub const MAX_BYTES: usize = 40;
+
+    /// Which section decides its versions.
+    pub fn address(&self, network: &Network) -> Address {
+        Address(Hash::of("name address", &(network.id(), self)).0)
+    }
+
+    /// Whether `text` starts as a link does, of this release or a later one.
+    pub fn is_link(text: &str) -> bool {
+        text.strip_prefix("link").is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit()))
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+        let is_name = text.len() <= Self::MAX_BYTES
+            && text.starts_with(is_plain)
+            && text.chars().all(|c| is_plain(c) || "-_.".contains(c))
+            && !Self::is_link(&text);
+        is_name.then_some(Self(text)).ok_or(BadName)
+    }
+}
+
+impl FromStr for Name {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a section's state keeps of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The number of the newest version.
+    pub number: u64,
+    /// The address of that version's chunk.
+    pub record: Address,
+    /// The hash of what the next version must have as [`Version::earlier`].
+    pub next: Hash,
+}
+
+/// One state of a collection. Its encoding is its chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The collection.
+    pub name: Name,
+    /// Counted from 1.
+    pub number: u64,
+    /// The chunks of the versions that [`earlier_numbers`] gives. The first is the previous one.
+    pub earlier: Vec<Address>,
+    /// The collection's link, encoded. Nodes never look into it.
+    pub link: Bytes,
+    /// Seconds since 1970, by the publisher's clock. It is only ever shown.
+    pub time: u64,
+    /// The key of the publisher's grant.
+    pub publisher: PublicKey,
+    /// On the name and that key, by the steward's key that has issued the grant.
+    pub grant: Signature,
+    /// The publisher's.
+    pub signature: Signature,
+}
+
+/// The steward's statement that the grant with this key may publish under this name.
+#[derive(Serialize)]
+pub(crate) struct NameGranted<'a>(pub &'a Name, pub PublicKey);
+
+impl Statement for NameGranted<'_> {
+    const PURPOSE: &'static str = "name";
+}
+
+/// The stamp of a version's chunk would not do as its signature: a publisher stamps whatever file it
+/// is given, and a gateway whatever is uploaded.
+#[derive(Serialize)]
+pub(crate) struct Published<'a>(&'a Name, u64, &'a [Address], &'a Bytes, u64);
+
+impl Statement for Published<'_> {
+    const PURPOSE: &'static str = "version";
+}
+
+/// The versions that version `number` points to: the one before, and then that number with one set bit
+/// after another cleared. For 8 they are 7, 6 and 4.
+pub fn earlier_numbers(number: u64) -> impl Iterator<Item = u64> {
+    let numbers = std::iter::successors(number.checked_sub(1), |n| Some(n & n.checked_sub(1)?));
+    numbers.take_while(|number| *number > 0)
+}
+
+impl Version {
+    /// The smallest chunk size, so that a version fits a chunk in every network.
+    pub const MAX_BYTES: usize = 1024;
+
+    /// Its chunk.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+
+    /// The address of its chunk.
+    pub fn address(&self) -> Address {
+        Address::of_chunk(&self.encode())
+    }
+
+    /// The head that it leaves.
+    pub fn head(&self) -> Head {
+        let next = Hash::of("earlier versions", &self.earlier_of_next());
+        Head { number: self.number, record: self.address(), next }
+    }
+
+    /// Whether it is the next version of a name that is at `head`, or has no version yet.
+    pub fn follows(&self, head: Option<&Head>) -> bool {
+        let Some(head) = head else { return self.number == 1 && self.earlier.is_empty() };
+        head.number.checked_add(1) == Some(self.number)
+            && head.next == Hash::of("earlier versions", &self.earlier)
+    }
+
+    /// The number and chunk of the earlier version that is nearest to `number` and not before it.
+    pub fn towards(&self, number: u64) -> Option<(u64, Address)> {
+        let earlier = earlier_numbers(self.number).zip(self.earlier.iter().copied());
+        earlier.take_while(|(earlier, _)| *earlier >= number).last()
+    }
+
+    pub(crate) fn earlier_of_next(&self) -> Vec<Address> {
+        let kept = self.number.count_ones().saturating_sub(1) as usize;
+        [&[self.address()], &self.earlier[self.earlier.len().saturating_sub(kept)..]].concat()
+    }
+
+    pub(crate) fn statement(&self) -> Published<'_> {
+        Published(&self.name, self.number, &self.earlier, &self.link, self.time)
+    }
+}
+
+/// A version with the stamp of its chunk. It is its own petition, and anyone may bring it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampedVersion {
+    /// The version.
+    pub version: Version,
+    /// By its publisher. With this the elders can store the chunk themselves.
+    pub stamp: Stamp,
+}
+
+impl StampedVersion {
+    /// Its chunk, with the address.
+    pub fn chunk(&self) -> (Address, Chunk) {
+        let bytes = self.version.encode();
+        (Address::of_chunk(&bytes), Chunk { stamp: self.stamp, bytes })
+    }
+
+    /// Whether it fits a chunk, and a publisher with a grant for its name has signed and stamped it.
+    #[track_caller]
+    pub fn verify(&self, network: &Network) -> bool {
+        let Self { version, stamp } = self;
+        codec::encoded_len(version) <= Version::MAX_BYTES
+            && stamp.publisher == version.publisher
+            && network.verify_cached(
+                &stamp.issuer.key,
+                &NameGranted(&version.name, version.publisher),
+                &version.grant,
+            )
+            && network.verify(&version.publisher, &version.statement(), &version.signature)
+            && stamp.verify(network, version.address())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Cast, assert_tamper_proof, impostor, key};
+    use crate::{Grant, Params};
+
+    #[test]
+    fn a_name_needs_no_escaping_and_is_no_link() {
+        for name in ["sample", "1911.census_a-z", "linked", "link", &"a".repeat(40)] {
+            assert_eq!(name.parse::<Name>().unwrap().to_string(), name);
+        }
+        for name in
+            ["", "Sample", ".", "..", "-x", "a/b", "a@1", "a b", "é", "link1a", &"a".repeat(41)]
+        {
+            assert_eq!(name.parse::<Name>(), Err(BadName), "{name}");
+            assert!(codec::decode::<Name>(&codec::encode(name)).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_version_is_refused_if_altered_too_large_or_without_a_grant_for_its_name() {
+        let cast = Cast::new(Params::default());
+        let (network, first) = (&cast.network, cast.version("maps", None, "one"));
+        let second = cast.version("maps", Some(&first.version), "two");
+        assert_tamper_proof(&second, |second| second.verify(network));
+        assert!(!second.verify(&cast.other_network()));
+        assert!(!cast.version("maps", None, &"x".repeat(900)).verify(network));
+
+        // Each of these is stamped as it is, so that the stamp is not what refuses it.
+        let stamped = |grant: &Grant, version: Version| StampedVersion {
+            stamp: grant.stamp(network, version.address()),
+            version,
+        };
+        let grant = cast.grant_for("maps");
+        assert_tamper_proof(&second.version, |other| {
+            stamped(&grant, other.clone()).verify(network)
+        });
+        let steward = cast.steward();
+        let other = Grant::issue(network, steward, key("grant", 7));
+        assert!(!stamped(&other, second.version).verify(network));
+        let own =
+            other.for_name(network, &impostor(network, &key("grant", 7)), "maps".parse().unwrap());
+        assert!(!own.verify(network));
+        assert!(!own.version(network, None, Bytes::new(), 0).unwrap().verify(network));
+        assert_tamper_proof(&grant, |grant| grant.verify(network));
+    }
+
+    #[test]
+    fn any_earlier_version_is_reached_in_few_steps() {
+        let (cast, mut versions) = (Cast::new(Params::default()), Vec::<Version>::new());
+        for _ in 0..64 {
+            let next = cast.version("maps", versions.last(), "").version;
+            assert!(next.follows(versions.last().map(Version::head).as_ref()));
+            versions.push(next);
+        }
+        for (from, to) in (1..=64).flat_map(|from| (1..=from).map(move |to| (from, to))) {
+            let (mut at, mut steps) = (&versions[from as usize - 1], 0);
+            while let Some((number, record)) = at.towards(to) {
+                (at, steps) = (&versions[number as usize - 1], steps + 1);
+                assert_eq!(at.address(), record);
+            }
+            assert!(at.number == to && steps <= 6, "from {from} to {to} in {steps}");
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Names move from version to version, through races, splits, merges and re-foundings.
+
+use sectionstore_protocol::client::{Outcome, PublishError};
+use sectionstore_protocol::history::{Change, Invalid};
+use sectionstore_protocol::names::{Head, StampedVersion, Version};
+use sectionstore_protocol::wire::{Refusal, Request, Response};
+use sectionstore_protocol::{Name, Prefix, Time};
+use sectionstore_sim::{Direction, HostId, Kind, Op, Setup, World, millis, secs};
+
+use crate::refounding::{behead, deliver, order};
+use crate::words::*;
+
+fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
+    let Outcome::Published(result) = world.finish(op) else { unreachable!("it is a version") };
+    result
+}
+
+/// Saves the next version's record, and has it decided.
+fn publish(world: &mut World, client: HostId, name: &str, chain: &mut Vec<StampedVersion>) {
+    let stamped = world.cast().version(name, chain.last().map(|last| &last.version), "link");
+    world.write(client, stamped.chunk()).unwrap();
+    let op = world.begin_publish(client, stamped.clone());
+    assert_eq!(end(world, op), Ok(stamped.version.head()));
+    chain.push(stamped);
+}
+
+/// The versions of `name` in the true history, the oldest first.
+fn decided(world: &World, name: &str) -> Vec<Version> {
+    let batches = world.history().since(Time::default()).iter().flat_map(|d| match d.change() {
+        Change::Batch(batch) => &batch.versions[..],
+        _ => &[],
+    });
+    let versions = batches.map(|stamped| stamped.version.clone());
+    versions.filter(|version| version.name.to_string() == name).collect()
+}
+
+/// The head of `name`, as a new client finds it.
+fn head(world: &mut World, name: &str) -> Option<Head> {
+    let (client, name) = (world.add_client(), name.parse::<Name>().unwrap());
+    let address = name.address(world.network());
+    world.locate(client, address).unwrap().names.get(&name).copied()
+}
+
+fn name_under(world: &World, prefix: Prefix) -> String {
+    let covers =
+        |name: &String| prefix.covers(&name.parse::<Name>().unwrap().address(world.network()));
+    (0..).map(|number| format!("maps-{number}")).find(covers).unwrap()
+}
+
+/// Both start from the same version, round after round, from before the split is due until after it.
+#[test]
+fn s49_two_publishers_move_one_name_while_its_section_splits() {
+    let (mut crossed, mut wins) = (0, [0; 2]);
+    for seed in 0..8 {
+        let mut world = World::new(Setup::new(seed).sections(7, 12, 9));
+        fill(&mut world, prefix("0"), 11);
+        fill(&mut world, prefix("1"), 14);
+        world.calm_down();
+        let name = name_under(&world, prefix(if seed % 2 == 0 { "0" } else { "1" }));
+        let (publishers, start) = ([world.add_client(), world.add_client()], world.now());
+        let mut chain = Vec::<Version>::new();
+        add_ranked(&mut world, prefix("0"), seed % 4 < 2);
+        let mut rounds_after = 0;
+        while rounds_after < 3 {
+            assert!(world.now() - start < secs(300), "the race keeps the section from splitting");
+            let was_split = world.sections().len() > 1;
+            let rivals =
+                ["left", "right"].map(|link| world.cast().version(&name, chain.last(), link));
+            let first = world.dice.usize(..2);
+            let mut ops = [first, 1 - first].map(|at| {
+                let pause = millis(world.dice.u64(..20));
+                world.run_for(pause);
+                (at, world.begin_publish(publishers[at], rivals[at].clone()))
+            });
+            ops.sort();
+            let [left, right] = ops.map(|(_, op)| end(&mut world, op).unwrap());
+            assert_eq!(left, right, "both are told the same");
+            let winner = rivals.iter().position(|rival| rival.version.head() == left).unwrap();
+            chain.push(rivals[winner].version.clone());
+            wins[winner] += 1;
+            crossed += usize::from(!was_split && world.sections().len() > 1);
+            rounds_after += usize::from(was_split);
+        }
+        assert_eq!(decided(&world, &name), chain);
+        assert_works(&mut world);
+        assert_eq!(head(&mut world, &name), chain.last().map(Version::head));
+        let reader = world.add_client();
+        read_all(&mut world, reader, &Vec::from_iter(chain.iter().map(Version::address)));
+    }
+    assert!(crossed == 8 && wins.iter().all(|wins| *wins > 8), "{crossed} crossed, wins {wins:?}");
+}
+
+#[test]
+fn names_on_both_sides_move_on_through_a_merge() {
+    let mut world = sides(Setup::new(1).sections(7, 12, 9), [12, 12]);
+    let names = ["0", "1"].map(|bits| name_under(&world, prefix(bits)));
+    let (client, start, mut chains) = (world.add_client(), world.now(), [vec![], vec![]]);
+    nodes_under(&world, prefix("1")).split_off(8).into_iter().for_each(|node| world.leave(node));
+    let mut rounds_after = 0;
+    while rounds_after < 2 {
+        assert!(world.now() - start < secs(300), "there is no merge");
+        rounds_after += usize::from(world.sections().len() == 1);
+        for (name, chain) in names.iter().zip(&mut chains) {
+            publish(&mut world, client, name, chain);
+        }
+    }
+    for (name, chain) in names.iter().zip(chains) {
+        assert!(chain.len() > 2);
+        assert_eq!(head(&mut world, name), chain.last().map(|last| last.version.head()));
+    }
+}
+
+#[test]
+fn without_a_quorum_no_version_is_announced_and_a_re_founding_keeps_the_name() {
+    let mut world = one_section(2, 7, 12);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    publish(&mut world, client, "maps", &mut chain);
+    let section = root(&world);
+    let (dead, survivors) = behead(&mut world, &section, 3);
+    let other = world.cast().version("other", None, "link");
+    let op = world.begin_publish(client, other);
+    assert!(matches!(end(&mut world, op), Err(PublishError::Undecided(_))));
+
+    let entry = order(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    await_removal(&mut world, &dead);
+    world.settle();
+    assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
+    publish(&mut world, client, "maps", &mut chain);
+}
+
+#[test]
+fn versions_that_a_re_founding_has_undone_are_brought_back_one_by_one() {
+    let mut world = one_section(3, 4, 13);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    publish(&mut world, client, "maps", &mut chain);
+    world.run_for(secs(2));
+    let (section, survivors) = (root(&world), adults(&world).split_off(2));
+    let rebels: Vec<_> = world.nodes().into_iter().filter(|n| !survivors.contains(n)).collect();
+    world.partition(&[&rebels[..], &[client]].concat(), Direction::Both);
+    await_removal(&mut world, &survivors);
+    (0..2).for_each(|_| publish(&mut world, client, "maps", &mut chain));
+    let entry = order(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    await_removal(&mut world, &rebels);
+    world.heal();
+    world.calm_down();
+    assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
+
+    let anyone = world.add_client();
+    let op = world.begin_publish(anyone, chain[2].clone());
+    assert_eq!(end(&mut world, op), Err(PublishError::Refused(Invalid::NotNext)));
+    for stamped in &chain[1..] {
+        let op = world.begin_publish(anyone, stamped.clone());
+        assert_eq!(end(&mut world, op), Ok(stamped.version.head()));
+    }
+}
+
+#[test]
+fn a_record_that_its_publisher_has_not_saved_gets_to_its_holders_in_another_section() {
+    let mut world = sides(Setup::new(4).sections(4, 8, 7), [9, 9]);
+    let (client, name) = (world.add_client(), name_under(&world, prefix("0")));
+    let mut versions = (0..).map(|n| world.cast().version(&name, None, &n.to_string()));
+    let stamped = versions.find(|v| prefix("1").covers(&v.version.address())).unwrap();
+    let op = world.begin_publish(client, stamped.clone());
+    let record = end(&mut world, op).unwrap().record;
+    let is_held = |w: &World| w.holders(&record).iter().all(|h| w.keepers(&record).contains(h));
+    world.run_until("its holders have it", secs(180), is_held);
+    assert_eq!(world.read(client, record), Ok(stamped.version.encode()));
+}
+
+#[test]
+fn a_publisher_whose_answers_are_lost_finds_its_own_version() {
+    let mut world = one_section(5, 4, 8);
+    let client = world.add_client();
+    world.drop_messages(move |e| e.to == client && e.kind == Kind::Petition);
+    publish(&mut world, client, "maps", &mut Vec::new());
+}
+
+#[test]
+fn a_publisher_in_a_loop_is_slowed_down_and_not_stopped() {
+    let mut world = one_section(6, 4, 5);
+    let (client, mut chain) = (world.add_client(), Vec::new());
+    while chain.len() < 520 {
+        publish(&mut world, client, "maps", &mut chain);
+    }
+    let next = world.cast().version("maps", chain.last().map(|last| &last.version), "link");
+    let reply = world.ask(elders(&world)[0], Request::Publish(next.into())).unwrap();
+    assert_eq!(reply.response, Response::Refused(Refusal::TooSoon));
+    publish(&mut world, client, "other", &mut Vec::new());
+}
