@@ -48,6 +48,8 @@ pub(super) struct Holder {
     pub was_full: bool,
     /// Whether its last direct failure was only that it was busy.
     pub was_busy: bool,
+    /// Whether it had the chunk, or was being sent it, when the write started over.
+    pub was_served: bool,
     /// For the direct way and then the other: the transfers that came to nothing, and until when
     /// the next must wait.
     wasted: [(u32, Time); 2],
@@ -99,7 +101,7 @@ impl Holder {
 
     /// Drops its receipt, and any invitation that may be older than that.
     pub fn start_over(&mut self) {
-        self.signature = None;
+        self.was_served |= self.signature.take().is_some() || self.is_sending();
         for stage in [&mut self.direct, &mut self.forwarded] {
             if matches!(stage, Stage::Invited | Stage::Failed) {
                 *stage = Stage::Idle;

@@ -155,6 +155,11 @@ impl Write {
     fn ask_again(&mut self, cx: &mut Cx, proof: Proof) {
         (self.proved, self.progressed) = (Some(proof), cx.age());
         self.receipt.nonce = cx.shared.nonces.draw();
+        // If it took a go-between the first time, those that gave no receipt are still shut out.
+        if self.holders.values().any(|holder| holder.needs_go_between) {
+            let unsigned = self.holders.values_mut().filter(|holder| holder.signature.is_none());
+            unsigned.for_each(|holder| holder.needs_go_between = true);
+        }
         self.holders.values_mut().for_each(Holder::start_over);
         (self.tries, self.retry_at) = (0, cx.shared.now);
     }
@@ -163,7 +168,8 @@ impl Write {
     /// invitation, so one that is slow to answer gets a new chunk unasked.
     fn finish(&mut self, cx: &mut Cx, proof: Proof) -> Proof {
         let lacks = |holder: &Holder| {
-            holder.direct == Stage::Asked && !holder.is_willing() && !holder.was_full
+            holder.direct == Stage::Asked
+                && !(holder.is_willing() || holder.was_full || holder.was_served)
         };
         let holders = proof.confirmed.section.holders(&cx.op.address).into_iter();
         for (address, key) in holders.filter(|_| self.is_new).collect::<Vec<_>>() {

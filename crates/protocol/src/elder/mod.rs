@@ -402,7 +402,19 @@ impl Elder {
             }
             let sibling = section.prefix().sibling().and_then(|side| map.section(&side.first()));
             let merge = self.agenda.merge(network, section, sibling);
-            merge.or_else(|| self.agenda.batch(network, section))
+            let is_early =
+                |batch: &Change| self.fresh && is_partial(batch, section, senses.liveness);
+            merge.or_else(|| self.agenda.batch(network, section).filter(|batch| !is_early(batch)))
         })
     }
+}
+
+/// Whether `change` removes only some of the members that do not answer, and no elder. After an outage
+/// they are found one by one, so such a batch waits for a tick and is then a larger one.
+fn is_partial(change: &Change, section: &Section, liveness: &Liveness) -> bool {
+    let Change::Batch(batch) = change else { return false };
+    let removes = |address| batch.findings.contains(&Finding::Unreachable(address));
+    liveness.suspects().any(|(address, _)| removes(address))
+        && !liveness.suspects().all(|(address, _)| removes(address))
+        && !section.authority.seats.iter().any(|seat| removes(seat.address))
 }
