@@ -32,9 +32,6 @@ from the publisher ([write-path.md](write-path.md#limits)). One lying elder can 
 
 **Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
 
-**A re-founding can still raise a needless alarm** in a map that had followed the old elders into a handover which it abandoned, and hears of the
-side's merge before it hears of the re-founding. To see it, let the map in `a_re_founding_that_is_shown_after` follow such a handover first.
-
 **Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
 sweep gives that ticket only to a node that is alone, so a seed can fail for this. So do nodes that died together long ago and come back
 together, if all others that they knew have left: they confirm each other's old view (`sim exodus --seed 118` at `d8d2519`).

@@ -382,3 +382,14 @@ the whole section 5, and deleting without proofs both of `s27` and the sweep.
 - **5,000 slow readers.** The test's bound, 1 GiB and 16 MiB a core, was set after its result. The process took 968 MiB, and must now stay under 1 GiB; each reader must
   also get bytes. With the kernel's 219 MiB it is over 1 GiB. And it reads at a tenth of 0.9 Mbit/s, without a cache: at full speed [the only runs failed](slow-readers.md#measurements).
 - **No planted bug reaches the judge's check of deletions** on real processes any more, as nodes with room delete nothing. Only doctored records show that it can fail.
+
+## Re-founding without a majority: not yet checked
+
+The rule changed on purpose ([refounding.md](refounding.md)), so the tests of the old rule went with it.
+
+| test | change |
+|---|---|
+| `history::tests::refounding`, `map::tests::refounding`, five tests in `map::tests::refusals`, and one in `forgery` with its planted bug | They demanded most adults, a trusted parent, at most 64 abandoned entries, and an alarm otherwise. The new ones demand the root, a full set of consents and a higher number. |
+| `a_generation_that_leaves_no_room_to_count_on_is_refused` | The bound is now the next thousand million, and was half of all numbers. |
+| `the_checkers_reject_a_re_founding_that_the_scenario_has_not_ordered` | It is still rejected, as a fork and no longer for its missing votes. |
+| The simulator's check of a mandate | It demands each seat's consent in the place of most adults', and the root's key in the place of the steward's. |

@@ -150,7 +150,7 @@ Every plant above was chosen by us. Trials from outside then planted 21 others a
 | `unverified-proof` | `no_copy_is_deleted_on_proofs_that_are_noise` | 16 |
 | `repair-ignores-stamp` | `repair_refuses_a_chunk_whose_stamp_is_forged` | 31 |
 | `unverified-empty-slice` | `an_empty_slice_is_refused_for_any_chunk_but_the_empty_one` | 9 |
-| `half-consent` | `a_refounding_on_the_consent_of_only_half_the_adults_is_refused` | none: no run has a re-founding |
+| `missing-consent` | `a_refounding_that_one_of_its_elders_has_not_consented_to_is_refused` | none: no run has a re-founding |
 | `unsynced-start` | `a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_seen_it` | none: the store is not simulated |
 | `range-cached-as-whole` | `a_cached_range_is_never_taken_for_another_part_of_its_chunk` | none: nor is the gateway |
 | `unverified-disk-cache` | `a_damaged_file_is_never_served_and_is_replaced` | none |

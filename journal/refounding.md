@@ -1,51 +1,72 @@
 # Re-founding a section
 
-A section that loses more than f elders for good stays readable, and never takes a write again. Nothing can restart it
-within promise 3, as fencing the old elders takes a quorum of them. So the way out is a fork that is made openly, and the
-work is in keeping it from being anything more. All of the choices below were reasoned, and none was measured against its rival.
+A section whose quorum is gone for good is started again by an order of the root key, however few of its nodes are left. The order
+is a new start for the prefix: it follows from no entry, brings a whole state, and has a number that outranks all that the old elders can sign.
+It seats a full set of elders, from fresh invites if need be, each of whom has consented after its own hour without a quorum.
 
-## The proof travels in the step
+Nothing can restart such a section within promise 3, as fencing the old elders takes a quorum of them. So the way out is a fork that is made
+openly, and the work is in keeping it from being anything more. The options below were reasoned and tested, but not measured against each other.
 
-Clients follow headers, and know no members of the terms that they skip. So "more than half of the last adults" means
-nothing to them unless the step brings the parent's state. It does, and whoever verifies it works the whole entry out again
-from the parent and the consents. The steward picks no elders and no members.
+## The first design, and why it went
 
-- The parent's certificate is good only if its own term signed it. A parent that *began* its term was signed by the term
-  before, which anyone can invent. The map must then have accepted that very header.
-- A certified header holds the mandate, and the mandate a certified header. With one type for both, a peer could nest them
-  until the decoder's stack overflowed. The inner one has no room for a mandate.
-- Elders refuse to vote on a re-founding, and one that claims votes is refused.
+It needed the consents of more than half of the section's last adults, and carried their state so that maps could count them. A stopped section
+admits nobody, so that majority melts. If 2% leave for good each hour, it is there after 24 hours in 95% of sections, and after 48 in 4%.
+One such section then makes every large `put` fail for good.
 
-## How far back it may reach
+The majority was meant to bind the steward, but never did: whoever signs invites can make adults. What it cost was a carried parent, a limit of 64 abandoned
+entries, a rule against parents that are dated after their term, a rule for the founder's term, and a needless alarm. All of those are gone.
 
-Old elders may have decided entries that the others never saw, so a re-founding must be able to replace entries. Without a
-limit, the steward and the adults of any past generation could replace all history in silence, and at generation 1 the only
-adult is the founder, whose key the steward made. So it takes three consents at least, and a map gives up at most 64 entries
-and no merge. Anything else is the usual alarm. A second re-founding of one slot is the same case, as the first has moved
-the generation on by a thousand million. That is why a consent names only the slot, and need not be written to disk.
+| option | verdict |
+|---|---|
+| Drop only the majority, and keep "parent plus a thousand million". | Two attempts from one parent get the same generation. A party that is 65 entries on refuses it. With nobody left there is no parent. |
+| Let the sibling absorb a dead section. | It needs no key, but a live section that is merely cut off is then forked with nobody's decision. |
+| **The root numbers its orders, and a map obeys one that is above all of its anchors there.** | Chosen. |
+| The time as the number, so that no file has to remember it. | Generations would pass 2^53, which readers of JSON cannot hold. |
 
-That was too little, as a review showed. The 64 were counted from the parent, and whoever has a retired term's keys can date a
-parent as late as it likes. With the founder's key and three invites of its own, the steward alone could replace any history,
-and no map raised an alarm. Now the parent must lie within its term, and the founder's term cannot be re-founded. What remains:
-a reader that has never seen the later history follows the steward and most adults of any past generation, with no alarm.
+## The attack on the design
+
+A reviewer attacked the plan before it was built.
+
+| finding | what closes it | test |
+|---|---|---|
+| Generations repeat, and maps that have gone far refuse the order. | Number n starts at n thousand million. The command writes the number down before it signs. A retry takes a higher one, which replaces the first. | `any_branch_yields_to_a_re_founding`, `one_number_used_twice` |
+| Liars answer the roll call and never vote, so nobody consents. | An owner can run a node with `--refound-after 0`, and `--force` seats only such nodes. | `nodes_whose_owner_says_so` |
+| A captured section claims the largest generation. | Elders cannot pass a multiple of a thousand million. An absorb that must do so shows the root's signature on that number, for another section. | `captured_elders_cannot_count_past` |
+| With nobody left, nobody has the state. | The splits come from any section under the sibling. Names and bans come from the map that the staff's commands have saved, if it has the section. | `a_section_of_which_no_node_is_left` |
+| Fresh nodes are no members, and the dead stay holders. | Any node may consent. The new state has those who did, as adults, and nobody else. | `s47` |
+| A mark of "unfit" lasts for ever. | It expires after 1,000 entries, and not before, even if its member leaves. | `a_mark_of_unfit` |
+| The sibling absorbs a seal from the abandoned branch. | The command also delivers to the sibling's elders. Two stopped siblings can be re-founded as their parent. | `two_stopped_sections_become_one` |
+
+The reviewer would have given one number to all sections of one command. Each has its own, as a captured section could otherwise use its
+neighbour's to count past its own order.
 
 ## What "long" means
 
-Most adults never talk to most elders, so they cannot know that a quorum is gone. Watching for it would cost every idle node
-connections, for an event that should never come. Instead an adult begins to call the roll when it is first asked. The price
+Most nodes never talk to most elders, so they cannot know that a quorum is gone. Watching for it would cost every idle node
+connections, for an event that should never come. Instead a node begins to call the roll when it is first asked. The price
 is an hour from the first run of the command, however long ago the elders died. The hour is a node's setting and not in the
-genesis: it is each adult's own judgement, and nobody else can check it.
+genesis: it is each node's own judgement, and nobody else can check it.
 
-## Old elders who went on
+The staff name the fresh nodes. Waiting applicants could have been found through their neighbours, which would save that step. But the
+root must choose whom it seats when it recovers from a thief who has issued invites.
 
-An elder that restarts probes the members, and learns from their marks. One that was cut off with a quorum has removed all
-the others, as they have removed it, and after that nobody would call anybody. So the new elders keep telling the absent ones.
+## A section of which nothing is left
 
-If the absent elders are a quorum, they may have saved chunks at any address, on holders that the others never knew. The
-whole section then becomes a blind spot, and says "unavailable" for ever where it would have said "not found". With 13
-elders that takes 9 absent while most adults are present, which chance hardly brings about.
+Three things assumed that some node of a section answers.
 
-## What went wrong
+- **A lookup** that starts from a wide anchor learns the splits only from the section that it ends in. If that is dead, a new client saw no section at all,
+  and a fresh node could not take its order. Now a lookup whose calls fail also asks the nearest neighbour for its own proof.
+- **Routing tables** have no way into the new section, and it has none out. Its elders look up one address for each bit of their prefix.
+- **The old nodes may all come back together,** with their quorum, and nobody in the new section knows them. So each elder looks its own
+  section up from outside every ten minutes. That is one lookup beside the forty refreshes of its routing table in that time.
 
-A re-founding first had a page of proof to itself, as it carries a state. A test that expected one correction to be enough
-failed, and showed that each would have cost every cold client two more round trips for ever. Pages now end by their bytes.
+Old elders whom the new ones do know are reminded for two months.
+
+## Limits
+
+- The history of a prefix begins again, so `audit` no longer replays what came before, unless it did so earlier.
+- An order for a section that has been absorbed is refused, and the root must name the wider prefix. A captured section whose prefix ends in 0 can
+  force that with a false absorb, in maps that ask it first.
+- A captured section can use a later order for another section to outbid its own, in maps that have missed that ([the model](../spec/README.md)). So re-found it last.
+- If the sibling's elders miss the delivery and absorb an old seal, two sections own the same addresses. The root must then re-found their parent.
+- A fresh node's zone is its invite's label or else "unknown", as no elder has seen its packets.

@@ -6,6 +6,7 @@
 pub mod confirmation;
 pub mod deletion;
 pub mod history;
+pub mod refounding;
 pub mod succession;
 
 #[cfg(test)]

@@ -26,6 +26,12 @@ pub struct Access {
 }
 
 impl Access {
+    /// With the map in its usual place.
+    pub fn new(ticket: String) -> Self {
+        let map_dir = std::env::var_os("SECTIONSTORE_MAP_DIR").map(PathBuf::from);
+        Self { ticket, map_dir, forgets: false }
+    }
+
     /// Starts from the ticket alone, and saves no map.
     pub fn forgetful(ticket: String) -> Self {
         Self { ticket, map_dir: None, forgets: true }

@@ -18,7 +18,8 @@ pub struct Limits {
     /// The most to receive each second, such as 10MB or 100Mbit
     #[arg(long, value_name = "RATE", value_parser = rate)]
     pub download_limit: Option<u64>,
-    /// Consent to `steward refound` only after this long without a quorum [default: 3600]
+    /// Consent to `steward refound` only after this long without a quorum. With 0, consent even if
+    /// the elders answer [default: 3600]
     #[arg(long, value_name = "SECONDS", help_heading = "Lost quorum")]
     pub refound_after: Option<u64>,
     /// Keep so many entries of the section's history, and not 4096. For tests: others rely on them

@@ -340,6 +340,14 @@ impl Client {
 
     /// Calls one node of the map. Nothing in the reply is verified but who sent it.
     pub async fn call(&self, to: PublicKey, call: Call, timeout: Duration) -> Result<Reply, Error> {
+        let start = move |driver: &mut Driver, done| {
+            driver.call(driver.machine.book().peer(to), call, timeout, done)
+        };
+        self.work(start).await?.map_err(Error::Call)
+    }
+
+    /// The same for a node that need not be on the map.
+    pub async fn call_peer(&self, to: Peer, call: Call, timeout: Duration) -> Result<Reply, Error> {
         let result = self.work(move |driver, done| driver.call(to, call, timeout, done)).await?;
         result.map_err(Error::Call)
     }

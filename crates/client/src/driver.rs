@@ -7,7 +7,7 @@ use sectionstore_net::Incoming;
 use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
-use sectionstore_protocol::{Notices, PublicKey, Time};
+use sectionstore_protocol::{Notices, Peer, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -135,14 +135,14 @@ impl Driver {
     /// Makes a call that the machine knows nothing of.
     pub fn call(
         &mut self,
-        to: PublicKey,
+        to: Peer,
         call: Call,
         timeout: Duration,
         done: oneshot::Sender<CallResult>,
     ) -> Work {
         self.last_call -= 1;
         let id = CallId(self.last_call);
-        self.endpoints.execute(NetOp::Call { id, to: self.machine.book().peer(to), call, timeout });
+        self.endpoints.execute(NetOp::Call { id, to, call, timeout });
         self.calls.insert(id, done);
         Work::Call(id)
     }

@@ -152,7 +152,7 @@ impl Network {
     }
 
     /// The address that goes with the key of an `invite`.
-    pub(crate) fn address_of(&self, invite: &PublicKey) -> Address {
+    pub fn address_of(&self, invite: &PublicKey) -> Address {
         Address(Hash::of("node address", &(self.id(), invite)).0)
     }
 

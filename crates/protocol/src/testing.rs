@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 
 use crate::crypto::{Ed25519, Scheme};
 use crate::history::{
-    Batch, Certificate, Certified, Change, Draft, Entry, Finding, Join, Petition, Ready, Report,
-    Seat, SeatIndex, Section, Vote, VoteKind, Wish,
+    Batch, Candidate, Certificate, Certified, Change, Draft, Entry, Finding, Join, Motion,
+    Petition, Ready, Report, Seat, SeatIndex, Section, SignedConsent, Vote, VoteKind, Wish,
 };
 use crate::names::{StampedVersion, Version};
 use crate::notice::{self, Epoch, Notices, StewardKey, StewardNotice};
@@ -175,6 +175,19 @@ impl Cast {
         self.keys.insert(node.public(), node.clone());
         let invite = self.invite(number, zone);
         Join::new(&self.network, &invite, &node, zone.unwrap_or(Zone::Unknown), section.generation)
+    }
+
+    /// The consent of node `number`, which has got as far as `section`, to a re-founding.
+    pub fn candidate(&mut self, section: &Section, number: u32) -> Candidate {
+        let consent = SignedConsent::new(&self.network, &key("node", number), section.slot());
+        Candidate { join: self.join(section, number, None), consent }
+    }
+
+    /// The motion to re-found `section` with these nodes.
+    pub fn motion(&mut self, section: &Section, numbers: impl IntoIterator<Item = u32>) -> Motion {
+        let candidates = numbers.into_iter().map(|n| self.candidate(section, n)).collect();
+        let (prefix, stopped) = (section.prefix(), vec![section.clone()]);
+        Motion { prefix, stopped, neighbour: None, candidates }
     }
 
     /// A member's petition.

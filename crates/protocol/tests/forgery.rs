@@ -68,13 +68,6 @@ fn double_vote(cast: &Cast, section: &Section) -> Equivocation {
     Equivocation(first, second)
 }
 
-/// The consents of so many of the adults.
-fn motion(cast: &Cast, section: &Section, count: usize) -> Motion {
-    let consent = |m: &Member| cast.network.sign(cast.secret(&m.key), &Consent(section.slot()));
-    let consents = section.adults().take(count).map(|(a, member)| (*a, consent(member)));
-    Motion::new(section, consents.collect()).unwrap()
-}
-
 #[test]
 fn a_change_with_any_byte_altered_is_refused() {
     let check = |cast: &Cast, section: &Section, change: Change| {
@@ -108,9 +101,8 @@ fn an_entry_with_any_byte_altered_is_refused() {
     let entry = cast.decide(&section, removal).0;
     assert_tamper_proof(&entry, |entry| entry.verify(&cast.network).is_ok());
 
-    let section = next(&cast, &section, Change::empty());
-    let steward = cast.secret(&cast.network.genesis().steward);
-    let refounding = motion(&cast, &section, 3).order(&cast.network, steward).unwrap();
+    let refounding =
+        cast.clone().motion(&section, 0..4).order(&cast.network, cast.root(), 1).unwrap();
     assert_tamper_proof(&refounding, |entry| entry.verify(&cast.network).is_ok());
 }
 
@@ -158,11 +150,11 @@ fn an_invite_or_a_grant_from_another_network_of_the_same_steward_is_refused() {
 
 #[test]
 fn a_ready_is_refused_as_a_consent() {
-    let (cast, section) = grown(SMALL, 5);
-    let ready = cast.ready(&section, &section.authority.seats).into_iter();
-    let consents = ready.map(|(address, said)| (address, said.unwrap())).collect();
-    let motion = Motion::new(&section, consents).unwrap();
-    assert_eq!(motion.draft(&cast.network), Err(Invalid::Forged));
+    let (mut cast, section) = grown(SMALL, 5);
+    let mut motion = cast.motion(&section, 0..4);
+    let ready = cast.network.sign(&key("node", 0), &Ready(section.slot()));
+    motion.candidates[0].consent.signature = ready;
+    assert_eq!(motion.order(&cast.network, cast.root(), 1), Err(Invalid::Forged));
 }
 
 #[test]
@@ -224,10 +216,13 @@ fn a_join_with_a_public_invitation_but_without_its_key_is_refused() {
 }
 
 #[test]
-fn a_refounding_on_the_consent_of_only_half_the_adults_is_refused() {
-    let (cast, section) = grown(SMALL, 8);
-    assert!(motion(&cast, &section, 5).draft(&cast.network).is_ok());
-    assert_eq!(motion(&cast, &section, 4).draft(&cast.network), Err(Invalid::TooFewAdults));
+fn a_refounding_that_one_of_its_elders_has_not_consented_to_is_refused() {
+    let (mut cast, section) = grown(SMALL, 8);
+    let entry = cast.motion(&section, 0..4).order(&cast.network, cast.root(), 1).unwrap();
+    let mut certified = Certified::clone(&entry.certified);
+    assert!(certified.verify(&cast.network).is_ok());
+    std::sync::Arc::make_mut(certified.mandate.as_mut().unwrap()).consents.pop();
+    assert!(certified.verify(&cast.network).is_err());
 }
 
 #[test]

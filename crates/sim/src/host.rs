@@ -153,6 +153,7 @@ pub enum Input {
     Disk(DiskId, DiskResult),
     Reach(Reach),
     Leave,
+    RefoundAfter(Duration),
     Capacity(Option<u64>),
     Timeout,
 }
@@ -196,6 +197,7 @@ impl Machine {
             (Self::Node(node), Input::Disk(id, result)) => node.handle_disk(now, id, result),
             (Self::Node(node), Input::Reach(reach)) => node.handle_reach(now, reach),
             (Self::Node(node), Input::Leave) => node.leave(now),
+            (Self::Node(node), Input::RefoundAfter(patience)) => node.refound_after(patience),
             (Self::Node(node), Input::Capacity(bytes)) => node.set_capacity(now, bytes),
             (Self::Node(node), Input::Timeout) => node.handle_timeout(now),
             (Self::Client(client), Input::Result(id, result)) => {

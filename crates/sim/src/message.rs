@@ -132,7 +132,7 @@ impl From<&Request> for Kind {
             Request::Ping => Self::Ping,
             Request::Map { .. } => Self::Map,
             Request::FindNode(_) => Self::FindNode,
-            Request::Entries { .. } | Request::Split(_) | Request::Refound(_) => Self::Entries,
+            Request::Entries { .. } | Request::Split(_) | Request::Refound { .. } => Self::Entries,
             Request::Contacts(_) | Request::Notices(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
             Request::Publish(_) => Self::Petition,

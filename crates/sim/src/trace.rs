@@ -64,7 +64,7 @@ pub fn describe(network: &Network, change: &Change, name: impl Fn(&Address) -> S
         Change::Pledge { depth, .. } => format!("pledge to merge up to depth {depth}"),
         Change::Seal { .. } => "seal".into(),
         Change::Absorb { sealed, .. } => format!("absorb {:?}", sealed.prefix()),
-        Change::Refound { consenting } => format!("re-found by {}", names(&mut consenting.iter())),
+        Change::Refound(state) => format!("re-found by {}", names(&mut state.members.keys())),
     }
 }
 

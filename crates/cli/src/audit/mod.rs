@@ -6,10 +6,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use sectionstore_client::audit::{
-    self, Copies, Gap, Histories, Inventory, Records, Refounding, Scope, Shortfall,
+    self, Copies, Gap, Histories, Inventory, Records, Scope, Shortfall,
 };
 use sectionstore_client::{Client, Link, Reference};
 use sectionstore_protocol::Address;
+use sectionstore_protocol::history::Refounding;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -165,11 +166,9 @@ fn histories_json(histories: &Histories) -> Value {
         unreplayed,
         fault,
     } = histories;
-    let refounding = |Refounding { mark, entry, consents, adults }: &Refounding| {
-        json!({
-            "prefix": mark.prefix.to_string(), "generation": mark.generation,
-            "entry": entry.to_string(), "consents": consents, "adults": adults,
-        })
+    let refounding = |refounding: &Refounding| {
+        let (prefix, generation) = (refounding.prefix.to_string(), refounding.generation());
+        json!({ "prefix": prefix, "generation": generation })
     };
     let gap = |Gap { prefix, entry, dropped }: &Gap| json!({ "prefix": prefix.to_string(), "entry": entry.to_string(), "dropped": dropped });
     json!({
@@ -193,11 +192,9 @@ fn histories_text(histories: &Histories) -> String {
             histories.unreplayed
         ),
     };
-    let refoundings = histories.refoundings.iter().map(|Refounding { mark, consents, adults, .. }| {
+    let refoundings = histories.refoundings.iter().map(|Refounding { number, prefix, .. }| {
         format!(
-            "  RE-FOUNDED /{} at generation {}, without a quorum, by the steward and {consents} of \
-             {adults} adults\n",
-            mark.prefix, mark.generation
+            "  RE-FOUNDED /{prefix} without a quorum, by the root key's order number {number}\n"
         )
     });
     let mut remarks = String::from_iter(refoundings);

@@ -9,8 +9,8 @@ use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::{
-    Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Reach, SecretKey, Ticket, Zone,
-    codec,
+    Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, Reach, SecretKey, Ticket,
+    Zone, codec,
 };
 
 use crate::secret::{self, fresh_key};
@@ -33,7 +33,6 @@ pub struct Folder {
 
 /// Where the root key is, for the few commands that need it.
 #[derive(clap::Args)]
-#[allow(dead_code, reason = "the commands that need it follow")]
 pub struct RootKey {
     /// The file with the root key [default: root-key in the steward's folder]
     #[arg(long, value_name = "FILE")]
@@ -42,7 +41,6 @@ pub struct RootKey {
 
 impl RootKey {
     /// Reads the root key of `network`, whose steward's folder is `dir`.
-    #[allow(dead_code, reason = "the commands that need it follow")]
     pub fn read(&self, dir: &Path, network: &Network) -> Result<SecretKey> {
         let path = self.root_key.clone().unwrap_or(dir.join(ROOT_KEY_FILE));
         let name = path.display();
@@ -141,7 +139,20 @@ impl Steward {
 
     /// One more seat in the network.
     pub fn invite(&self, zone: Option<Zone>) -> Result<Invite> {
-        Ok(Invite::issue(&self.network, &self.key, self.ticket.clone(), fresh_key()?, zone))
+        self.invite_under(Prefix::ROOT, zone)
+    }
+
+    /// The same with an address under `prefix`. Only the key that falls there is signed.
+    pub fn invite_under(&self, prefix: Prefix, zone: Option<Zone>) -> Result<Invite> {
+        /// A million sections, and a million keys to draw for each invite.
+        const MAX_DEPTH: u8 = 20;
+        ensure!(prefix.depth() <= MAX_DEPTH, "there is no section /{prefix}: `status` lists them");
+        loop {
+            let key = fresh_key()?;
+            if prefix.covers(&self.network.address_of(&key.public())) {
+                return Ok(Invite::issue(&self.network, &self.key, self.ticket.clone(), key, zone));
+            }
+        }
     }
 
     /// One more publisher, who may also publish versions of `name`.

@@ -7,9 +7,10 @@ mod refound;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_protocol::{Name, Notices, Ticket, Zone};
+use sectionstore_protocol::{Name, Notices, Prefix, Ticket, Zone};
 use serde_json::json;
 
 use self::folder::{Folder, KEY_FILE, TICKET_FILE};
@@ -27,7 +28,7 @@ pub enum Command {
     Grant(Grants),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
-    /// As a last resort, give new elders to a section whose quorum is gone for good
+    /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
 }
 
@@ -58,6 +59,10 @@ pub struct Invites {
     /// Label nodes that are likely to fail together [default: by their IP addresses]
     #[arg(long, value_name = "LABEL", value_parser = Zone::labelled)]
     zone: Option<Zone>,
+    /// Draw addresses in this section, for nodes that are to re-found it
+    #[arg(long, value_name = "SECTION", default_value = "/", hide_default_value = true)]
+    #[arg(value_parser = section)]
+    section: Prefix,
     /// A newer ticket to put in these invites and all later ones (see `status --fresh-ticket`)
     #[arg(long)]
     ticket: Option<String>,
@@ -134,6 +139,11 @@ impl Init {
     }
 }
 
+/// A section as `status` shows it.
+fn section(text: &str) -> Result<Prefix, <Prefix as FromStr>::Err> {
+    text.trim_start_matches('/').parse()
+}
+
 /// Prefers IPv4, which every volunteer has.
 fn resolve(address: &str) -> Result<SocketAddr> {
     let found = address.to_socket_addrs().into_iter().flatten();
@@ -159,7 +169,7 @@ impl Invites {
             steward.save_ticket(&self.folder.dir)?;
         }
         let invites: Vec<_> = (0..self.count.get())
-            .map(|_| Ok(steward.invite(self.zone)?.to_string()))
+            .map(|_| Ok(steward.invite_under(self.section, self.zone)?.to_string()))
             .collect::<Result<_>>()?;
         console.report(&json!({ "invites": invites }), invites.join("\n"))?;
         note(format_args!(

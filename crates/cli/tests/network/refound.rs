@@ -1,7 +1,9 @@
-//! `steward refound`, on a section that loses its quorum for good.
+//! `steward refound`, on sections that lose their quorum for good.
+
+use std::time::Instant;
 
 use anyhow::Result;
-use sectionstore_lab::{Content, Network, Node, wait_until};
+use sectionstore_lab::{Content, Network, Node, wait_for, wait_for_repair, wait_until};
 
 use crate::shell::Shell;
 use crate::start;
@@ -62,4 +64,55 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     assert_eq!(gateway.check(&saved), []);
     assert_eq!(network.audit(&[])?.matches("RE-FOUNDED / ").count(), 2);
     Ok(())
+}
+
+/// One section keeps a fifth of its adults, and another none.
+#[test]
+fn s47_one_command_restarts_two_sections_and_every_chunk_that_is_left_is_repaired() -> Result<()> {
+    let network = start("--nodes 24 --elders 4 --split-at 10 --merge-at 7 --refound-after 10");
+    while network.settle()?.sections.len() < 2 {
+        network.add(2)?;
+    }
+    let (shell, gateway) = (Shell::of(&network), network.gateway()?);
+    let mut saved = gateway.save_all(&Content::series(1, 60, 1000))?;
+    let (map, founder) = (network.settle()?, network.nodes()?[0].address);
+    // The ticket names the founder.
+    let thinned = map.section(&founder).unwrap();
+    let lost = map.sections.iter().find(|section| *section != thinned).unwrap();
+    let plain = thinned.adults.iter().filter(|a| !thinned.elders.contains(a) && **a != founder);
+    let kept = Vec::from_iter([&founder].into_iter().chain(plain).take(thinned.adults.len() / 5));
+    for dead in thinned.adults.iter().chain(&lost.adults).filter(|adult| !kept.contains(adult)) {
+        network.kill(&network.node(dead)?)?;
+    }
+    let census = network.census()?;
+    saved.retain(|record| !census.copies(&record.content.address()).is_empty());
+    assert!(!saved.is_empty());
+
+    let steward = format!("--dir {}", network.dir().join("steward").display());
+    let advice = format!("steward invite --section /{} --count 4", lost.prefix);
+    let refused = shell.run(&format!("steward refound --all --yes {steward}")).unwrap_err();
+    assert!(refused.to_string().contains(&advice), "{refused}");
+
+    let (mut fresh, mut names) = (Vec::new(), String::new());
+    for prefix in [&thinned.prefix, &lost.prefix] {
+        let invites = shell.run(&format!("steward invite --section /{prefix} -n 4 {steward}"))?;
+        for invite in invites.lines() {
+            let name = format!("fresh{}", fresh.len());
+            let line = format!("node --dir {name} --invite {invite} --refound-after 10");
+            fresh.push(shell.spawn(&line, &format!("{name}.log")));
+            names += &format!(" {name}");
+        }
+    }
+    let line = format!("steward refound --all --yes {steward} --fresh{names}");
+    wait_for("consent", || shell.run(&line))?;
+
+    let (refounded, more) = (Instant::now(), Content::series(2, 20, 1000));
+    saved.extend(wait_for("writes to resume", || Ok(gateway.save_all(&more)?))?);
+    let report = wait_for_repair("every copy", refounded, || network.audit(&[]))?;
+    for prefix in [&thinned.prefix, &lost.prefix] {
+        assert!(report.contains(&format!("RE-FOUNDED /{prefix} ")), "{report}");
+    }
+    assert_eq!(gateway.check(&saved), []);
+    let running = network.nodes()?.len() + fresh.len();
+    wait_until("every node to be an adult", || Ok(network.map()?.adults().len() == running))
 }

@@ -20,7 +20,7 @@ pub use fixity::{Fixity, Inventory, Item};
 use futures_util::{StreamExt, stream};
 pub use records::Records;
 use replay::Replay;
-pub use replay::{Fault, Gap, Histories, Refounding};
+pub use replay::{Fault, Gap, Histories};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use sectionstore_protocol::history::{
-    Certified, Change, Draft, Entry, Generation, Header, Invalid, Mark, Section,
+    Certified, Change, Draft, Entry, Generation, Header, Invalid, Refounding, Section,
 };
 use sectionstore_protocol::map::tiles;
 use sectionstore_protocol::{Hash, Network, Prefix, Release};
@@ -35,8 +35,8 @@ pub struct Histories {
     pub splits: usize,
     /// Entries that absorbed a sealed section.
     pub merges: usize,
-    /// Entries that the steward ordered after a quorum was lost, those of earlier audits too.
-    pub refoundings: Vec<Refounding>,
+    /// The breaks in promises 3 and 4 that the root has made openly, those of earlier audits too.
+    pub refoundings: BTreeSet<Refounding>,
     /// Entries that no member gives.
     pub gaps: Vec<Gap>,
     /// How many gaps the earlier audits have found.
@@ -45,19 +45,6 @@ pub struct Histories {
     pub unreplayed: usize,
     /// The first thing found wrong.
     pub fault: Option<Fault>,
-}
-
-/// A break in promises 3 and 4 that was made openly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refounding {
-    /// The section, and the generation that it jumped to.
-    pub mark: Mark,
-    /// The entry's hash.
-    pub entry: Hash,
-    /// How many adults consented.
-    pub consents: usize,
-    /// How many there were.
-    pub adults: usize,
 }
 
 /// An entry that a later one names, and that no member gives.
@@ -99,14 +86,14 @@ pub(super) struct Bookmark {
     /// How many audits have led here.
     pub audits: u32,
     sections: Vec<Section>,
-    refoundings: Vec<Refounding>,
+    refoundings: BTreeSet<Refounding>,
     gaps: usize,
 }
 
 impl Bookmark {
     pub fn genesis(network: &Network) -> Self {
         let sections = vec![Section::genesis(network)];
-        Self { audits: 0, sections, refoundings: Vec::new(), gaps: 0 }
+        Self { audits: 0, sections, refoundings: BTreeSet::new(), gaps: 0 }
     }
 
     /// The entries that it stands at.
@@ -128,13 +115,14 @@ impl Bookmark {
     }
 }
 
-/// The hash and prefix of an entry's parent, and of the seal that it absorbs.
+/// The hash and prefix of an entry's parent, and of the seal that it absorbs. A re-founding has neither.
 pub(super) fn parents(entry: &Entry) -> impl Iterator<Item = (Hash, Prefix)> {
     let seal = match &*entry.change {
         Change::Absorb { sealed, .. } => Some((sealed.head(), sealed.prefix())),
         _ => None,
     };
-    [(entry.header().parent, entry.header().authority.prefix)].into_iter().chain(seal)
+    let parent = (entry.header().parent, entry.header().authority.prefix);
+    entry.certified.mandate.is_none().then_some(parent).into_iter().chain(seal)
 }
 
 /// Checks that each entry is signed by elders whom its parent names. For entries that cannot be
@@ -159,8 +147,6 @@ pub(super) struct Replay<'a> {
     junctions: BTreeSet<Hash>,
     /// For each authority that has signed, the generations in which all its entries are known.
     terms: BTreeMap<Hash, RangeInclusive<Generation>>,
-    /// For each authority that a re-founding has ended, the last generation that it left standing.
-    deposed: BTreeMap<Hash, Generation>,
     /// The gaps and the entries that follow from them, each with the fault that it is for a head.
     unjudged: BTreeMap<Hash, Option<Fault>>,
     /// What members stand at, by its hash, until the replay meets it.
@@ -177,7 +163,7 @@ impl<'a> Replay<'a> {
         old: u32,
         witnessed: Vec<Arc<Certified>>,
     ) -> Self {
-        let (terms, deposed, unjudged, heads) = Default::default();
+        let (terms, unjudged, heads) = Default::default();
         let mut replay = Self {
             network,
             start,
@@ -189,7 +175,6 @@ impl<'a> Replay<'a> {
                 .collect(),
             junctions: start.heads(),
             terms,
-            deposed,
             unjudged,
             witnessed: BTreeMap::new(),
             heads,
@@ -219,6 +204,7 @@ impl<'a> Replay<'a> {
     /// Their certificates must have been verified. After a fault it does nothing.
     pub fn follow(&mut self, head: &Section, entries: BTreeMap<Hash, Entry>) -> Vec<Entry> {
         self.heads.push(head.clone());
+        self.found.refoundings.extend(&head.refoundings);
         if self.found.fault.is_some() {
             return Vec::new();
         }
@@ -256,22 +242,18 @@ impl<'a> Replay<'a> {
     /// Picks the ancestors of `head` back to the junctions, and notes the gaps.
     fn ancestors(&mut self, head: &Section, mut entries: BTreeMap<Hash, Entry>) -> Vec<Entry> {
         let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
-        let mut wanted = vec![(head.head(), head.prefix(), 0, false)];
-        while let Some((hash, prefix, depth, is_refounded)) = wanted.pop() {
+        let mut wanted = vec![(head.head(), head.prefix(), 0)];
+        while let Some((hash, prefix, depth)) = wanted.pop() {
             if self.junctions.contains(&hash) || !seen.insert(hash) {
                 continue;
             }
-            // A re-founding may have abandoned the entries that the last audit ended at.
-            let entry = entries.remove(&hash);
-            if let Some(entry) = entry.filter(|e| !(is_refounded && self.start.is_past(e.header())))
-            {
-                let refounds = entry.certified.mandate.is_some();
-                wanted.extend(parents(&entry).map(|(hash, of)| (hash, of, depth + 1, refounds)));
+            if let Some(entry) = entries.remove(&hash) {
+                wanted.extend(parents(&entry).map(|(hash, of)| (hash, of, depth + 1)));
                 picked.push(entry);
             } else {
                 let dropped = depth >= self.old;
                 let fault = Fault::Withheld { prefix, entry: hash };
-                self.unjudged.insert(hash, (!dropped && !is_refounded).then_some(fault));
+                self.unjudged.insert(hash, (!dropped).then_some(fault));
                 self.found.gaps.push(Gap { prefix, entry: hash, dropped });
             }
         }
@@ -307,17 +289,16 @@ impl<'a> Replay<'a> {
             return Err(fork(header));
         }
         self.place(&entry.certified)?;
-        let mandate = entry.certified.mandate.as_ref();
-        self.found.refoundings.extend(mandate.map(|mandate| Refounding {
-            mark: Mark { prefix, generation: header.generation },
-            entry: header.hash(),
-            consents: mandate.motion.consents.len(),
-            adults: mandate.motion.parent().adults().count(),
-        }));
+        if let Some(section) = entry.refounded() {
+            self.found.entries += 1;
+            self.found.refoundings.extend(&section.refoundings);
+            self.owners.retain(|owned, _| !prefix.contains(*owned));
+            self.owners.insert(prefix, section);
+            return Ok(());
+        }
         match &*entry.change {
             Change::Split { .. } => drop(self.junctions.insert(header.hash())),
             Change::Seal { .. } => self.place_seal(header),
-            Change::Refound { .. } => drop(self.deposed.insert(header.authority.id(), 0)),
             _ => {}
         }
         if let Some(&fault) = self.unjudged.get(&header.parent) {
@@ -330,7 +311,7 @@ impl<'a> Replay<'a> {
             return Err(Fault::Newer { prefix, protocol: parent.protocol });
         }
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
-        let next = (mandate.map_or_else(|| parent.check(self.network, &draft), |_| Ok(())))
+        let next = (parent.check(self.network, &draft))
             .and_then(|()| parent.advance(self.network, entry))
             .map_err(|why| Fault::Invalid { prefix, entry: header.hash(), why })?;
         match &*entry.change {
@@ -340,9 +321,7 @@ impl<'a> Replay<'a> {
                 self.absorb(header, sealed)?;
                 self.found.merges += 1;
             }
-            Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } => {}
-            Change::Refound { .. } => {
-                self.deposed.insert(header.authority.id(), parent.generation);
+            Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } | Change::Refound(_) => {
             }
         }
         self.found.entries += 1;
@@ -382,9 +361,7 @@ impl<'a> Replay<'a> {
     /// after the entries that are known.
     fn is_rival(&self, seen: &Certified) -> bool {
         let (term, generation) = (seen.header.authority.id(), seen.header.generation);
-        let deposed = self.deposed.get(&term).filter(|_| seen.mandate.is_none());
         self.terms.get(&term).is_some_and(|known| known.contains(&generation))
-            && deposed.is_none_or(|last| generation <= *last)
             && seen.verify(self.network).is_ok()
     }
 }

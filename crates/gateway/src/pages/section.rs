@@ -145,9 +145,9 @@ fn tell(network: &Network, entry: &Entry) -> Markup {
             Change::Pledge { .. } => "Pledged to merge.",
             Change::Seal { .. } => "Sealed, to be absorbed.",
             Change::Absorb { sealed, .. } => { "Absorbed /" (sealed.prefix()) "." }
-            Change::Refound { consenting } => {
-                strong { "Re-founded" } " without a quorum, by the steward and "
-                (consenting.len()) " adults."
+            Change::Refound(state) => {
+                strong { "Re-founded" } " without a quorum, by the root key and "
+                (state.members.len()) " adults."
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The adults that hold the section up: successors that are not ready, and elders that do not vote.
 //!
-//! They rank last for a seat, for good. So only one that answers probes is charged, and one that is
+//! They rank last for a seat, for days. So only one that answers probes is charged, and one that is
 //! dead is removed instead. If a crash cost rank, seats would drift to whoever stays online, and
 //! whoever can flood a node for a few seconds could unseat the honest one by one.
 

@@ -1,10 +1,11 @@
 //! What an entry can change, and the signed evidence that justifies it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Generation, SeatIndex, Section, SignedVote, Slot, Vote};
+use super::{Generation, SeatIndex, Section, SignedVote, Slot, State, Vote};
 use crate::admission::Invitation;
 use crate::crypto::Statement;
 use crate::names::StampedVersion;
@@ -27,8 +28,8 @@ pub enum Change {
     Seal { reports: BTreeMap<SeatIndex, Report> },
     /// The 0-child takes over its sealed sibling.
     Absorb { sealed: Section, reports: BTreeMap<SeatIndex, Report> },
-    /// Seats the preferred of these adults, by a [`Mandate`](super::Mandate) and never by a vote.
-    Refound { consenting: BTreeSet<Address> },
+    /// Starts the section afresh in this state, by a [`Mandate`](super::Mandate) and never by a vote.
+    Refound(Arc<State>),
 }
 
 impl Change {

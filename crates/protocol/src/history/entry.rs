@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Generation, Mandate};
+use super::{Change, Generation, Mandate, Refounding};
 use crate::crypto::Statement;
 use crate::{Address, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
 
@@ -159,19 +159,22 @@ pub struct Header {
     pub authority: Term,
     /// The entry's number.
     pub generation: Generation,
-    /// The entry before it, or the network's id.
+    /// The entry before it. The first entry and a re-founding have the network's id instead.
     pub parent: Hash,
     /// The hash of its change.
     pub change: Hash,
     /// The resulting section, or both children of a split.
     pub outcomes: Vec<Outcome>,
+    /// In an absorb that passes a multiple of [`JUMP`](super::JUMP), as the other side was re-founded:
+    /// the proof that the root has used that number.
+    pub permit: Option<Box<Refounding>>,
 }
 
 impl Header {
     /// The entry's hash. Certificates differ between elders, so they are not part of it.
     pub fn hash(&self) -> Hash {
-        let Self { authority, generation, parent, change, outcomes } = self;
-        Hash::of("entry", &(authority.id(), generation, parent, change, outcomes))
+        let Self { authority, generation, parent, change, outcomes, permit } = self;
+        Hash::of("entry", &(authority.id(), generation, parent, change, outcomes, permit))
     }
 
     /// The slot that this entry fills.
@@ -260,7 +263,7 @@ pub enum BadCertificate {
     NoQuorum,
     #[error("a signature is not its elder's")]
     Forged,
-    #[error("the steward and most adults have not signed this re-founding")]
+    #[error("the root and the new elders have not signed this re-founding")]
     NoMandate,
 }
 
@@ -290,7 +293,9 @@ impl Certified {
     /// authority, so the caller must also have a reason to trust that one.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
-        if let Some(mandate) = &self.mandate {
+        if !self.header.permit.iter().all(|permit| permit.permits(network, &self.header)) {
+            return Err(BadCertificate::NoMandate);
+        } else if let Some(mandate) = &self.mandate {
             return mandate.verify(network, self);
         }
         self.header.authority.verify_quorum(

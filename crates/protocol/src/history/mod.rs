@@ -27,7 +27,7 @@ pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
     SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
-pub use refounding::{Consent, JUMP, Mandate, Motion};
+pub use refounding::{Candidate, Consent, JUMP, Mandate, Motion, Refounding, SignedConsent};
 pub use rules::Invalid;
 pub use state::{Departure, Mark, Member, Role, Section, State};
 

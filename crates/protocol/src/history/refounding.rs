@@ -1,9 +1,12 @@
-//! Re-founding a section whose quorum is gone for good: the one entry that no elders certify.
+//! Re-founding a stopped section: the one entry that no elders certify.
 //!
-//! It is openly outside promises 3 and 4. In place of a certificate it has a [`Mandate`]: the
-//! consents of more than half of its parent's adults, and the steward's signature. The mandate
-//! carries the parent, so that whoever follows headers alone can check it in full. The steward
-//! chooses nothing but whose consents to use, as the entry follows from those and the parent.
+//! It is openly outside promises 3 and 4. Like the genesis it follows from no entry, because all who
+//! had the last one may be gone. It brings a whole state, and in place of a certificate it has a
+//! [`Mandate`]: the root's signature, and the consent of each node that it seats.
+//!
+//! The root numbers its re-foundings across the network, and number n starts at generation
+//! n × [`JUMP`]. Elders cannot count past such a multiple, so a re-founding outranks all that the old
+//! elders have signed or will sign, and each party can obey it without knowing what it replaces.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,20 +14,16 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BadCertificate, Certificate, Certified, Change, Draft, Entry, Generation, Header, Invalid,
-    Section, Slot, State,
+    Ancestry, Authority, BadCertificate, Certificate, Certified, Change, Entry, Generation, Header,
+    Invalid, Join, Member, Role, Section, Slot, State,
 };
 use crate::crypto::Statement;
-use crate::{Address, Hash, Network, SecretKey, Signature};
+use crate::{Address, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
 
-/// How far a re-founding moves the generation on. No branch that it abandons gets this far, so no
-/// number repeats, and it outranks them all.
+/// The generations between two re-foundings. A section makes under 100,000 entries a year.
 pub const JUMP: Generation = 1_000_000_000;
 
-/// In a section that has dwindled, one or two adults must not be enough.
-const FEWEST_CONSENTS: usize = 3;
-
-/// An adult's statement that it has long failed to reach a quorum of those who decide this slot.
+/// A node's statement that it has long failed to reach a quorum of those who decide this slot.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Consent(pub Slot);
 
@@ -32,7 +31,85 @@ impl Statement for Consent {
     const PURPOSE: &'static str = "consent";
 }
 
-/// The steward's statement that the entry with this hash shall re-found its section.
+/// A [`Consent`] with its signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedConsent {
+    /// The slot after the last entry that the node has.
+    pub slot: Slot,
+    /// By its node key.
+    pub signature: Signature,
+}
+
+impl SignedConsent {
+    /// Signs a consent.
+    pub fn new(network: &Network, key: &SecretKey, slot: Slot) -> Self {
+        Self { slot, signature: network.sign(key, &Consent(slot)) }
+    }
+
+    /// Whether `key` signed it.
+    #[track_caller]
+    pub fn verify(&self, network: &Network, key: &PublicKey) -> bool {
+        network.verify(key, &Consent(self.slot), &self.signature)
+    }
+}
+
+/// A node that is willing to be an adult of a re-founded section, whether or not it was a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    /// Proves its address, its key and its zone.
+    pub join: Join,
+    /// Its consent.
+    pub consent: SignedConsent,
+}
+
+impl Candidate {
+    /// Whether it is invited, and consents.
+    #[track_caller]
+    pub fn verify(&self, network: &Network) -> bool {
+        self.join.verify(network) && self.consent.verify(network, &self.join.key)
+    }
+}
+
+/// The root's word that it has used a number for a prefix. States keep these, so that a
+/// re-founding shows long after its entry is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Refounding {
+    /// From 1, across the whole network.
+    pub number: u32,
+    /// The section.
+    pub prefix: Prefix,
+    /// The root's.
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Numbered(u32, Prefix);
+
+impl Statement for Numbered {
+    const PURPOSE: &'static str = "re-founding number";
+}
+
+impl Refounding {
+    /// How many of the latest a state keeps. Their numbers show that there were earlier ones.
+    pub const KEPT: usize = 16;
+
+    /// The generation at which it began.
+    pub fn generation(&self) -> Generation {
+        Generation::from(self.number) * JUMP
+    }
+
+    /// Whether it lets the absorb `header` pass a multiple of [`JUMP`]. It must be another section's,
+    /// or deposed elders could use the very number that deposed them.
+    #[track_caller]
+    pub(super) fn permits(&self, network: &Network, header: &Header) -> bool {
+        let Self { number, prefix, signature } = *self;
+        header.generation / JUMP == Generation::from(number)
+            && !prefix.overlaps(header.authority.prefix)
+            && network.verify(&network.genesis().root, &Numbered(number, prefix), &signature)
+    }
+}
+
+/// The root's statement that the entry with this hash shall re-found its section.
 #[derive(Serialize)]
 struct Order(Hash);
 
@@ -40,73 +117,141 @@ impl Statement for Order {
     const PURPOSE: &'static str = "re-founding";
 }
 
-/// A section, and those of its adults who consent to its re-founding.
+/// A re-founding that the root has yet to number and sign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Motion {
-    /// Its last entry. A [`Certified`] could hold a mandate in turn, and a peer nest them without end.
-    last: (Header, Certificate),
-    state: Arc<State>,
-    /// Each adult's signature on the [`Consent`].
-    pub consents: BTreeMap<Address, Signature>,
+    /// The addresses that the new section will own.
+    pub prefix: Prefix,
+    /// The last states that are known under the prefix. Bans, names and radii are taken over.
+    pub stopped: Vec<Section>,
+    /// Any section under the prefix's sibling. It knows the splits that made the prefix, without which
+    /// the new section could never merge. It is needed only if no stopped state is known.
+    pub neighbour: Option<Section>,
+    /// All of the new section's members. Whoever is left out joins again, with its chunks.
+    pub candidates: Vec<Candidate>,
 }
 
 impl Motion {
-    /// None at the genesis, whose only adult is its only elder.
-    pub fn new(section: &Section, consents: BTreeMap<Address, Signature>) -> Option<Self> {
-        let Certified { header, certificate, .. } = Certified::clone(section.certified.as_ref()?);
-        Some(Self { last: (header, certificate), state: section.state.clone(), consents })
+    /// How many candidates it takes: a full set of elders. A young network has never had one, and
+    /// needs only as many as can lose one of their number.
+    pub fn needed(&self, network: &Network) -> usize {
+        let full = usize::from(network.params().elders);
+        let root = self.stopped.iter().find(|section| section.prefix() == Prefix::ROOT);
+        let young = root.map(|root| root.authority.seats.len()).filter(|seats| *seats < full);
+        young.map_or(full, |seats| seats.min(4))
     }
 
-    /// The section that would be re-founded.
-    pub fn parent(&self) -> Section {
-        let (header, certificate) = self.last.clone();
-        let certified = Some(Arc::new(Certified { header, certificate, mandate: None }));
-        Section { certified, state: self.state.clone() }
+    /// The lowest number that is above all that the motion has heard of.
+    pub fn least_number(&self) -> u32 {
+        let known = self.stopped.iter().chain(&self.neighbour);
+        known.map(|section| section.refounding_number()).max().unwrap_or(0).saturating_add(1)
     }
 
-    /// The entry that follows from the motion, if that holds. A parent that installed its own
-    /// elders was certified by others, so the caller must have another reason to trust that one.
-    pub fn draft(&self, network: &Network) -> Result<Draft, Invalid> {
-        let parent = self.parent();
-        if !parent.matches_header() {
-            return Err(Invalid::WrongHeader);
+    /// Has the `root` order it. The `number` must be higher than any that the root has used.
+    pub fn order(
+        &self,
+        network: &Network,
+        root: &SecretKey,
+        number: u32,
+    ) -> Result<Entry, Invalid> {
+        if number < self.least_number() {
+            return Err(Invalid::Stale);
+        } else if self.candidates.len() < self.needed(network) {
+            return Err(Invalid::TooFewAdults);
         }
-        if let Some(last) = parent.certified.as_ref().filter(|_| self.installer().is_none()) {
-            last.verify(network)?;
-        }
-        let consent = Consent(parent.slot());
-        let verify = network.verifier(&consent);
-        let is_genuine = |(address, signature)| {
-            parent.members.get(address).is_some_and(|member| verify(&member.key, signature))
-        };
-        if !self.consents.iter().all(is_genuine) {
-            return Err(Invalid::Forged);
-        }
-        let consenting = self.consents.keys().copied().collect();
-        parent.apply(network, Change::Refound { consenting }.into())
-    }
+        let prefix = self.prefix;
+        let signature = network.sign(root, &Numbered(number, prefix));
+        let refounding = Refounding { number, prefix, signature };
+        let generation = refounding.generation();
 
-    /// The parent's header, if other elders than the parent's own have signed it.
-    pub fn installer(&self) -> Option<&Header> {
-        Some(&self.last.0).filter(|header| header.authority.id() != self.state.authority.id())
-    }
+        let mut state = self.inheritance(network)?;
+        state.members = self.members(network, &state, generation)?;
+        state.banned.retain(|address| !state.members.contains_key(address));
+        state.remember([refounding]);
+        let seats = state.preferred(network.params(), prefix);
+        let origin = state.splits.last().copied().unwrap_or(network.id());
+        let term = |since| Authority { prefix, since, origin, seats: seats.clone() }.into();
+        (state.generation, state.authority) = (generation, term(generation));
 
-    /// Has the steward order the re-founding.
-    pub fn order(self, network: &Network, steward: &SecretKey) -> Result<Entry, Invalid> {
-        let Draft { header, change } = self.draft(network)?;
-        let order = network.sign(steward, &Order(header.hash()));
-        let mandate = Some(Arc::new(Mandate { motion: self, order }));
+        let consent_of =
+            |key| self.candidates.iter().find(|c| c.join.key == key).map(|c| c.consent);
+        let consents = seats.iter().filter_map(|seat| consent_of(seat.key)).collect();
+        let outcomes = vec![state.outcome()];
+        let change = Arc::new(Change::Refound(state.into()));
+        // The header's authority never sat. It names the nodes whose consents the mandate has.
+        let (authority, parent) = (term(generation - 1), network.id());
+        let header =
+            Header { authority, generation, parent, change: change.hash(), outcomes, permit: None };
+        let order = network.sign(root, &Order(header.hash()));
+        let mandate = Some(Arc::new(Mandate { consents, order }));
         let certificate = Certificate::default();
         Ok(Entry { certified: Arc::new(Certified { header, certificate, mandate }), change })
+    }
+
+    /// All that the new state takes over from the old ones.
+    fn inheritance(&self, network: &Network) -> Result<State, Invalid> {
+        let (prefix, depth) = (self.prefix, usize::from(self.prefix.depth()));
+        let is_beside =
+            |other: &Section| prefix.sibling().is_some_and(|s| s.contains(other.prefix()));
+        if !self.stopped.iter().all(|section| prefix.contains(section.prefix()))
+            || !self.neighbour.iter().all(is_beside)
+        {
+            return Err(Invalid::WrongSection);
+        }
+        let genesis = (prefix == Prefix::ROOT).then(|| Section::genesis(network));
+        let first = self.stopped.first().or(self.neighbour.as_ref()).or(genesis.as_ref());
+        let mut state = State::clone(first.ok_or(Invalid::WrongSection)?);
+        state.restrict(prefix);
+        let splits = self.neighbour.as_ref().map_or(&state.splits, |beside| &beside.splits);
+        let splits = splits.get(..depth).ok_or(Invalid::WrongSection)?.to_vec();
+        for other in self.stopped.iter().skip(1) {
+            state.absorb(other, prefix)?;
+        }
+        Ok(State {
+            splits,
+            // The entries before it are no rivals of whatever the old elders went on to decide.
+            ancestry: Ancestry::default(),
+            departures: BTreeSet::new(),
+            pledge: state.pledge.filter(|depth| *depth < prefix.depth()),
+            sealed: false,
+            ..state
+        })
+    }
+
+    /// Every candidate is an adult at once, or the next handover would unseat it.
+    fn members(
+        &self,
+        network: &Network,
+        old: &State,
+        since: Generation,
+    ) -> Result<BTreeMap<Address, Member>, Invalid> {
+        let mut members = BTreeMap::<Address, Member>::new();
+        for candidate @ Candidate { join, .. } in &self.candidates {
+            let address = join.invitation.address(network);
+            let fresh = Member::new(join.key, Role::Adult, since, join.zone);
+            let member = old.members.get(&address).filter(|member| member.key == join.key);
+            let member = Member { role: Role::Adult, since, ..*member.unwrap_or(&fresh) };
+            if !candidate.verify(network) {
+                return Err(Invalid::Forged);
+            } else if !self.prefix.covers(&address) {
+                return Err(Invalid::WrongSection);
+            } else if members.values().any(|other| other.key == join.key) {
+                return Err(Invalid::KeyInUse);
+            } else if members.insert(address, member).is_some() {
+                return Err(Invalid::AddressInUse);
+            }
+        }
+        Ok(members)
     }
 }
 
 /// What a re-founding has in place of its elders' votes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mandate {
-    /// The adults' part.
-    pub motion: Motion,
-    /// The steward's.
+    /// That of each seat in the header. They guard against a mistake and not against the root, which
+    /// can invite nodes of its own.
+    pub consents: Vec<SignedConsent>,
+    /// The root's.
     pub order: Signature,
 }
 
@@ -118,17 +263,28 @@ impl Mandate {
         network: &Network,
         Certified { header, certificate, .. }: &Certified,
     ) -> Result<(), BadCertificate> {
+        let seats = &header.authority.seats;
         let holds = *certificate == Certificate::default()
-            && network.verify(&network.genesis().steward, &Order(header.hash()), &self.order)
-            && self.motion.draft(network).is_ok_and(|draft| draft.header == *header);
+            && network.verify(&network.genesis().root, &Order(header.hash()), &self.order)
+            && self.consents.len() == seats.len()
+            && seats.iter().zip(&self.consents).all(|(seat, said)| said.verify(network, &seat.key));
         holds.then_some(()).ok_or(BadCertificate::NoMandate)
     }
 }
 
+impl Entry {
+    /// The section that this entry starts, if it is a re-founding. Checks no signature.
+    pub fn refounded(&self) -> Option<Section> {
+        let Change::Refound(state) = &*self.change else { return None };
+        let section = Section { certified: Some(self.certified.clone()), state: state.clone() };
+        (self.certified.mandate.is_some() && section.matches_header()).then_some(section)
+    }
+}
+
 impl State {
-    /// How many adults must consent to a re-founding.
-    pub fn consents_needed(&self) -> usize {
-        FEWEST_CONSENTS.max(self.adults().count() / 2 + 1)
+    /// The number of the latest re-founding in the history behind this state, or 0.
+    pub fn refounding_number(&self) -> u32 {
+        (self.generation / JUMP).try_into().unwrap_or(u32::MAX)
     }
 
     /// Whether the history behind this state has a re-founding in it.
@@ -141,5 +297,12 @@ impl State {
     pub fn may_have_gone_on(&self, consenting: &BTreeSet<Address>) -> bool {
         let absent = self.authority.seats.iter().filter(|seat| !consenting.contains(&seat.address));
         absent.count() >= self.authority.quorum()
+    }
+
+    pub(super) fn remember(&mut self, refoundings: impl IntoIterator<Item = Refounding>) {
+        self.refoundings.extend(refoundings);
+        while self.refoundings.len() > Refounding::KEPT {
+            self.refoundings.pop_first();
+        }
     }
 }

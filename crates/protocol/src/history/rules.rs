@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::{
     Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
-    Generation, Header, JUMP, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex,
-    Section, State, Wish, are_quorum,
+    Generation, Header, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex, Section,
+    State, Wish, are_quorum,
 };
 use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
@@ -70,11 +70,6 @@ impl Section {
     /// The entry that `change` would make next, if it is valid. A pure function of the two.
     pub fn draft(&self, network: &Network, change: Arc<Change>) -> Result<Draft, Invalid> {
         self.check_evidence(network, &change)?;
-        self.apply(network, change)
-    }
-
-    /// The same without a look at the evidence.
-    pub(super) fn apply(&self, network: &Network, change: Arc<Change>) -> Result<Draft, Invalid> {
         let states = self.successors(network, &change)?;
         Ok(Draft { header: self.header(&change, &states), change })
     }
@@ -86,12 +81,17 @@ impl Section {
     }
 
     /// The section, or the two, that follow from the next certified entry. The evidence is not
-    /// checked again: honest elders did that before they voted.
+    /// checked again: honest elders did that before they voted. A re-founding follows any earlier
+    /// section that has some of its addresses.
     pub fn advance(&self, network: &Network, entry: &Entry) -> Result<Vec<Self>, Invalid> {
-        ensure(entry.header().slot() == self.slot(), Invalid::WrongHeader)?;
+        let refounds = entry.certified.mandate.is_some();
+        ensure(refounds || entry.header().slot() == self.slot(), Invalid::WrongHeader)?;
         entry.verify(network)?;
-        let refounds = matches!(*entry.change, Change::Refound { .. });
-        ensure(refounds == entry.certified.mandate.is_some(), Invalid::Uncertified)?;
+        if refounds {
+            let section = entry.refounded().ok_or(Invalid::WrongHeader)?;
+            ensure(section.mark().is_ahead_of(self.mark()), Invalid::Stale)?;
+            return Ok(vec![section]);
+        }
         let states = self.successors(network, &entry.change)?;
         ensure(self.header(&entry.change, &states) == *entry.header(), Invalid::WrongHeader)?;
         let certified = Some(entry.certified.clone());
@@ -102,12 +102,14 @@ impl Section {
     }
 
     fn header(&self, change: &Change, states: &[State]) -> Header {
+        let jumps = states[0].refounding_number() > self.refounding_number();
         Header {
             authority: self.authority.clone(),
             generation: states[0].generation,
             parent: self.head(),
             change: change.hash(),
             outcomes: states.iter().map(State::outcome).collect(),
+            permit: states[0].refoundings.last().filter(|_| jumps).map(|last| Box::new(*last)),
         }
     }
 
@@ -146,7 +148,7 @@ impl Section {
                 self.check_reports(network, reports, &[Finding::SiblingSealed(sealed.head())])?;
                 Ok(seal.ok_or(Invalid::Forged)?.verify(network)?)
             }
-            Change::Refound { .. } => Err(Invalid::NotDue),
+            Change::Refound(_) => Err(Invalid::NotDue),
         }
     }
 
@@ -193,6 +195,8 @@ impl Section {
         let generation = self.generation.checked_add(1).ok_or(Invalid::Forged)?;
         let mut next = State { generation, ..State::clone(self) };
         next.ancestry.descend_from(self);
+        // A mark outlasts its member's departure, or leaving would clear it.
+        next.unfit.retain(|_, found| generation.saturating_sub(*found) < State::UNFIT_FOR);
         match change {
             Change::Batch(batch) => next.apply_batch(network, self, batch)?,
             Change::Handover { .. } => {
@@ -225,10 +229,7 @@ impl Section {
                 next.absorb(sealed, parent)?;
                 self.install(&mut next, parent, self.authority.seats.clone());
             }
-            Change::Refound { consenting } => {
-                let seats = next.refound(params, self, consenting)?;
-                self.install(&mut next, self.prefix(), seats);
-            }
+            Change::Refound(_) => return Err(Invalid::Uncertified),
         }
         Ok(vec![next])
     }
@@ -372,24 +373,7 @@ impl State {
         }
     }
 
-    /// Gives the new elders. The members stay, and the dead among them are removed as usual.
-    fn refound(
-        &mut self,
-        params: &Params,
-        parent: &Self,
-        consenting: &BTreeSet<Address>,
-    ) -> Result<Vec<Seat>, Invalid> {
-        // The steward has held the founder's key, and so could have made any state of that term.
-        ensure(parent.authority.since > 0, Invalid::NotDue)?;
-        let mut present = parent.clone();
-        present.members.retain(|address, _| consenting.contains(address));
-        ensure(present.adults().count() == consenting.len(), Invalid::NoSuchMember)?;
-        ensure(consenting.len() >= parent.consents_needed(), Invalid::TooFewAdults)?;
-        self.generation = parent.generation.checked_add(JUMP).ok_or(Invalid::Forged)?;
-        Ok(present.preferred(params, parent.prefix()))
-    }
-
-    fn restrict(&mut self, prefix: Prefix) {
+    pub(super) fn restrict(&mut self, prefix: Prefix) {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
         self.ancestry.restrict(prefix);
@@ -397,7 +381,7 @@ impl State {
         self.banned.retain(|address| prefix.covers(address));
     }
 
-    fn absorb(&mut self, sealed: &Section, parent: Prefix) -> Result<(), Invalid> {
+    pub(super) fn absorb(&mut self, sealed: &Section, parent: Prefix) -> Result<(), Invalid> {
         let after_seal = sealed.generation.checked_add(1).ok_or(Invalid::Forged)?;
         self.generation = self.generation.max(after_seal);
         self.splits.pop();
@@ -413,6 +397,7 @@ impl State {
         self.unfit.extend(&sealed.unfit);
         self.banned.extend(&sealed.banned);
         self.names.extend(sealed.names.clone());
+        self.remember(sealed.refoundings.iter().copied());
         let pledges = [self.pledge, sealed.pledge].into_iter().flatten();
         self.pledge = pledges.min().filter(|depth| *depth < parent.depth());
         Ok(())

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::entry::tolerated;
-use super::{Ancestry, Authority, Certified, Finding, Generation, Outcome, Seat, Slot, Term};
+use super::{
+    Ancestry, Authority, Certified, Finding, Generation, Outcome, Refounding, Seat, Slot, Term,
+};
 use crate::names::{Head, Name};
 use crate::network::HOLDERS;
 use crate::radius::Coverage;
@@ -99,11 +101,17 @@ pub struct State {
     pub pledge: Option<u8>,
     /// Whether its chain has ended, to be absorbed by its sibling.
     pub sealed: bool,
+    /// The latest re-foundings behind it.
+    pub refoundings: BTreeSet<Refounding>,
 }
 
 impl State {
     /// For how many generations a join stays good, and so how long a departure is remembered.
     pub const JOIN_WINDOW: Generation = 32;
+    /// For how many generations an address that was found unfit ranks last: about ten days of a
+    /// real section. Every home machine is slow some day, so a mark for good would leave the seats
+    /// to those who can afford never to be. A liar that is tried again costs a few seconds.
+    pub const UNFIT_FOR: Generation = 1000;
 
     /// The addresses that the section owns.
     pub fn prefix(&self) -> Prefix {
@@ -345,6 +353,7 @@ impl Section {
             names: BTreeMap::new(),
             pledge: None,
             sealed: false,
+            refoundings: BTreeSet::new(),
         };
         Self { certified: None, state: Arc::new(state) }
     }

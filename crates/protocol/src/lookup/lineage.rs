@@ -46,7 +46,15 @@ impl Lineage {
     ) -> Correction {
         // No step installed the founder's term. A later one that claims to have would close a loop.
         let installer = |step: &&Arc<Certified>| {
-            let installer = self.0.get(&step.header.authority.id());
+            let authority = &step.header.authority;
+            // A re-founding needs no trusted term, only a map that has its prefix.
+            let made_prefix = |split: &&Arc<Certified>| {
+                split.header.parent == authority.origin && split.header.outcomes.len() == 2
+            };
+            let installer = match step.mandate {
+                None => self.0.get(&authority.id()),
+                Some(_) => self.0.values().find(made_prefix),
+            };
             installer.filter(|installer| installer.header.generation < step.header.generation)
         };
         let mut steps: Vec<_> =
@@ -57,9 +65,8 @@ impl Lineage {
                 .cloned()
                 .collect();
         steps.reverse();
-        let page = page_len(&steps);
-        if steps.len() > page {
-            steps.truncate(page);
+        if steps.len() > STEPS_PER_CORRECTION {
+            steps.truncate(STEPS_PER_CORRECTION);
             return Correction { steps, section: None, contacts: Vec::new() };
         }
         let whole = Correction { steps, section: Some(section.clone()), contacts: contacts() };
@@ -69,17 +76,4 @@ impl Lineage {
         // With the largest sections allowed, the state needs a message to itself.
         Correction { section: None, contacts: Vec::new(), ..whole }
     }
-}
-
-/// How many of `steps` go into one correction. A re-founding carries a whole state.
-fn page_len(steps: &[Arc<Certified>]) -> usize {
-    if steps.iter().all(|step| step.mandate.is_none()) {
-        return STEPS_PER_CORRECTION;
-    }
-    let mut bytes = 0;
-    let fitting = steps.iter().take(STEPS_PER_CORRECTION).take_while(|step| {
-        bytes += codec::encoded_len(step);
-        bytes <= MAX_CONTROL_BYTES / 2
-    });
-    fitting.count().max(1)
 }

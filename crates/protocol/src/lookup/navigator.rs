@@ -11,11 +11,11 @@ use super::lineage::STEPS_PER_CORRECTION;
 use super::start::starting_points;
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
 use crate::contact::Book;
-use crate::history::Generation;
+use crate::history::{Generation, Mark};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::map::{Correction, Map, Rejected};
 use crate::wire::{Notice, Request, Response};
-use crate::{Address, Contact, Network, Peer, PublicKey, Time, codec};
+use crate::{Address, Contact, Network, Peer, Prefix, PublicKey, Time, codec};
 
 /// A lookup ends once this many paths have led to nodes that know less than it wants. That
 /// bounds the cost of a lying mark, and still gets past two stale nodes.
@@ -57,12 +57,16 @@ struct Lookup {
     walk: Walk,
     asks: BTreeMap<CallId, Ask>,
     behind: BTreeSet<usize>,
+    /// The nearest node so far that has said it is in another section, with that one's prefix.
+    neighbour: Option<(Hop, Prefix)>,
     error: LookupError,
 }
 
 #[derive(Debug)]
 struct Ask {
     hop: Hop,
+    /// The lookup's target, or an address in a neighbour's own section.
+    address: Address,
     since: Generation,
     /// The anchor's generation when the question was put. An older answer is stale.
     known: Generation,
@@ -170,6 +174,7 @@ impl Navigator {
             walk: Walk::new(now, address, [ask_first, self.starting_points(&address)].concat()),
             asks: BTreeMap::new(),
             behind: BTreeSet::new(),
+            neighbour: None,
             error: LookupError::NoAnswer,
         };
         let first = lookup.walk.elsewhere(now);
@@ -197,17 +202,26 @@ impl Navigator {
             self.received.bytes += codec::encoded_len(reply) as u64;
             lookup.error = lookup.error.max(LookupError::NoRoute);
         }
-        let next = match result.map(|reply| reply.response) {
-            Ok(Response::Map(correction)) => {
+        let failed = result.is_err();
+        let next = match result.map(|reply| (reply.response, reply.mark.prefix)) {
+            Ok((Response::Map(correction), _)) => {
                 self.handle_correction(now, out, target, &mut lookup, ask, correction)
             }
-            Ok(Response::Nodes(nodes)) => {
+            Ok((Response::Nodes(nodes), prefix)) => {
+                let far = |prefix: &Prefix| prefix.first().distance(&target);
+                let known = lookup.neighbour.as_ref();
+                if ask.address == target && known.is_none_or(|(_, old)| far(&prefix) < far(old)) {
+                    lookup.neighbour = Some((ask.hop.clone(), prefix));
+                }
                 lookup.walk.learn(&ask.hop, nodes);
                 lookup.walk.after(now, &ask.hop)
             }
             _ => lookup.walk.after(now, &ask.hop),
         };
         self.visit(now, out, target, &mut lookup, next);
+        if failed {
+            self.ask_neighbour(out, target, &mut lookup);
+        }
         self.settle(now, out, target, lookup);
     }
 
@@ -254,13 +268,29 @@ impl Navigator {
         }
         if let Some(hop) = hop {
             let known = self.map.anchor(&target).1.generation;
-            self.ask(out, target, lookup, Ask { hop, since: known, known, rewound: false });
+            self.ask(
+                out,
+                target,
+                lookup,
+                Ask { hop, address: target, since: known, known, rewound: false },
+            );
+        }
+    }
+
+    /// The target's section may have no node left. A neighbour's proof then still shows the splits that
+    /// made it. Without those, all other addresses under the same anchor would fail with the target.
+    fn ask_neighbour(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup) {
+        let Mark { prefix: anchor, generation: known } = self.map.mark(&target);
+        let is_inside = |part: &Prefix| anchor.contains(*part) && !part.covers(&target);
+        if let Some((hop, part)) = lookup.neighbour.take().filter(|(_, part)| is_inside(part)) {
+            let ask = Ask { hop, address: part.first(), since: known, known, rewound: false };
+            self.ask(out, target, lookup, ask);
         }
     }
 
     fn ask(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup, ask: Ask) {
         let known = self.map.mark(&target);
-        let request = Request::Map { address: target, since: ask.since };
+        let request = Request::Map { address: ask.address, since: ask.since };
         let id = out.call(ask.hop.peer.clone(), known, request, CALL_TIMEOUT);
         self.calls.insert(id, target);
         lookup.asks.insert(id, ask);
@@ -293,7 +323,10 @@ impl Navigator {
         if let Some(contact) = newer.next() {
             out.notify(ask.hop.peer.clone(), Notice::Moved(contact.clone()));
         }
-        self.learn_contacts(&target, correction.contacts);
+        self.learn_contacts(&ask.address, correction.contacts);
+        if ask.address != target {
+            return None;
+        }
         let offered = correction.section.filter(|section| section.prefix().covers(&target));
         let error = match (verdict, offered) {
             (Err(Rejected::Rival), _) => LookupError::Fork,

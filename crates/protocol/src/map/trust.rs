@@ -5,8 +5,8 @@
 //! always tile the address space. It moves only forwards, and only by a step that a trusted term
 //! certified. Because a vote names its term, a proof cannot leave a step out.
 //!
-//! A re-founding is the one step that may come from a term that has ended. It replaces the few
-//! entries that the old elders decided after its parent, and no later word of theirs counts.
+//! A re-founding is the one step that no trusted term certifies. It replaces every anchor under its
+//! prefix if its generation is above them all, and no later word of their elders counts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,22 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use super::anchor::{Anchor, tiles};
 use super::rivals::Rivals;
-use crate::history::{
-    BadCertificate, Certified, Generation, Header, JUMP, Mandate, Mark, Section, Term,
-};
+use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mark, Section, Term};
 use crate::{Address, Contact, Hash, Network, Prefix};
 
 /// Ended terms serve only to recognise a rival past. This many take 2.6 MB, and are three days'
 /// handovers in 400 sections. A rival from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
-
-/// No honest history gets this far. A captured section could claim the largest number there is, and
-/// whoever then counted on from it, in any section, would overflow.
-const MAX_GENERATION: Generation = Generation::MAX / 2;
-
-/// How many entries a re-founding may abandon: some hours of a real section's history. A section
-/// that has gone further had a quorum after all, and consents from back then are a rival past.
-const MAX_ABANDONED: Generation = 64;
 
 /// A node's section, with only the part of its proof that the asker lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,7 +190,7 @@ impl Map {
     ) -> Result<(), Rejected> {
         let signers = &certified.header.authority;
         let sits = self.anchors.get(&signers.prefix).is_some_and(|a| a.authority == signers.id());
-        if certified.mandate.is_some() || !(sits || self.end_of(signers).is_some()) {
+        if !(sits || self.end_of(signers).is_some_and(|end| end.cause != Cause::Refounding)) {
             return Ok(());
         }
         let anchors = self.overlapping(certified.header.scope());
@@ -247,22 +237,13 @@ impl Map {
         let header = &certified.header;
         let (signer, hash) = (header.authority.id(), header.hash());
         let prefix = header.authority.prefix;
-        let contradicted = if let Some(mandate) = &certified.mandate {
-            if self.has_ended(&header.authority, hash)
-                || self.is_installer(header, hash)
-                || self.was_absorbed_after(header)
-            {
-                return Ok(());
-            } else if !self.trusts_parent(header, mandate) {
-                return Err(Rejected::Unconnected(prefix));
-            }
-            verify()?;
-            check_outcomes(header)?;
-            self.outlived_by(header)
-        } else if let Some(end) = self.end_of(&header.authority) {
+        if certified.mandate.is_some() {
+            return self.accept_refounding(certified, verify);
+        }
+        let contradicted = if let Some(end) = self.end_of(&header.authority) {
             let earlier = header.generation < end.generation
                 && (end.cause != Cause::OwnStep || !header.is_step());
-            if earlier || hash == end.entry {
+            if earlier || hash == end.entry || end.cause == Cause::Refounding {
                 return Ok(());
             }
             verify()?;
@@ -273,6 +254,10 @@ impl Map {
             }
             verify()?;
             check_outcomes(header)?;
+            // A captured section could otherwise count past every re-founding that might replace it.
+            if header.generation / JUMP > anchor.generation / JUMP && header.permit.is_none() {
+                return Err(Rejected::Malformed);
+            }
             self.contradicted_by(header, anchor)
         } else if self.is_installer(header, hash) {
             return Ok(());
@@ -286,6 +271,41 @@ impl Map {
         Ok(())
     }
 
+    fn accept_refounding(
+        &mut self,
+        certified: &Arc<Certified>,
+        verify: impl Fn() -> Result<(), BadCertificate>,
+    ) -> Result<(), Rejected> {
+        let (header, hash) = (&certified.header, certified.header.hash());
+        let Header { generation, .. } = *header;
+        let prefix = header.authority.prefix;
+        let number = (prefix, Hash::of("re-founding", &generation));
+        if let Some(end) = self.ended.get(&number).filter(|end| end.generation == generation) {
+            let accepted = end.entry;
+            if accepted == hash {
+                return Ok(());
+            }
+            // The root has used one number twice. Only a higher one can bring the two sides together.
+            verify()?;
+            return Err(self.raise_alarm([Rivals { prefix, accepted, rival: certified.clone() }]));
+        } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
+            return Ok(());
+        } else if !prefix.contains(self.anchor(&prefix.first()).0) {
+            // Either the splits that made the prefix are not known yet, or it has been absorbed.
+            // To take it would leave the rest of the wider anchor's addresses without an owner.
+            return Err(Rejected::Unconnected(prefix));
+        }
+        verify()?;
+        check_outcomes(header)?;
+        self.advance(certified, header.authority.id(), hash);
+        let end = End { generation, entry: hash, cause: Cause::Refounding };
+        let earlier = self.ended.iter_mut().filter(|((part, _), _)| prefix.contains(*part));
+        earlier.for_each(|(_, earlier)| *earlier = end);
+        self.ended.insert(number, end);
+        self.rivals.retain(|part, _| !prefix.contains(*part));
+        Ok(())
+    }
+
     /// Whether an anchor stands at this very step. A checkpoint can name one without its signers.
     fn is_installer(&self, header: &Header, hash: Hash) -> bool {
         header.outcomes.iter().filter_map(|o| self.anchors.get(&o.prefix)).any(|a| a.head == hash)
@@ -294,43 +314,6 @@ impl Map {
     /// How `term` ended, if it was trusted and is remembered.
     fn end_of(&self, term: &Term) -> Option<&End> {
         self.ended.get(&(term.prefix, term.id()))
-    }
-
-    /// Whether `term` was trusted, and has ended in `entry`.
-    fn has_ended(&self, term: &Term, entry: Hash) -> bool {
-        self.end_of(term).is_some_and(|end| end.entry == entry)
-    }
-
-    /// Whether `header` may be among the last entries of an absorbed side, which a proof skips.
-    fn was_absorbed_after(&self, header: &Header) -> bool {
-        let end = self.end_of(&header.authority);
-        end.is_some_and(|end| end.cause == Cause::Absorb && end.generation > header.generation)
-    }
-
-    /// Whether the section that a re-founding starts from is, or was, in this map's history.
-    fn trusts_parent(&self, header: &Header, mandate: &Mandate) -> bool {
-        let term = header.authority.id();
-        let anchor = self.anchors.get(&header.authority.prefix).filter(|a| a.authority == term);
-        let is_accepted = |installer: &Header| {
-            anchor.is_some_and(|anchor| anchor.head == header.parent)
-                || self.has_ended(&installer.authority, header.parent)
-        };
-        (anchor.is_some() || self.end_of(&header.authority).is_some())
-            && mandate.motion.installer().is_none_or(is_accepted)
-    }
-
-    /// The accepted entry, if any, that the re-founding `header` cannot abandon: one that is too
-    /// far on, as another re-founding is, or that has merged the section with its sibling. Nor may
-    /// its parent be later than the end of its term, or retired keys could reach any generation.
-    fn outlived_by(&self, header: &Header) -> Option<Hash> {
-        let (prefix, parent) = (header.authority.prefix, header.generation.saturating_sub(JUMP));
-        if let Some(end) = self.end_of(&header.authority).filter(|e| e.generation <= parent) {
-            return Some(end.entry);
-        }
-        let limit = parent + MAX_ABANDONED;
-        let stands =
-            |(part, a): &(&Prefix, &Anchor)| a.generation > limit || !prefix.contains(**part);
-        self.overlapping(prefix).find(stands).map(|(_, anchor)| anchor.head)
     }
 
     /// The accepted entry, if any, that cannot share a history with `header`.
@@ -367,10 +350,7 @@ impl Map {
                 .flat_map(|outcome| self.overlapping(outcome.prefix))
                 .map(|(prefix, anchor)| (*prefix, anchor.authority))
                 .collect();
-            let end = |cause| {
-                let cause = if certified.mandate.is_some() { Cause::Refounding } else { cause };
-                End { generation, entry: head, cause }
-            };
+            let end = |cause| End { generation, entry: head, cause };
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
                 self.ended.insert((prefix, term), end(Cause::Absorb));
@@ -394,7 +374,7 @@ fn check_state(section: &Section, certified: &Certified) -> Result<(), Rejected>
 }
 
 /// Even a certified header must leave the anchors tiling the space, and may take over nothing
-/// but its 1-sibling. Its generation must leave room to count on.
+/// but its 1-sibling.
 fn check_outcomes(header: &Header) -> Result<(), Rejected> {
     let prefix = header.authority.prefix;
     let signer = header.authority.id();
@@ -405,5 +385,5 @@ fn check_outcomes(header: &Header) -> Result<(), Rejected> {
         [zero, one] => renewed && Some([zero.prefix, one.prefix]) == prefix.children(),
         _ => false,
     };
-    (possible && header.generation <= MAX_GENERATION).then_some(()).ok_or(Rejected::Malformed)
+    possible.then_some(()).ok_or(Rejected::Malformed)
 }

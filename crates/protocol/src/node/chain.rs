@@ -106,6 +106,14 @@ impl Chain {
         sections.iter().try_for_each(|section| map.adopt(section)).map_err(|_| Invalid::Stale)
     }
 
+    /// Puts a re-founding on the map, if it is genuine and concerns this node or its sibling.
+    pub fn obey(&mut self, entry: &Entry) -> Option<()> {
+        let section = entry.refounded()?;
+        let near = section.prefix().parent().unwrap_or(section.prefix()).covers(&self.address);
+        (near && entry.verify(&self.network).is_ok()).then_some(())?;
+        self.navigator.map_mut().adopt(&section).ok()
+    }
+
     /// Shows the map an entry that is not the next, in case it is a rival to one that it has.
     pub fn compare(&mut self, entry: &Entry) {
         let steps = vec![entry.certified.clone()];

@@ -103,7 +103,7 @@ impl Node {
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
                 .with_set_aside(set_aside),
             forwarder: Forwarder::default(),
-            vigil: Vigil::new(),
+            vigil: Vigil::new(now),
             leaving: false,
             rng: nonces.rng(),
             told: (Standing::Starting, 0),
@@ -122,7 +122,7 @@ impl Node {
         node
     }
 
-    /// Sets another time than [`REFOUND_AFTER`].
+    /// Sets another time than [`REFOUND_AFTER`]. With zero it consents even if the elders answer.
     pub fn refound_after(&mut self, patience: Duration) {
         self.vigil.patience = patience;
     }
@@ -166,7 +166,7 @@ impl Node {
                 self.take_entry(now, from, split, Vec::new());
             }
         } else if self.vigil.awaits(id) {
-            self.vigil.handle_reply(id, &result);
+            self.vigil.handle_reply(&chain.address, id, &result);
         } else if self.directory.awaits(id) {
             if let Ok(Reply { response: Response::Contacts(contacts), .. }) = result {
                 self.learn(now, contacts);
@@ -217,8 +217,10 @@ impl Node {
         if now.reached(self.archive.poll_timeout()) {
             self.archive.handle_timeout(&mut chain.cx(now));
         }
-        if now.reached(self.vigil.poll_timeout()) {
-            self.vigil.handle_timeout(&mut chain.cx(now));
+        if now.reached(self.vigil.poll_timeout())
+            && let Some((address, at_least)) = self.vigil.handle_timeout(&mut chain.cx(now))
+        {
+            chain.locate(now, &self.routes, address, at_least, None);
         }
         if now.reached(self.follower.poll_timeout()) {
             let target = chain.successor();

@@ -79,9 +79,12 @@ impl Node {
             Request::Notices(_) => Response::Notices(Box::default()),
             // Those who consent may be seated.
             Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
-            Request::Consent => self.vigil.stance(&mut chain.cx(now)),
-            Request::Refound(entry) => {
-                self.take_entry(now, from.key, &entry, Vec::new());
+            Request::Consent => {
+                let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
+                self.vigil.stance(&mut chain.cx(now), &invite, own)
+            }
+            Request::Refound { entry, contacts } => {
+                self.take_refounding(now, &entry, contacts);
                 Response::Noted
             }
             Request::Join(_) | Request::Publish(_) | Request::Recall | Request::Confirm { .. } => {

@@ -99,6 +99,14 @@ impl Node {
         }
     }
 
+    /// Takes a re-founding of the node's own section or of its sibling. An elder that knows of the
+    /// sibling's will not absorb a seal from the branch that it has abandoned.
+    pub(super) fn take_refounding(&mut self, now: Time, entry: &Entry, contacts: Vec<Contact>) {
+        if self.chain.obey(entry).is_some() {
+            self.follow_map(now, Some(entry), contacts);
+        }
+    }
+
     /// Stores what the map has accepted, and moves every part on if the section has changed.
     fn follow_map(&mut self, now: Time, entry: Option<&Entry>, contacts: Vec<Contact>) {
         let mut records = self.chain.take_steps();

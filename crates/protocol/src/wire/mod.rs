@@ -23,7 +23,7 @@ use crate::chunk::{BadChunk, Chunk, Slice};
 use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
-    Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
+    Candidate, Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
 };
 use crate::map::Correction;
 use crate::names::StampedVersion;
@@ -115,10 +115,11 @@ pub enum Request {
     Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
     /// Repair, and counting copies. Gives [`Response::Custody`].
     Custody(custody::Request),
-    /// Would this adult have its section re-founded? Gives [`Response::Stance`].
+    /// Would this node be an adult of its section, if that were re-founded? Gives [`Response::Stance`].
     Consent,
-    /// Delivers a re-founding. Gives [`Response::Noted`], whose mark shows if it was accepted.
-    Refound(Entry),
+    /// Delivers a re-founding, with its members' contacts. Gives [`Response::Noted`], whose mark
+    /// shows a member if it was accepted.
+    Refound { entry: Entry, contacts: Vec<Contact> },
     /// The caller's side of a swap. The transport gives its own, in [`Response::Notices`].
     Notices(Box<Swap>),
     /// Passes a request on to another member of the node's section, whom the caller cannot reach
@@ -187,7 +188,7 @@ impl Request {
                 Priority::Reader
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
-            Self::Consent | Self::Refound(_) => Priority::Reader,
+            Self::Consent | Self::Refound { .. } => Priority::Reader,
             Self::Publish(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
@@ -240,16 +241,16 @@ pub enum Response {
     Verified(Box<Verified>),
 }
 
-/// What an adult says to a re-founding after the generation in its reply's mark.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a node says to a re-founding after the generation in its reply's mark.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Stance {
     /// A quorum of elders has just answered it.
     HasQuorum,
     /// It will consent if no quorum answers it for this much longer.
     Waits { seconds: u64 },
-    /// Its signature on a [`Consent`](crate::history::Consent).
-    Consents(Signature),
+    /// It consents, and can be reached like this.
+    Consents(Box<(Candidate, Contact)>),
 }
 
 /// Why a node will not do what was asked.

@@ -168,12 +168,12 @@ impl History {
         Ok(true)
     }
 
-    /// Sets aside whatever has followed the parent of `entry`, and goes on from there.
+    /// Sets aside whatever has the prefix of `entry`, and goes on from there.
     fn refound(&mut self, at: Time, entry: &Entry) -> Verdict {
-        let (header, prefix) = (entry.header(), entry.header().authority.prefix);
-        let mut past = self.decisions.iter().flat_map(|decision| &decision.after);
-        let before = past.find(|section| section.slot() == header.slot()).cloned();
-        let before = before.ok_or(Violation::Fork { prefix, entry: header.hash() })?;
+        let prefix = entry.header().authority.prefix;
+        let before = self.section(&prefix.first()).clone();
+        let fork = Violation::Fork { prefix, entry: entry.header().hash() };
+        ensure(prefix.contains(before.prefix()), fork)?;
         let after = (before.advance(&self.network, entry))
             .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))?;
         self.abandoned.extend(self.sections.extract_if(.., |part, _| prefix.contains(*part)));

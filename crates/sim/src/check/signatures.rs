@@ -16,7 +16,7 @@ use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::{DiskOp, Record};
 use sectionstore_protocol::history::{
     Authority, Batch, Certified, Change, Draft, Entry, Equivocation, Finding, Join, Mandate,
-    Petition, Report, SeatIndex, Section, SignedVote, Slot, Vote, VoteKind,
+    Petition, Refounding, Report, SeatIndex, Section, SignedVote, Slot, Vote, VoteKind,
 };
 use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::names::{StampedVersion, Version};
@@ -47,10 +47,6 @@ impl Signatures<'_> {
     ) -> Verdict {
         let digest = Hash::of("statement", &(self.network.id(), purpose, fields));
         ensure(self.scheme.verify(key, &digest, signature), Violation::Forged(purpose))
-    }
-
-    fn steward(&self) -> &PublicKey {
-        &self.network.genesis().steward
     }
 
     /// A key that the root has made the steward's at some time.
@@ -203,22 +199,23 @@ impl Signatures<'_> {
 
     fn certified(&self, Certified { header, certificate, mandate }: &Certified) -> Verdict {
         self.history.accept(header.authority.prefix, header.hash())?;
+        if let Some(Refounding { number, prefix, signature }) = header.permit.as_deref() {
+            let root = &self.network.genesis().root;
+            self.signed(root, "re-founding number", (number, prefix), signature)?;
+        }
         let Some(mandate) = mandate else {
             let (slot, round, value) = (header.slot(), certificate.round, Some(header.hash()));
             let vote = vote_fields(Vote { slot, round, kind: VoteKind::Precommit, value });
             return self.quorum(&header.authority, "vote", vote, &certificate.precommits);
         };
-        let Mandate { motion, order } = &**mandate;
-        self.signed(self.steward(), "re-founding", header.hash(), order)?;
-        let forged = Violation::Forged("consent");
-        let before = self.history.section_before(&header.slot()).ok_or(forged.clone())?;
-        let adults = BTreeMap::from_iter(before.adults());
-        for (address, consent) in &motion.consents {
-            let adult = adults.get(address).ok_or(forged.clone())?;
-            self.signed(&adult.key, "consent", slot_fields(header.slot()), consent)?;
+        let Mandate { consents, order } = &**mandate;
+        self.signed(&self.network.genesis().root, "re-founding", header.hash(), order)?;
+        let seats = &header.authority.seats;
+        for (seat, consent) in seats.iter().zip(consents) {
+            self.signed(&seat.key, "consent", slot_fields(consent.slot), &consent.signature)?;
         }
-        let (signers, all) = (motion.consents.len(), adults.len());
-        ensure(2 * signers > all, Violation::TooFewSigned("consent", signers, all))
+        let (signers, all) = (consents.len(), seats.len());
+        ensure(signers == all, Violation::TooFewSigned("consent", signers, all))
     }
 
     /// A certified entry. Its evidence is checked once, when it enters the true history.

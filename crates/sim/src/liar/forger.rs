@@ -10,12 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use sectionstore_protocol::admission::Invitation;
 use sectionstore_protocol::chunk::{Chunk, Slice};
 use sectionstore_protocol::consensus::{self, Proposal};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::history::{
-    Batch, Certificate, Certified, Change, Consent, Draft, Entry, Equivocation, Finding, Join,
-    Motion, Petition, Ready, Report, Section, SignedVote, Slot, Vote, Wish,
+    Batch, Candidate, Certificate, Certified, Change, Draft, Entry, Equivocation, Finding, Join,
+    Motion, Petition, Ready, Report, Section, SignedConsent, SignedVote, Slot, Vote, Wish,
 };
 use sectionstore_protocol::names::StampedVersion;
 use sectionstore_protocol::testing::impostor;
@@ -445,12 +446,31 @@ fn false_version(cx: &mut Lies) -> Option<StampedVersion> {
     Some(stamped)
 }
 
-/// Re-founds the section, with its own consent in every adult's name, and as its own steward.
+/// Re-founds the section as its own root, with nodes that it has invited itself.
 fn refound(cx: &mut Lies, to: PublicKey) -> Option<()> {
-    let section = cx.section?;
-    let consent = cx.network.sign(cx.key, &Consent(section.slot()));
-    let consents = section.adults().map(|(address, _)| (*address, consent)).collect();
-    let entry = Motion::new(section, consents)?.order(&gullible(cx), cx.key).ok()?;
-    cx.send(to, Message::Call(Call { known: cx.mark(), request: Request::Refound(entry) }));
+    let (section, network) = (cx.section?, gullible(cx));
+    let keys = std::iter::repeat_with(|| new_key(cx));
+    let keys = keys
+        .filter(|key| section.prefix().covers(&own_invitation(&network, key).address(&network)));
+    let candidate = |key: SecretKey| Candidate {
+        join: Join::signed(&network, own_invitation(&network, &key), &key, &key, Zone::Unknown, 0),
+        consent: SignedConsent::new(&network, &key, section.slot()),
+    };
+    let candidates = keys.take(network.params().elders.into()).map(candidate).collect();
+    let (prefix, stopped) = (section.prefix(), vec![section.clone()]);
+    let motion = Motion { prefix, stopped, neighbour: None, candidates };
+    let entry = motion.order(&network, cx.key, motion.least_number()).ok()?;
+    let request = Request::Refound { entry, contacts: Vec::new() };
+    cx.send(to, Message::Call(Call { known: cx.mark(), request }));
     Some(())
+}
+
+fn own_invitation(network: &Network, key: &SecretKey) -> Invitation {
+    let ticket = Ticket {
+        genesis: network.genesis().clone(),
+        peers: vec![],
+        checkpoint: vec![],
+        notices: Default::default(),
+    };
+    Invite::issue(network, &impostor(network, key), ticket, key.clone(), None).invitation()
 }

@@ -154,6 +154,11 @@ impl World {
         self.input(node, Input::Leave);
     }
 
+    /// Has the node's owner set its wait before it consents to a re-founding, until it restarts.
+    pub fn refound_after(&mut self, node: HostId, patience: Duration) {
+        self.input(node, Input::RefoundAfter(patience));
+    }
+
     /// Stops those of the `leavers` that say that they have left, and takes them off the list.
     pub fn stop_departed(&mut self, leavers: &mut Vec<HostId>) {
         let left = leavers.extract_if(.., |node| self.standing(*node) == Some(Standing::Left));

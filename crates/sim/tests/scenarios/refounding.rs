@@ -1,15 +1,16 @@
 //! A section whose quorum is gone for good is re-founded.
 
-use std::collections::BTreeMap;
-
-use sectionstore_protocol::Prefix;
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Entry, JUMP, Motion, Section};
 use sectionstore_protocol::node::REFOUND_AFTER;
 use sectionstore_protocol::wire::{Request, Response, Stance};
+use sectionstore_protocol::{Address, Contact, Prefix};
 use sectionstore_sim::{Direction, HostId, Setup, World, secs};
 
 use crate::words::*;
+
+/// A re-founding with its members' contacts.
+pub type Order = (Entry, Vec<Contact>);
 
 fn stances(world: &mut World, nodes: &[HostId]) -> Vec<Stance> {
     let stance = |node: &HostId| match world.ask(*node, Request::Consent).unwrap().response {
@@ -19,23 +20,61 @@ fn stances(world: &mut World, nodes: &[HostId]) -> Vec<Stance> {
     nodes.iter().map(stance).collect()
 }
 
-/// Asks the `survivors` of `section` for their consent, waits as long as they want, and signs.
-pub fn order(world: &mut World, section: &Section, survivors: &[HostId]) -> Entry {
-    stances(world, survivors);
+/// Asks the `nodes` for their consent, and waits as long as they want.
+fn wait(world: &mut World, nodes: &[HostId]) {
+    stances(world, nodes);
     world.run_for(REFOUND_AFTER + secs(1));
-    let mut consents = BTreeMap::new();
-    for (node, stance) in survivors.iter().zip(stances(world, survivors)) {
-        let Stance::Consents(signature) = stance else { panic!("{node:?} says {stance:?}") };
-        consents.insert(world.address(*node), signature);
-    }
-    let steward = world.cast().secret(&world.network().genesis().steward);
-    Motion::new(section, consents).unwrap().order(world.network(), steward).unwrap()
 }
 
-/// One survivor is told, and the others must hear it from that one.
-pub fn deliver(world: &mut World, entry: Entry, survivor: HostId) {
+/// Adds the consents of the `nodes` to the motion, and signs it.
+fn sign(world: &mut World, mut motion: Motion, nodes: &[HostId], number: u32) -> Order {
+    let mut contacts = Vec::new();
+    for (node, stance) in nodes.iter().zip(stances(world, nodes)) {
+        let Stance::Consents(said) = stance else { panic!("{node:?} says {stance:?}") };
+        motion.candidates.push(said.0);
+        contacts.push(said.1);
+    }
+    (motion.order(world.network(), world.cast().root(), number).unwrap(), contacts)
+}
+
+fn motion(section: &Section) -> Motion {
+    let (prefix, stopped) = (section.prefix(), vec![section.clone()]);
+    Motion { prefix, stopped, neighbour: None, candidates: Vec::new() }
+}
+
+/// The first re-founding of a network, by the `survivors` of `section`.
+pub fn order(world: &mut World, section: &Section, survivors: &[HostId]) -> Order {
+    wait(world, survivors);
+    sign(world, motion(section), survivors, 1)
+}
+
+/// One member is told, and the others must hear it from that one.
+pub fn deliver(world: &mut World, (entry, contacts): Order, member: HostId) {
     world.expect_refounding(&entry);
-    assert!(world.ask(survivor, Request::Refound(entry)).unwrap().mark.generation > JUMP);
+    assert!(
+        world.ask(member, Request::Refound { entry, contacts }).unwrap().mark.generation >= JUMP
+    );
+}
+
+/// Starts nodes that ask to join `section`, which admits nobody.
+fn invite(world: &mut World, section: &Section, count: usize) -> Vec<HostId> {
+    let fresh = (0..count).map(|_| world.add_node_under(section.prefix())).collect();
+    world.run_for(secs(60));
+    fresh
+}
+
+/// Four sections of ten, with four elders each.
+fn quarters(seed: u32) -> World {
+    let mut world = World::new(Setup::new(seed).sections(4, 8, 7));
+    ["00", "01", "10", "11"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
+    world.calm_down();
+    assert_eq!(world.sections().len(), 4);
+    world
+}
+
+/// The chunks that a running node still has.
+fn surviving(world: &World, chunks: &[Address]) -> Vec<Address> {
+    chunks.iter().filter(|chunk| !world.keepers(chunk).is_empty()).copied().collect()
 }
 
 /// Kills `count` elders of `section`, and gives those and the other members.
@@ -149,13 +188,13 @@ fn a_sibling_that_waits_to_merge_does_so_after_the_re_founding() {
 }
 
 #[test]
-#[should_panic(expected = "by only 0 of 4 elders")]
+#[should_panic(expected = "does not continue the one chain")]
 fn the_checkers_reject_a_re_founding_that_the_scenario_has_not_ordered() {
     let mut world = one_section(5, 4, 6);
     let section = root(&world);
     let (_, survivors) = behead(&mut world, &section, 2);
-    let entry = order(&mut world, &section, &survivors);
-    world.ask(survivors[0], Request::Refound(entry)).unwrap();
+    let (entry, contacts) = order(&mut world, &section, &survivors);
+    world.ask(survivors[0], Request::Refound { entry, contacts }).unwrap();
 }
 
 #[test]
@@ -190,5 +229,128 @@ fn old_elders_who_have_split_the_section_meanwhile_yield_too() {
     world.calm_down();
     assert_works(&mut world);
     assert!(world.sections().iter().all(|section| section.was_refounded()));
+    read_all(&mut world, client, &chunks);
+}
+
+#[test]
+fn s47_a_fifth_of_the_adults_and_fresh_invites_restart_a_section_and_repair_every_chunk_left() {
+    let mut world = one_section(7, 13, 40);
+    let (section, client) = (root(&world), world.add_client());
+    let chunks = world.save(client, 200);
+    let mut dead = world.members(&section);
+    let survivors = Vec::from_iter((0..8).map(|index| dead.remove(4 * index)));
+    dead.iter().for_each(|node| world.kill(*node));
+    let left = surviving(&world, &chunks);
+    assert!(left.iter().any(|chunk| world.keepers(chunk).len() == 1));
+
+    let seated = [survivors, invite(&mut world, &section, 5)].concat();
+    let order = order(&mut world, &section, &seated);
+    deliver(&mut world, order, seated[0]);
+    assert_eq!(root(&world).authority.seats.len(), 13);
+    world.await_repair();
+    assert!(left.iter().all(|chunk| world.keepers(chunk).len() >= 5));
+    assert_works(&mut world);
+    let newcomer = world.add_client();
+    read_all(&mut world, client, &left);
+    read_all(&mut world, newcomer, &left);
+}
+
+/// Eight fresh nodes are seated for `lost`, of which they and the root know nothing.
+fn replace(world: &mut World, lost: &Section) -> Vec<HostId> {
+    // Their ticket names one node, as far from their section as can be.
+    let (cast, far) = (world.cast().clone(), lost.prefix().first().flip(0));
+    let peers = vec![world.peer(world.holders(&far)[0])];
+    let numbers = (5000..).filter(|number| lost.prefix().covers(&cast.address(*number)));
+    let fresh = Vec::from_iter(numbers.take(8).map(|number| {
+        let mut invite = cast.invite(number, None);
+        invite.ticket.peers.clone_from(&peers);
+        world.add_node_with(invite)
+    }));
+    wait(world, &fresh);
+    let neighbour = world.history().section(&lost.prefix().sibling().unwrap().first()).clone();
+    let motion = Motion { stopped: vec![], neighbour: Some(neighbour), ..motion(lost) };
+    let order = sign(world, motion, &fresh, 1);
+    deliver(world, order, fresh[0]);
+    fresh
+}
+
+#[test]
+fn a_section_of_which_no_node_is_left_is_re_founded_and_found_by_everyone() {
+    let mut world = quarters(8);
+    let (lost, client) = (world.sections()[0].clone(), world.add_client());
+    let chunks = world.save(client, 40);
+    world.members(&lost).into_iter().for_each(|node| world.kill(node));
+    let fresh = replace(&mut world, &lost);
+    world.run_for(secs(300));
+    assert!(fresh.iter().all(|node| world.is_up_to_date(*node)));
+    let newcomer = world.add_client();
+    for client in [client, newcomer] {
+        let chunk = chunk_under(&mut world, lost.prefix());
+        world.write(client, chunk).unwrap();
+    }
+    let left = surviving(&world, &chunks);
+    read_all(&mut world, newcomer, &left);
+
+    // It has the splits that made it, and so can merge.
+    see_off(&mut world, &fresh[..2]);
+    world.run_until("a merge", secs(600), |world| world.sections().len() == 3);
+    assert_works(&mut world);
+}
+
+#[test]
+fn a_whole_section_that_returns_after_it_was_replaced_yields_and_brings_its_chunks() {
+    let mut world = quarters(9);
+    let (lost, client) = (world.sections()[3].clone(), world.add_client());
+    let chunks = world.save(client, 40);
+    let away = world.members(&lost);
+    world.partition(&away, Direction::Both);
+    replace(&mut world, &lost);
+    world.run_for(secs(300));
+    world.heal();
+    let are_back = |world: &World| away.iter().all(|node| world.is_member(*node));
+    world.run_until("they join again", secs(900), are_back);
+    assert_works(&mut world);
+    read_all(&mut world, client, &chunks);
+}
+
+#[test]
+fn many_sections_are_re_founded_at_once() {
+    let mut world = quarters(10);
+    let client = world.add_client();
+    let chunks = world.save(client, 60);
+    let mut stopped = Vec::new();
+    for (section, kept) in world.sections().into_iter().zip([8, 4, 2, 1]) {
+        let (_, mut survivors) = behead(&mut world, &section, 2);
+        survivors.split_off(kept).into_iter().for_each(|node| world.kill(node));
+        stopped.push((section, survivors));
+    }
+    let left = surviving(&world, &chunks);
+    for (section, nodes) in &mut stopped {
+        nodes.extend(invite(&mut world, section, 4_usize.saturating_sub(nodes.len())));
+    }
+    wait(&mut world, &Vec::from_iter(stopped.iter().flat_map(|(_, nodes)| nodes.clone())));
+    let orders = (1..).zip(&stopped).map(|(n, (s, nodes))| sign(&mut world, motion(s), nodes, n));
+    for (order, (_, nodes)) in Vec::from_iter(orders).into_iter().zip(&stopped) {
+        deliver(&mut world, order, nodes[0]);
+    }
+    assert_works(&mut world);
+    assert!(world.sections().len() < 4, "the small ones merge");
+    read_all(&mut world, client, &left);
+}
+
+#[test]
+fn nodes_whose_owner_says_so_replace_elders_that_still_answer() {
+    let mut world = quarters(11);
+    let (captured, client) = (world.sections()[1].clone(), world.add_client());
+    let chunks = world.save(client, 40);
+    let fresh = invite(&mut world, &captured, 4);
+    stances(&mut world, &fresh);
+    world.run_for(secs(2));
+    assert!(stances(&mut world, &fresh).iter().all(|stance| *stance == Stance::HasQuorum));
+    fresh.iter().for_each(|node| world.refound_after(*node, secs(0)));
+    let order = sign(&mut world, motion(&captured), &fresh, 1);
+    deliver(&mut world, order, fresh[0]);
+    assert_works(&mut world);
+    assert!(world.history().section(&captured.prefix().first()).was_refounded());
     read_all(&mut world, client, &chunks);
 }

@@ -8,7 +8,7 @@
 //! The lines inside a `verify` method count as their caller's. The protocol's own tests
 //! try those, by altering each byte of what they verify.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::panic::Location;
 use std::path::Path;
@@ -18,7 +18,7 @@ use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::BadProof;
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
-use sectionstore_protocol::history::{Invalid, Motion};
+use sectionstore_protocol::history::{Authority, Certified, Invalid, Refounding};
 use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::testing::{impostor, key, steward_notice};
 use sectionstore_protocol::wire::{Forwarded, Receipt, Refusal, Reply, Request, Response, custody};
@@ -206,16 +206,19 @@ fn forge_a_proof() {
 fn forge_for_the_steward() {
     let world = world();
     let (network, cast, noise) = (world.network(), world.cast(), Signature([1; 32], [1; 32]));
-    let mut section = root(&world);
-    let consents = section.adults().map(|(address, _)| (*address, noise)).collect();
-    assert_eq!(Motion::new(&section, consents).unwrap().draft(network), Err(Invalid::Forged));
+    let section = root(&world);
+    let mut motion = cast.clone().motion(&section, 100..107);
+    let entry = motion.order(network, cast.root(), 1).unwrap();
+    motion.candidates[0].consent.signature = noise;
+    assert_eq!(motion.order(network, cast.root(), 1), Err(Invalid::Forged));
 
-    // An entry that the section's own elders have certified, as no handover is.
-    let mut decisions = world.history().decisions().iter();
-    section = decisions.rfind(|d| !d.entry.header().is_step()).unwrap().after[0].clone();
-    Arc::make_mut(section.certified.as_mut().unwrap()).certificate.precommits.insert(0, noise);
-    let motion = Motion::new(&section, BTreeMap::new()).unwrap();
-    assert_eq!(motion.draft(network), Err(Invalid::Uncertified));
+    // An absorb that claims a number which the root has not used.
+    let mut absorb = Certified::clone(&entry.certified);
+    absorb.header.authority =
+        Authority { prefix: prefix("0"), ..Authority::clone(&section.authority) }.into();
+    absorb.header.permit =
+        Some(Refounding { number: 1, prefix: prefix("1"), signature: noise }.into());
+    assert!(absorb.verify(network).is_err());
 
     let founder = cast.secret(&network.genesis().founder);
     let forged = steward_notice(network, founder, (0, 1), &Default::default());

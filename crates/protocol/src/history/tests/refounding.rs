@@ -1,83 +1,129 @@
-//! What a mandate must be. What maps make of one is tested with them.
+//! What a mandate must be, and what the new state has. What maps make of one is tested with them.
 
 use std::sync::Arc;
 
 use super::*;
-use crate::Signature;
+use crate::testing::assert_tamper_proof;
 
-fn consent(cast: &Cast, section: &Section, number: u32) -> (Address, Signature) {
-    (cast.address(number), cast.network.sign(&key("node", number), &Consent(section.slot())))
+fn order(cast: &Cast, motion: &Motion) -> Result<Section, Invalid> {
+    let entry = motion.order(&cast.network, cast.root(), motion.least_number())?;
+    Ok(Section::genesis(&cast.network).advance(&cast.network, &entry)?.remove(0))
 }
 
-fn motion(cast: &Cast, section: &Section, numbers: impl IntoIterator<Item = u32>) -> Motion {
-    Motion::new(section, numbers.into_iter().map(|n| consent(cast, section, n)).collect()).unwrap()
+/// Nodes that have never been members, and whose addresses are under `prefix`.
+fn fresh(cast: &Cast, prefix: Prefix, count: usize) -> Vec<u32> {
+    (1000..).filter(|number| prefix.covers(&cast.address(*number))).take(count).collect()
 }
 
 #[test]
-fn half_of_the_adults_or_fewer_than_three_cannot_re_found() {
-    let (cast, mut section) = grown(SMALL, 9);
-    for (adults, needed) in [(9, 5), (8, 5), (7, 4), (6, 4), (5, 3), (4, 3), (3, 3), (2, 3)] {
-        for count in 0..=adults {
-            let expected = if count < needed { Err(Invalid::TooFewAdults) } else { Ok(()) };
-            let verdict = motion(&cast, &section, 0..count).draft(&cast.network).map(drop);
-            assert_eq!(verdict, expected, "{count} of {adults}");
+fn it_takes_a_full_set_of_candidates_however_few_of_them_were_members() {
+    let (mut cast, section) = grown(SMALL, 20);
+    for members in 0..=4 {
+        for (newcomers, expected) in
+            [(4 - members, Ok(4)), (3 - members, Err(Invalid::TooFewAdults))]
+        {
+            let Ok(newcomers) = usize::try_from(newcomers) else { continue };
+            let numbers = (0..members as u32).chain(fresh(&cast, Prefix::ROOT, newcomers));
+            let motion = cast.motion(&section, numbers);
+            let next = order(&cast, &motion);
+            assert_eq!(next.clone().map(|next| next.authority.seats.len()), expected);
+            // They are adults, and the preferred ones, so no handover unseats them.
+            assert!(next.iter().all(|s| s.adults().count() == 4 && s.members.len() == 4));
+            assert!(next.iter().all(|s| s.due_handover(&SMALL).is_none()));
         }
-        let gone = Finding::Unreachable(cast.address(adults - 1));
-        section = next(&cast, &section, cast.find(&section, &[gone]));
     }
 }
 
 #[test]
-fn a_motion_is_refused_if_one_consent_is_not_an_adults_own_for_this_slot() {
-    let (mut cast, earlier) = grown(SMALL, 5);
-    let join = cast.join(&earlier, 8, None);
-    let section = next(&cast, &earlier, admit(&join));
-    let ready = cast.network.sign(&key("node", 2), &Ready(section.slot()));
+fn a_motion_is_refused_if_one_candidate_is_not_sound() {
+    let (mut cast, section) = grown(SMALL, 24);
+    let [zero, _] = split(&cast, &section);
+    let numbers = fresh(&cast, zero.prefix(), 5);
+    let sound = cast.motion(&zero, numbers[..4].to_vec());
+    let (first, other) = (&sound.candidates[0], cast.candidate(&zero, numbers[4]));
+    let (invite, node) = (cast.invite(numbers[4], None), key("node", numbers[0]));
+    let same_key = Join::new(&cast.network, &invite, &node, Zone::Unknown, 0);
+    let (invite, thief) = (cast.invite(numbers[0], None), key("node", numbers[4]));
+    let same_address = Join::new(&cast.network, &invite, &thief, Zone::Unknown, 0);
+    let abroad = fresh(&cast, zero.prefix().sibling().unwrap(), 1)[0];
     let cases = [
-        (consent(&cast, &section, 2), Ok(())),
-        ((cast.address(2), consent(&cast, &section, 1).1), Err(Invalid::Forged)),
-        ((cast.address(2), ready), Err(Invalid::Forged)),
-        (consent(&cast, &earlier, 2), Err(Invalid::Forged)),
-        (consent(&cast, &section, 9), Err(Invalid::Forged)),
-        (consent(&cast, &section, 8), Err(Invalid::NoSuchMember)),
+        (other.clone(), Ok(())),
+        (Candidate { consent: first.consent, ..other.clone() }, Err(Invalid::Forged)),
+        (Candidate { join: same_key, ..first.clone() }, Err(Invalid::KeyInUse)),
+        (Candidate { join: same_address, ..other.clone() }, Err(Invalid::AddressInUse)),
+        (cast.candidate(&zero, abroad), Err(Invalid::WrongSection)),
     ];
-    for (third, expected) in cases {
-        let mut motion = motion(&cast, &section, 0..2);
-        motion.consents.extend([third]);
-        assert_eq!(motion.draft(&cast.network).map(drop), expected, "{third:?}");
+    for (fifth, expected) in cases {
+        let mut motion = sound.clone();
+        motion.candidates.push(fifth);
+        assert_eq!(order(&cast, &motion).map(drop), expected);
     }
+    assert_tamper_proof(&other, |candidate| candidate.verify(&cast.network));
 }
 
 #[test]
-fn a_motion_is_refused_if_its_parent_is_not_the_certified_one() {
-    let (cast, section) = grown(SMALL, 8);
-    let section = next(&cast, &section, Change::empty());
-    let judge = |parent: &Section| motion(&cast, parent, 0..5).draft(&cast.network).map(drop);
-    assert_eq!(judge(&section), Ok(()));
+fn a_section_of_which_nothing_is_left_takes_its_splits_from_a_neighbour_and_can_merge() {
+    let (mut cast, section) = grown(SMALL, 24);
+    let [zero, one] = split(&cast, &section);
+    let known = cast.motion(&one, fresh(&cast, one.prefix(), 4));
+    let unknown = Motion { stopped: vec![], ..known.clone() };
+    assert_eq!(order(&cast, &unknown).err(), Some(Invalid::WrongSection));
+    let misplaced = Motion { neighbour: Some(one), ..unknown.clone() };
+    assert_eq!(order(&cast, &misplaced).err(), Some(Invalid::WrongSection));
+    let misplaced = Motion { stopped: vec![zero.clone()], ..known };
+    assert_eq!(order(&cast, &misplaced).err(), Some(Invalid::WrongSection));
 
-    let mut shrunk = section.clone();
-    Arc::make_mut(&mut shrunk.state).members.remove(&cast.address(7));
-    assert_eq!(judge(&shrunk), Err(Invalid::WrongHeader));
-    Arc::make_mut(shrunk.certified.as_mut().unwrap()).header.outcomes = vec![shrunk.outcome()];
-    assert_eq!(judge(&shrunk), Err(Invalid::Uncertified));
+    let one = order(&cast, &Motion { neighbour: Some(zero.clone()), ..unknown }).unwrap();
+    let (zero, sealed) = (pledge(&cast, &zero), seal(&cast, &one));
+    let whole = next(&cast, &zero, absorb(&cast, &zero, &sealed));
+    assert_eq!(whole.refoundings, one.refoundings);
+    assert_eq!((whole.refounding_number(), whole.refoundings.len()), (1, 1));
 }
 
 #[test]
-fn a_mandate_is_refused_with_another_order_another_motion_or_any_votes() {
-    let (cast, section) = grown(SMALL, 8);
-    let order = |numbers| motion(&cast, &section, numbers).order(&cast.network, &key("steward", 0));
-    let (entry, other) = (order(0..5).unwrap(), order(3..8).unwrap());
+fn two_stopped_sections_become_one_even_if_one_is_sealed_and_keep_their_bans() {
+    let (mut cast, section) = grown(SMALL, 24);
+    let [mut zero, one] = split(&cast, &section);
+    let mut sealed = seal(&cast, &one);
+    for side in [&mut zero, &mut sealed] {
+        let banned = side.prefix().last();
+        Arc::make_mut(&mut side.state).banned.insert(banned);
+    }
+    let motion = Motion { stopped: vec![sealed, zero], ..cast.motion(&section, 0..4) };
+    let whole = order(&cast, &motion).unwrap();
+    assert_eq!((whole.prefix(), whole.banned.len()), (Prefix::ROOT, 2));
+    assert!(!whole.sealed && whole.pledge.is_none() && whole.splits.is_empty());
+}
+
+#[test]
+fn numbers_only_rise_and_a_state_keeps_the_latest() {
+    let (mut cast, mut section) = grown(SMALL, 5);
+    for number in 1..=20 {
+        let motion = cast.motion(&section, 0..4);
+        let stale = motion.order(&cast.network, cast.root(), number - 1);
+        assert_eq!(stale.err(), Some(Invalid::Stale));
+        let entry = motion.order(&cast.network, cast.root(), number).unwrap();
+        section = section.advance(&cast.network, &entry).unwrap().remove(0);
+        assert_eq!(section.generation, u64::from(number) * JUMP);
+        assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::Stale));
+    }
+    assert!(section.refoundings.iter().map(|kept| kept.number).eq(5..=20));
+}
+
+#[test]
+fn a_mandate_is_refused_with_another_order_other_consents_or_any_votes() {
+    let (mut cast, section) = grown(SMALL, 8);
+    let [entry, other] = [0..4, 4..8].map(|numbers| {
+        cast.motion(&section, numbers).order(&cast.network, cast.root(), 1).unwrap()
+    });
     let other = other.certified.mandate.as_ref().unwrap();
-    let refounded = section.advance(&cast.network, &entry).unwrap().remove(0);
-    assert_eq!(refounded.generation, section.generation + JUMP);
-    assert!(refounded.was_refounded() && !section.was_refounded());
-    let consents = &entry.certified.mandate.as_ref().unwrap().motion.consents;
-    assert!(refounded.authority.seats.iter().all(|seat| consents.contains_key(&seat.address)));
+    assert_eq!(entry.verify(&cast.network), Ok(()));
 
     type Lie<'a> = &'a dyn Fn(&mut Certificate, &mut Mandate);
-    let lies: [Lie; 4] = [
+    let lies: [Lie; 5] = [
         &|_, mandate| mandate.order = other.order,
-        &|_, mandate| mandate.motion = other.motion.clone(),
+        &|_, mandate| mandate.consents[3] = other.consents[3],
+        &|_, mandate| _ = mandate.consents.pop(),
         &|certificate, _| certificate.round = 1,
         &|certificate, mandate| _ = certificate.precommits.insert(0, mandate.order),
     ];

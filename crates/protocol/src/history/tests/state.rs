@@ -180,3 +180,19 @@ fn the_protocol_rises_by_one_on_a_quorums_word_and_writes_stop_two_ahead_of_the_
     }
     assert!(!section.takes_writes());
 }
+
+#[test]
+fn a_mark_of_unfit_outlasts_a_departure_and_expires() {
+    let (cast, section) = grown(SMALL, 9);
+    let [slow, gone] = [0, 1].map(|index| section.authority.seats[index].address);
+    let marked = next(&cast, &section, cast.find(&section, &[slow, gone].map(Finding::Unfit)));
+    let mut section = next(&cast, &marked, cast.find(&marked, &[Finding::Unreachable(gone)]));
+    let is_preferred = |section: &Section| {
+        section.preferred(&SMALL, Prefix::ROOT).iter().any(|seat| seat.address == slow)
+    };
+    while section.generation < marked.generation + State::UNFIT_FOR {
+        assert!(section.unfit.len() == 2 && !is_preferred(&section));
+        section = next(&cast, &section, Change::empty());
+    }
+    assert!(section.unfit.is_empty() && is_preferred(&section));
+}

@@ -1,23 +1,27 @@
 //! What a map makes of a re-founding.
 
 use super::*;
-use crate::history::{BadCertificate, Consent, Invalid, Motion};
+use crate::history::{BadCertificate, Draft, Invalid, JUMP, Motion};
 use crate::testing::key;
 
 const ROOT: Prefix = Prefix::ROOT;
 
 impl Past {
-    fn motion(&self, at: Prefix, consents: usize) -> Motion {
-        let section = &self.sections[&at];
-        let sign = |key| self.network().sign(self.cast.secret(key), &Consent(section.slot()));
-        let consents = section.adults().take(consents).map(|(a, member)| (*a, sign(&member.key)));
-        Motion::new(section, consents.collect()).unwrap()
+    /// Seats four nodes that have never been members.
+    fn motion(&mut self, at: Prefix) -> Motion {
+        let cast = self.cast.clone();
+        let numbers = (self.invited..).filter(|number| at.covers(&cast.address(*number)));
+        let numbers = Vec::from_iter(numbers.take(4));
+        self.invited = numbers[3] + 1;
+        let first = self.section(&at.first()).clone();
+        let stopped = self.sections.values().filter(|s| at.contains(s.prefix())).cloned().collect();
+        Motion { prefix: at, stopped, ..self.cast.motion(&first, numbers) }
     }
 
-    pub(super) fn refound(&mut self, at: Prefix, consents: usize) -> Entry {
-        let entry = self.motion(at, consents).order(self.network(), &key("steward", 0)).unwrap();
-        let next = self.sections[&at].advance(self.network(), &entry).unwrap().remove(0);
-        self.sections.insert(at, next);
+    pub(super) fn refound(&mut self, at: Prefix, number: u32) -> Entry {
+        let entry = self.motion(at).order(self.network(), self.cast.root(), number).unwrap();
+        self.sections.retain(|part, _| !at.contains(*part));
+        self.sections.insert(at, entry.refounded().unwrap());
         self.steps.push(entry.certified.clone());
         entry
     }
@@ -27,128 +31,163 @@ impl Past {
     }
 }
 
+fn offer(past: &Past, map: &mut Map, step: Arc<Certified>) -> Result<(), Rejected> {
+    map.correct(past.network(), &Correction { steps: vec![step], section: None, contacts: vec![] })
+}
+
 #[test]
-fn a_re_founding_needs_the_steward_and_most_adults_and_is_never_voted_on() {
-    let past = Past::new();
-    let (network, steward) = (past.network(), key("steward", 0));
-    let offer = |entry: Entry| {
-        let correction =
-            Correction { steps: vec![entry.certified], section: None, contacts: vec![] };
-        past.map().correct(network, &correction)
-    };
+fn a_re_founding_needs_the_root_and_its_elders_and_is_never_voted_on() {
+    let mut past = Past::new();
+    let (motion, network) = (past.motion(ROOT), past.network());
+    let offer = |entry: Entry| offer(&past, &mut past.map(), entry.certified);
     let unmandated = Err(BadCertificate::NoMandate.into());
-    assert_eq!(past.motion(ROOT, 3).order(network, &steward), Err(Invalid::TooFewAdults));
-    assert_eq!(offer(past.motion(ROOT, 4).order(network, &key("node", 0)).unwrap()), unmandated);
-    let sound = past.motion(ROOT, 4).order(network, &steward).unwrap();
+    for signer in [key("node", 0), key("steward", 0)] {
+        assert_eq!(offer(motion.order(network, &signer, 1).unwrap()), unmandated);
+    }
+    let sound = motion.order(network, past.cast.root(), 1).unwrap();
     assert_eq!(offer(sound.clone()), Ok(()));
 
-    let mut later = past.clone();
-    later.idle(ROOT);
-    let reused = Motion::new(&later.sections[&ROOT], past.motion(ROOT, 4).consents).unwrap();
-    assert_eq!(reused.order(network, &steward), Err(Invalid::Forged));
     let mut bare = sound.clone();
     let mandate = Arc::make_mut(&mut bare.certified).mandate.as_mut().unwrap();
-    Arc::make_mut(mandate).motion.consents.clear();
+    Arc::make_mut(mandate).consents.clear();
     assert_eq!(offer(bare), unmandated);
 
-    let (section, draft) = (&past.sections[&ROOT], past.motion(ROOT, 4).draft(network).unwrap());
+    let section = &past.sections[&ROOT];
+    let empty = section.draft(network, Change::empty().into()).unwrap();
+    let header = crate::history::Header { change: sound.change.hash(), ..empty.header };
+    let draft = Draft { header, change: sound.change };
     assert_eq!(section.check(network, &draft), Err(Invalid::NotDue));
     assert_eq!(section.advance(network, &past.cast.certify(draft)), Err(Invalid::Uncertified));
 }
 
 #[test]
-fn the_steward_cannot_invent_the_adults_of_a_trusted_term() {
-    let (past, mut invented) = (Past::new(), Past::new());
-    invented.grow(ROOT);
-    let mut map = past.map();
-    // Its header is uncertified either way: as the term's own entry, or as the one that began it.
-    for signers in [&past.sections[&ROOT], &Section::genesis(past.network())] {
-        let mut forger = invented.clone();
-        let last = forger.sections.get_mut(&ROOT).unwrap().certified.as_mut().unwrap();
-        let Certified { header, certificate, .. } = Arc::make_mut(last);
-        (header.authority, *certificate) = (signers.authority.clone(), Default::default());
-        let order = forger.motion(ROOT, 99).order(past.network(), &key("steward", 0));
-        let steps = Vec::from_iter(order.map(|entry| entry.certified));
-        map.correct(past.network(), &Correction { steps, section: None, contacts: vec![] }).ok();
-        assert!(!map.section(&ROOT.first()).unwrap().was_refounded());
-    }
-}
-
-#[test]
-fn a_branch_with_a_split_yields_to_a_re_founding_in_either_order() {
-    let (mut old, mut new) = (Past::new(), Past::new());
-    old.hand_over(ROOT);
-    old.split(ROOT);
-    new.refound(ROOT, 4);
-    new.hand_over(ROOT);
-    for mut map in [old.map(), new.map()] {
-        assert_eq!(new.show(&mut map, ROOT), Ok(()));
-        assert_ne!(old.show(&mut map, prefix("1")), Err(Rejected::Rival));
-        assert_eq!(map.section(&ROOT.last()), Some(&new.sections[&ROOT]));
-        assert_eq!(map.rivals().count(), 0);
-    }
-}
-
-#[test]
-fn a_re_founding_is_an_alarm_after_another_a_long_history_or_a_merge() {
-    let mut start = Past::new();
-    start.split(ROOT);
-    let one = prefix("1");
-    let ways: [fn(&mut Past); 3] = [
-        |past| drop(past.refound(prefix("1"), past.sections[&prefix("1")].consents_needed())),
-        |past| (0..65).for_each(|_| past.idle(prefix("1"))),
-        |past| past.merge(ROOT),
+fn any_branch_yields_to_a_re_founding_in_either_order_and_without_an_alarm() {
+    let ways: [fn(&mut Past); 4] = [
+        |past| past.split(ROOT),
+        |past| (0..200).for_each(|_| past.idle(ROOT)),
+        |past| drop(past.refound(ROOT, 1)),
+        |past| (past.split(ROOT), past.merge(ROOT)).0,
     ];
     for go_on in ways {
-        let (mut first, mut late) = (start.clone(), start.clone());
-        go_on(&mut first);
-        late.refound(one, 99);
-        assert_eq!(late.show(&mut first.map(), one), Err(Rejected::Rival));
+        let (mut old, mut new) = (Past::new(), Past::new());
+        old.hand_over(ROOT);
+        go_on(&mut old);
+        new.refound(ROOT, 2);
+        new.grow(ROOT);
+        new.hand_over(ROOT);
+        for mut map in [old.map(), old.checkpointed(), new.map(), Map::new(new.network())] {
+            assert_eq!(new.show(&mut map, ROOT), Ok(()));
+            assert_ne!(old.show(&mut map, prefix("1")), Err(Rejected::Rival));
+            assert_eq!(map.section(&ROOT.last()), Some(&new.sections[&ROOT]));
+            assert_eq!(map.rivals().count(), 0);
+        }
     }
+}
+
+#[test]
+fn a_re_founded_section_proves_itself_to_a_map_that_knows_only_the_genesis() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    past.split(prefix("1"));
+    let step = past.refound(prefix("10"), 1).certified;
+    past.refound(prefix("10"), 2);
+    let mut map = Map::new(past.network());
+    assert_eq!(offer(&past, &mut map, step), Err(Rejected::Unconnected(prefix("10"))));
+    assert_eq!(past.show(&mut map, prefix("10")), Ok(()));
+    assert_eq!(map.section(&prefix("10").first()), Some(&past.sections[&prefix("10")]));
+}
+
+#[test]
+fn a_side_that_has_been_absorbed_is_re_founded_only_as_part_of_its_parent() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let steps = ["0", "1"].map(|side| past.clone().refound(prefix(side), 1).certified);
+    past.merge(ROOT);
+    let mut map = past.map();
+    for step in steps {
+        let side = step.header.authority.prefix;
+        assert_eq!(offer(&past, &mut map, step), Err(Rejected::Unconnected(side)));
+        assert_eq!(map.anchors(), past.map().anchors());
+    }
+    past.refound(ROOT, 2);
+    assert_eq!(past.show(&mut map, ROOT), Ok(()));
 }
 
 /// The proof of a merged section leads through the absorber, and skips the other side's steps.
 #[test]
 fn a_re_founding_that_is_shown_after_its_side_was_absorbed_is_no_alarm() {
+    for follows_old_elders in [false, true] {
+        let mut past = Past::new();
+        past.split(ROOT);
+        past.idle(prefix("1"));
+        let mut abandoned = past.clone();
+        abandoned.hand_over(prefix("1"));
+        let mut map = if follows_old_elders { abandoned.map() } else { past.map() };
+        past.refound(prefix("1"), 1);
+        let stale = past.clone();
+        past.merge(ROOT);
+        assert_eq!(past.show(&mut map, ROOT), Ok(()));
+        assert_ne!(stale.show(&mut map, prefix("1")), Err(Rejected::Rival));
+        assert_eq!(map.rivals().count(), 0);
+        assert_eq!(map.section(&ROOT.last()), Some(&past.sections[&ROOT]));
+    }
+}
+
+#[test]
+fn one_number_used_twice_is_an_alarm_and_a_higher_one_clears_it_for_good() {
+    let (mut early, mut late) = (Past::new(), Past::new());
+    late.grow(ROOT);
+    early.refound(ROOT, 1);
+    late.refound(ROOT, 1);
+    let mut map = early.map();
+    assert_eq!(early.show(&mut late.map(), ROOT), Err(Rejected::Rival));
+    assert_eq!(late.show(&mut map, ROOT), Err(Rejected::Rival));
+    early.refound(ROOT, 2);
+    assert_eq!(early.show(&mut map, ROOT), Ok(()));
+    assert_ne!(late.show(&mut map, ROOT), Err(Rejected::Rival));
+    assert_eq!(map.rivals().count(), 0);
+}
+
+#[test]
+fn a_re_founding_clears_the_alarm_of_a_fork_under_it_and_a_replay_does_not_raise_it_again() {
     let mut past = Past::new();
     past.split(ROOT);
-    past.idle(prefix("1"));
+    let (one, mut rival) = (prefix("1"), past.clone());
+    past.hand_over(one);
+    rival.grow(one);
+    rival.hand_over(one);
     let mut map = past.map();
-    past.refound(prefix("1"), 99);
-    let stale = past.clone();
-    past.merge(ROOT);
-    assert_eq!(past.show(&mut map, ROOT), Ok(()));
-    assert_ne!(stale.show(&mut map, prefix("1")), Err(Rejected::Rival));
+    assert_eq!(rival.show(&mut map, one), Err(Rejected::Rival));
+    past.refound(prefix("0"), 1);
+    past.show(&mut map, prefix("0")).unwrap();
+    assert!(map.is_forked(&one.first()));
+    past.refound(one, 2);
+    past.show(&mut map, one).unwrap();
+    assert_ne!(rival.show(&mut map, one), Err(Rejected::Rival));
     assert_eq!(map.rivals().count(), 0);
-    assert_eq!(map.section(&ROOT.last()), Some(&past.sections[&ROOT]));
 }
 
 #[test]
-fn two_re_foundings_of_one_term_are_an_alarm_in_either_order() {
-    let (mut early, mut late) = (Past::new(), Past::new());
-    late.idle(ROOT);
-    early.refound(ROOT, 4);
-    late.refound(ROOT, 4);
-    assert_eq!(early.show(&mut late.map(), ROOT), Err(Rejected::Rival));
-    assert_eq!(late.show(&mut early.map(), ROOT), Err(Rejected::Rival));
-}
-
-#[test]
-fn retired_elders_cannot_date_a_re_founding_after_their_term() {
-    let (mut real, mut forged) = (Past::new(), Past::new());
-    real.hand_over(ROOT);
-    (0..100).for_each(|_| real.idle(ROOT));
-    (0..200).for_each(|_| forged.idle(ROOT));
-    forged.refound(ROOT, 4);
-    assert_eq!(forged.show(&mut real.map(), ROOT), Err(Rejected::Rival));
-}
-
-/// The steward has held the founder's key, and can invite whom it likes.
-#[test]
-fn the_founders_term_cannot_be_re_founded() {
+fn captured_elders_cannot_count_past_the_re_founding_that_would_replace_them() {
     let mut past = Past::new();
-    past.sections.insert(ROOT, Section::genesis(past.network()));
-    past.grow(ROOT);
-    let order = past.motion(ROOT, 99).order(past.network(), &key("steward", 0));
-    assert_eq!(order.err(), Some(Invalid::NotDue));
+    past.split(ROOT);
+    let permit = |side, number| {
+        let section = past.clone().refound(prefix(side), number).refounded().unwrap();
+        section.refoundings.last().copied().map(Box::new)
+    };
+    let claim = |generation, permit| {
+        let section = &past.sections[&prefix("0")];
+        let mut draft = section.draft(past.network(), Change::empty().into()).unwrap();
+        (draft.header.generation, draft.header.permit) = (generation, permit);
+        offer(&past, &mut past.map(), past.cast.certify(draft).certified)
+    };
+    let unmandated = Err(BadCertificate::NoMandate.into());
+    assert_eq!(claim(JUMP - 1, None), Ok(()));
+    assert_eq!(claim(JUMP, None), Err(Rejected::Malformed));
+    assert_eq!(claim(2 * JUMP - 1, permit("1", 1)), Ok(()));
+    assert_eq!(claim(2 * JUMP, permit("1", 1)), unmandated);
+    assert_eq!(claim(JUMP + 1, permit("0", 1)), unmandated, "their own re-founding");
+    let mut forged = permit("1", 1);
+    forged.as_mut().unwrap().number = 2;
+    assert_eq!(claim(2 * JUMP, forged), unmandated);
 }

@@ -5,7 +5,7 @@
 
 use super::*;
 use crate::Hash;
-use crate::history::{Authority, BadCertificate, Draft, Header, Outcome};
+use crate::history::{Authority, BadCertificate, Draft, Header, JUMP, Outcome};
 
 const ROOT: Prefix = Prefix::ROOT;
 const FORGED: Result<(), Rejected> = Err(Rejected::Certificate(BadCertificate::Forged));
@@ -196,8 +196,8 @@ fn a_header_is_refused_unless_it_keeps_splits_or_absorbs_its_prefix() {
 fn a_generation_that_leaves_no_room_to_count_on_is_refused() {
     let past = Past::new();
     let offer = |generation| past.offer(&mut past.map(), &past.lie("", handover(generation)));
-    assert_eq!(offer(Generation::MAX / 2), Ok(()));
-    assert_eq!(offer(Generation::MAX / 2 + 1), Err(Rejected::Malformed));
+    assert_eq!(offer(JUMP - 1), Ok(()));
+    assert_eq!(offer(JUMP), Err(Rejected::Malformed));
 }
 
 #[test]
@@ -306,80 +306,9 @@ fn a_captured_section_can_neither_spoil_anothers_proof_nor_make_it_endless() {
 }
 
 #[test]
-fn a_re_founding_is_refused_unless_its_parent_is_in_the_maps_history() {
-    let (mut past, mut other) = (Past::new(), Past::new());
-    let map = past.map();
-    // The parent's term is unknown to the map.
-    other.hand_over(ROOT);
-    other.idle(ROOT);
-    let unknown = other.refound(ROOT, 99).certified;
-    assert_eq!(past.offer(&mut map.clone(), &unknown), Err(Rejected::Unconnected(ROOT)));
-
-    // The term is known, and the parent is a header that nobody signed, which claims to install it.
-    let mut invented = past.clone();
-    let parent = invented.sections.get_mut(&ROOT).unwrap();
-    Arc::make_mut(parent.certified.as_mut().unwrap()).header.change = Hash([1; 32]);
-    let unsigned = invented.refound(ROOT, 99).certified;
-    let genuine = past.clone().refound(ROOT, 99).certified;
-    let checkpointed = past.checkpointed();
-    past.idle(ROOT);
-    let moved_on = past.map();
-    past.hand_over(ROOT);
-    for map in [map, checkpointed, moved_on, past.map()] {
-        assert_eq!(past.offer(&mut map.clone(), &unsigned), Err(Rejected::Unconnected(ROOT)));
-        assert_eq!(past.offer(&mut map.clone(), &genuine), Ok(()));
-    }
-}
-
-#[test]
-fn a_re_founding_abandons_at_most_64_entries() {
-    let mut past = Past::new();
-    let step = past.clone().refound(ROOT, 99).certified;
-    (0..64).for_each(|_| past.idle(ROOT));
-    assert_eq!(past.offer(&mut past.map(), &step), Ok(()));
-    past.idle(ROOT);
-    assert_eq!(past.offer(&mut past.map(), &step), Err(Rejected::Rival));
-}
-
-#[test]
-fn a_re_founding_of_a_side_is_an_alarm_once_that_side_is_absorbed() {
-    let mut past = Past::halves();
-    let steps = ["0", "1"].map(|side| past.clone().refound(prefix(side), 99).certified);
-    past.merge(ROOT);
-    for step in steps {
-        assert_eq!(past.offer(&mut past.map(), &step), Err(Rejected::Rival));
-    }
-}
-
-#[test]
-fn a_re_founding_is_an_alarm_in_the_generation_of_the_absorb_that_ended_its_side() {
-    let mut past = Past::halves();
-    past.idle(prefix("1"));
-    let (mut map, step) = (past.map(), past.clone().refound(prefix("1"), 99).certified);
-    let absorb = past.lie("0", |header| {
-        (header.generation, header.outcomes) = (step.header.generation, vec![renewed("")]);
-    });
-    assert_eq!(past.offer(&mut map, &absorb), Ok(()));
-    assert_eq!(past.offer(&mut map, &step), Err(Rejected::Rival));
-}
-
-#[test]
-fn a_re_founding_that_leaves_no_room_to_count_on_is_refused() {
-    let mut past = Past::new();
-    let (map, mut state) = (past.map(), past.sections[&ROOT].state.clone());
-    Arc::make_mut(&mut state).generation = Generation::MAX / 2;
-    let certified = Some(past.lie("", |header| {
-        (header.generation, header.outcomes) = (state.generation, vec![state.outcome()]);
-    }));
-    past.sections.insert(ROOT, Section { certified, state });
-    let step = past.refound(ROOT, 99).certified;
-    assert_eq!(past.offer(&mut map.clone(), &step), Err(Rejected::Malformed));
-}
-
-#[test]
 fn the_genesis_and_the_step_that_a_checkpoint_stands_at_are_not_refused() {
     let (mut refounded, halves) = (Past::new(), Past::halves());
-    refounded.refound(ROOT, 99);
+    refounded.refound(ROOT, 1);
     for past in [refounded, halves] {
         let mut map = past.checkpointed();
         let genesis = Section::genesis(past.network());

@@ -1,0 +1,218 @@
+//! Finding the stopped sections, and the nodes that consent to start them again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join, join_all};
+use sectionstore_client::{Client, Error, Survey};
+use sectionstore_node::Status;
+use sectionstore_protocol::contact::Book;
+use sectionstore_protocol::history::{JUMP, Mark, Motion, Section};
+use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::wire::{Call, Reply, Request, Response, Stance};
+use sectionstore_protocol::{Address, Peer, Prefix, PublicKey, Reach};
+use tokio::time::sleep;
+
+use super::Plan;
+use crate::access::Access;
+use crate::console::{count, program};
+
+/// Each means some fifty handshakes, and too many at once would all be late.
+pub const SECTIONS_AT_ONCE: usize = 8;
+/// A handshake and a call on a poor link. Some members are dead, so this is always waited out.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough for elders that are there to answer a node.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+/// Nodes whose hours began together end them up to a roll call apart. None should be left out for that.
+const STRAGGLERS: Duration = Duration::from_secs(10);
+
+/// The network as it is now.
+pub struct Gatherer<'a> {
+    client: &'a Client,
+    survey: Survey,
+    book: Book,
+    least_number: u32,
+    /// The sections that this machine saw last, for those of which no node is left.
+    remembered: Vec<Section>,
+    fresh: BTreeMap<Address, Peer>,
+    force: bool,
+}
+
+impl<'a> Gatherer<'a> {
+    pub async fn new(client: &'a Client, fresh: &[PathBuf], force: bool) -> Result<Self> {
+        let fresh = fresh.iter().map(|path| fresh_node(path)).collect::<Result<_>>()?;
+        let (survey, book) = (client.confirmed_survey().await?, client.book().await?);
+        let highest = client.map().await?.anchors().values().map(|a| a.generation / JUMP).max();
+        let least_number = (highest.unwrap_or(0) + 1).try_into()?;
+        Ok(Self { client, survey, book, least_number, remembered: Vec::new(), fresh, force })
+    }
+
+    /// Reads the map that other commands have saved.
+    pub async fn recall(&mut self, access: &Access) -> Result<()> {
+        if !self.survey.unreached.is_empty() {
+            let map = access.run(async |client| Ok(client.map().await?)).await?;
+            let own = |(prefix, seen): (&Prefix, Option<&Section>)| {
+                seen.filter(|seen| seen.prefix() == *prefix).cloned()
+            };
+            let seen = map.anchors().iter().map(|(prefix, a)| (prefix, a.last_seen.as_ref()));
+            self.remembered = seen.filter_map(own).collect();
+        }
+        Ok(())
+    }
+
+    /// The prefixes that take no writes. A sealed section needs no quorum, only its absorber.
+    pub fn stopped(&self) -> Result<Vec<Prefix>> {
+        let Survey { sections, unreached, unconfirmed } = &self.survey;
+        if let Some(Error::Lookup(error @ LookupError::NoAnswer)) = unreached.get(&Prefix::ROOT) {
+            bail!("{error}; if all of its nodes are gone for good, name the section /");
+        }
+        let open =
+            sections.iter().filter(|section| !section.sealed).map(|section| section.prefix());
+        let stopped = open.filter(|prefix| unconfirmed.contains(prefix));
+        let stopped = BTreeSet::from_iter(stopped.chain(unreached.keys().copied()));
+        ensure!(!stopped.is_empty(), "every section still has a quorum: none needs re-founding");
+        Ok(Vec::from_iter(stopped))
+    }
+
+    /// The sections that answer under `prefix`, if it can be re-founded.
+    pub fn parts(&self, prefix: Prefix) -> Result<Vec<Section>> {
+        let Survey { sections, unreached, unconfirmed } = &self.survey;
+        let mut all =
+            sections.iter().map(|section| section.prefix()).chain(unreached.keys().copied());
+        let is_wider = |part: Prefix| part.contains(prefix) && part != prefix;
+        ensure!(!all.any(is_wider), "there is no section /{prefix}: `status` lists them");
+        let parts =
+            Vec::from_iter(sections.iter().filter(|s| prefix.contains(s.prefix())).cloned());
+        if let Some(live) = parts.iter().find(|part| !unconfirmed.contains(&part.prefix())) {
+            ensure!(self.force, "/{} still has a quorum, and needs no re-founding", live.prefix());
+        }
+        let is_sealed = parts.iter().any(|part| part.sealed && part.prefix() == prefix);
+        ensure!(
+            !is_sealed || self.force,
+            "it is sealed, and needs no quorum: re-found its sibling"
+        );
+        Ok(parts)
+    }
+
+    /// Asks each node for its consent, which also starts its wait.
+    pub async fn plan(&self, prefix: Prefix) -> Result<Plan<Motion>> {
+        let (network, mut stopped) = (self.client.network(), self.parts(prefix)?);
+        let mut others = self.peers(stopped.iter().flat_map(|section| section.keys()));
+        let members = stopped.iter().flat_map(|section| &section.members).filter(|_| !self.force);
+        let mut nodes = BTreeMap::from_iter(members.map(|(at, m)| (*at, self.book.peer(m.key))));
+        nodes.extend(self.fresh.range(prefix.range()).map(|(at, peer)| (*at, peer.clone())));
+        nodes.retain(|at, _| self.force || !stopped.iter().any(|part| part.banned.contains(at)));
+        let is_lost = |old: &&Section| {
+            prefix.contains(old.prefix())
+                && self.survey.unreached.keys().any(|part| part.contains(old.prefix()))
+        };
+        stopped.extend(self.remembered.iter().filter(is_lost).cloned());
+        let is_beside =
+            |s: &&Section| prefix.sibling().is_some_and(|side| side.contains(s.prefix()));
+        let neighbour = self.survey.sections.iter().find(is_beside).cloned();
+        let seats = neighbour.iter().flat_map(|beside| &beside.authority.seats);
+        others.extend(self.peers(seats.map(|seat| seat.key)));
+        ensure!(
+            neighbour.is_some() || !stopped.is_empty() || prefix == Prefix::ROOT,
+            "no node of its sibling answers either: name the prefix that they share"
+        );
+
+        let mut motion = Motion { prefix, stopped, neighbour, candidates: Vec::new() };
+        let (mut contacts, mut waits, mut content) = (Vec::new(), Vec::new(), 0);
+        let mut keys = BTreeSet::new();
+        for (peer, stance) in self.stances(&Vec::from_iter(nodes.values().cloned())).await {
+            match stance {
+                Stance::Consents(said) => {
+                    let (candidate, contact) = *said;
+                    let address = candidate.join.invitation.address(network);
+                    if nodes.get(&address) == Some(&peer)
+                        && [candidate.join.key, contact.peer.key] == [peer.key; 2]
+                        && candidate.verify(network)
+                        && contact.verify(network)
+                        && keys.insert(peer.key)
+                    {
+                        motion.candidates.push(candidate);
+                        contacts.push(contact);
+                    }
+                }
+                Stance::Waits { seconds } => waits.push(seconds),
+                Stance::HasQuorum => content += 1,
+            }
+        }
+        let (needed, consents) = (motion.needed(network), contacts.len());
+        let Some(lacking) = needed.checked_sub(consents + 1) else {
+            others.retain(|other| !keys.contains(&other.key));
+            let least_number = self.least_number.max(motion.least_number());
+            return Ok(Plan { what: motion, least_number, contacts, others });
+        };
+        let tally = format!("{consents} of {} adults consent, and {needed} must", nodes.len());
+        waits.sort_unstable();
+        match waits.get(lacking) {
+            Some(seconds) => bail!(
+                "{tally}: they are calling the elders, so if no quorum answers, run this again in {}",
+                count(seconds.div_ceil(60), "minute")
+            ),
+            None if content > 0 => bail!(
+                "it still has a quorum, say {content} of its nodes: if its elders answer and do no \
+                 work, see --force"
+            ),
+            None => bail!(
+                "{tally}, but too few answer: start nodes with the invites of `{} steward invite \
+                 --section /{prefix} --count {}`, and name them with --fresh",
+                program(),
+                lacking + 1 - waits.len()
+            ),
+        }
+    }
+
+    fn peers(&self, keys: impl Iterator<Item = PublicKey>) -> Vec<Peer> {
+        keys.map(|key| self.book.peer(key)).collect()
+    }
+
+    async fn stances(&self, nodes: &[Peer]) -> Vec<(Peer, Stance)> {
+        let round = async || {
+            let stance = |(peer, reply): (Peer, Reply)| match reply.response {
+                Response::Stance(stance) => Some((peer, stance)),
+                _ => None,
+            };
+            Vec::from_iter(
+                ask(self.client, nodes, &Request::Consent).await.into_iter().filter_map(stance),
+            )
+        };
+        // The first question starts a node's roll call, which the elders need a moment to answer.
+        let (first, ()) = join(round(), sleep(ROLL_CALL)).await;
+        let any = |wanted: fn(&Stance) -> bool| first.iter().any(|(_, stance)| wanted(stance));
+        if any(
+            |stance| matches!(stance, Stance::Waits { seconds } if *seconds <= STRAGGLERS.as_secs()),
+        ) {
+            sleep(STRAGGLERS).await;
+        }
+        round().await
+    }
+}
+
+/// The replies of those that answer.
+pub async fn ask(client: &Client, nodes: &[Peer], request: &Request) -> Vec<(Peer, Reply)> {
+    let asks = nodes.iter().map(async |peer| {
+        let call = Call { known: Mark::default(), request: request.clone() };
+        Some((peer.clone(), client.call_peer(peer.clone(), call, TIMEOUT).await.ok()?))
+    });
+    join_all(asks).await.into_iter().flatten().collect()
+}
+
+/// The node whose folder, or whose `status.json`, is at `path`.
+fn fresh_node(path: &Path) -> Result<(Address, Peer)> {
+    let read = || -> Result<_> {
+        let Status { address, key, sockets, relay, .. } = match path.is_dir() {
+            true => Status::read(path)?,
+            false => serde_json::from_slice(&std::fs::read(path)?)?,
+        };
+        let peer = Peer { key: key.parse()?, reach: Reach { sockets, relay }.into() };
+        Ok((address.parse()?, peer))
+    };
+    read().with_context(|| {
+        format!("{} is neither a running node's folder nor its status.json", path.display())
+    })
+}
