@@ -10,7 +10,8 @@ use serde_json::json;
 
 use crate::BINARY;
 use crate::browser::Browser;
-use crate::shell::Shell;
+use crate::guide::Guide;
+use crate::shell::{Shell, free_port};
 
 const LEFT: &str = "\u{E012}";
 const RIGHT: &str = "\u{E014}";
@@ -132,4 +133,50 @@ fn a_folder_of_100_000_files_is_read_in_pages_and_mirrored_whole() -> Result<()>
     assert_eq!(shell.script(&rclone)?, "100000");
     assert_eq!(shell.script(&format!("wget -qO- {folder} | grep -c 'href=\"RG14'"))?, "100000");
     Ok(())
+}
+
+#[test]
+fn the_recipe_for_deep_zoom_shows_a_large_map_from_a_small_part_of_its_file() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 7 --elders 4")?;
+    let (shell, url) = (Shell::of(&network), &network.dev()?.gateways[0].url);
+    let plan = network.dir().join("sample/Maps/Plan of Eastmere, 1908.svg");
+    // With grain, as a scan has.
+    shell.script(&format!(
+        "mkdir scans; vips thumbnail {plan:?} plan.v 12000 --height 9000 --size force
+        vips flatten plan.v flat.v; vips gaussnoise noise.v 500 500 --mean 0 --sigma 9
+        vips replicate noise.v grain.v 24 18; vips add flat.v grain.v sum.v
+        vips cast sum.v 'scans/map.tif[compression=jpeg]' uchar; rm *.v"
+    ))?;
+    let mut guide = Guide::open("docs/deep-zoom.md");
+    guide.fill("https://archive.example", url);
+    for command in ["tiffsave", "thumbnail", "npm", "mkdir", "cp"] {
+        shell.script(&guide.take(command))?;
+    }
+    shell.write("site/index.html", guide.fenced("html"));
+    guide.finish();
+    let (link, port) = (shell.run("put scans")?, free_port());
+    let serve = format!("python3 -um http.server -d site -b 127.0.0.1 {port}");
+    let site = shell.start(shell.bash(&serve), "site.log");
+    site.says("Serving")?;
+
+    let browser = Browser::new(1200, 900)?;
+    browser.open(&format!("http://127.0.0.1:{port}/#a/{link}/map.zoom.tif"))?;
+    let map = "viewer.world.getItemAt(0)";
+    browser.until(&format!("{map}?.getFullyLoaded() && {map}.getContentSize().x == 12000"))?;
+    browser.screenshot("deep-zoom")?;
+    browser
+        .eval("void viewer.viewport.zoomTo(viewer.viewport.imageToViewportZoom(1), null, true)")?;
+    let is_sharp =
+        format!("{map}._lastDrawn.some(({{tile}}) => tile.level == {map}.source.maxLevel)");
+    browser.until(&format!("{map}.getFullyLoaded() && {is_sharp}"))?;
+    browser.screenshot("deep-zoom-close")?;
+    let metric = "awk '/^sectionstore_served_bytes_total/ { print $2 }'";
+    let served: u64 = shell.script(&format!("curl -s {url}/metrics | {metric}"))?.parse()?;
+    let whole = fs::metadata(shell.path("scans/map.zoom.tif"))?.len();
+    println!("{served} bytes of {whole}");
+    assert!(served < whole / 4, "{served} of {whole}");
+
+    browser.open(&format!("{url}/a/{link}/map.tif?view"))?;
+    browser.until(&format!("{IMAGE}.naturalWidth == 2000"))?;
+    browser.look("master")
 }
