@@ -308,7 +308,7 @@ impl Names {
         self.state().confirmed.insert(prefix, Confirmed { began, generation, heads });
     }
 
-    fn collection_name(&self) -> Option<&Name> {
+    pub fn collection_name(&self) -> Option<&Name> {
         if let Some(Root::Name(name, _)) = &self.collection { Some(name) } else { None }
     }
 

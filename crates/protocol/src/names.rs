@@ -43,6 +43,11 @@ pub struct Name(String);
 pub struct BadName;
 
 impl Name {
+    /// As it is typed.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
     /// A thousand heads with such names take 110 KB.
     pub const MAX_BYTES: usize = 40;
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::time::Instant;
 
 use anyhow::Result;
-use sectionstore_lab::Network;
+use sectionstore_lab::{Network, wait_until};
 use serde_json::json;
 
 use crate::BINARY;
@@ -90,7 +90,27 @@ fn a_reader_finds_a_record_turns_its_pages_zooms_and_cites_it() -> Result<()> {
     assert_eq!(plain.eval("document.getElementById('zoom').hidden")?, true);
     let download = plain.eval("document.querySelector('a[download]').href")?;
     let original = network.dir().join("sample/Census of 1911/Harbour Lane/page 10.svg");
-    shell.script(&format!("curl -sf {download} | cmp - {original:?}")).map(drop)
+    shell.script(&format!("curl -sf {download} | cmp - {original:?}"))?;
+
+    // The citation outlasts a corrected scan, leads to it, and can be verified.
+    let cited = plain.eval("document.querySelector('#citation a').innerText")?;
+    let cited = cited.as_str().unwrap();
+    shell.script(&format!("sed s/Felix/Phoebe/ {original:?} > better.svg"))?;
+    shell.script(
+        "sectionstore put better.svg --into 'sample/Census of 1911/Harbour Lane/page 10.svg'",
+    )?;
+    let browser = Browser::new(1200, 900)?;
+    wait_until("the later version", || {
+        browser.open(cited)?;
+        Ok(browser.eval("document.body.innerText.includes('This record has changed since')")?
+            == true)
+    })?;
+    judge(&browser, &shell, "later-version")?;
+    browser.follow("Open the newest version")?;
+    browser.shows("page 10.svg. Version 2.")?;
+    shell
+        .script(&format!("sectionstore get '{cited}' -o cited.svg; cmp cited.svg {original:?}"))
+        .map(drop)
 }
 
 #[test]

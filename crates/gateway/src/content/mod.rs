@@ -124,8 +124,10 @@ impl Content {
         let admitted = deny.admit(&place, &self.reader).await?;
         drop(lease);
         let link = admitted.link.clone();
-        if let Some(asked) = Asked::of(request, &link) {
-            return self.page(request, &place, &admitted, &asked).await;
+        if let Some(query) = Asked::of(request, &link) {
+            return self
+                .page(request, (&asked.root, version.as_ref()), &place, &admitted, &query)
+                .await;
         }
         let headers = &request.headers;
         let format = matches!(link, Link::Folder(_))

@@ -98,7 +98,7 @@ pub(super) async fn page(
         (pager(&window, &asked.q, &here))
         details { summary { "Cite this folder" } (visit.citation()) }
     };
-    Ok(visit.frame("", main))
+    Ok(visit.frame("", main).await)
 }
 
 fn paragraphs(text: &str) -> Markup {

@@ -4,6 +4,7 @@
 //! holds on to the few entries that it shows. So a folder of any size takes the same memory, and
 //! the deny list is judged afresh each time. `journal/pages.md` has the times.
 
+mod citation;
 mod folder;
 mod record;
 
@@ -11,15 +12,16 @@ use std::time::Duration;
 
 use axum::extract::Query;
 use axum::http::request::Parts;
-use axum::http::{HeaderName, header};
 use axum::response::Response;
 use futures_util::TryStreamExt;
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FileLink, FolderLink, Link, Reader, escape};
+use sectionstore_client::{
+    Entry, FileLink, FolderLink, Link, Reader, Reference, Root, Version, escape,
+};
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::{Content, text};
+use super::Content;
 use crate::deny::Admitted;
 use crate::html;
 use crate::place::Place;
@@ -64,6 +66,9 @@ impl Asked {
 struct Visit<'a> {
     content: &'a Content,
     request: &'a Parts,
+    /// As the request has it. Links to other pages keep it, so they stay in a version, or with the newest.
+    root: &'a Root,
+    version: Option<&'a Version>,
     place: &'a Place,
     admitted: &'a Admitted,
 }
@@ -72,11 +77,12 @@ impl Content {
     pub(super) async fn page(
         &self,
         request: &Parts,
+        (root, version): (&Root, Option<&Version>),
         place: &Place,
         admitted: &Admitted,
         asked: &Asked,
     ) -> Result<Response, Problem> {
-        let visit = Visit { content: self, request, place, admitted };
+        let visit = Visit { content: self, request, root, version, place, admitted };
         let page = match &admitted.link {
             Link::Folder(folder) => folder::page(&visit, *folder, asked).await?,
             Link::File(file) => record::page(&visit, file).await?,
@@ -110,16 +116,26 @@ impl Visit<'_> {
     }
 
     fn is_in_collection(&self) -> bool {
-        self.content.shared.names.watch().borrow().as_ref() == Some(&self.place.root)
+        let names = &self.content.shared.names;
+        match self.version {
+            Some(version) => names.collection_name() == Some(version.name()),
+            None => names.watch().borrow().as_ref() == Some(&self.place.root),
+        }
+    }
+
+    /// Where the path starts, for URLs that must go on leading to what the page was made from.
+    fn lasting_root(&self) -> Root {
+        self.version.map_or(self.root.clone(), Version::root)
     }
 
     /// What the top of the path is called. Anyone with a grant can save a folder, so only the
     /// collection goes by the archive's title.
     fn top_name(&self) -> &str {
-        match (self.is_in_collection(), &self.place.root) {
-            (true, _) => &self.content.shared.title,
-            (false, Link::Folder(_)) => "Folder",
-            (false, Link::File(_)) => "File",
+        match (self.version, &self.place.root) {
+            _ if self.is_in_collection() => &self.content.shared.title,
+            (Some(version), _) => version.name().as_str(),
+            (None, Link::Folder(_)) => "Folder",
+            (None, Link::File(_)) => "File",
         }
     }
 
@@ -130,14 +146,15 @@ impl Visit<'_> {
 
     /// The URL of the folder that the first `depth` names lead to.
     fn folder_url(&self, depth: usize) -> String {
-        let top = format!("/a/{}/", self.place.root);
+        let top = Reference::new(self.root.clone(), "").url() + "/";
         self.names().take(depth).fold(top, |url, name| format!("{url}{}/", escape(name)))
     }
 
     /// The whole page. `to_here` is the query with which the folder above lists this entry.
-    fn frame(&self, to_here: &str, main: Markup) -> Markup {
+    async fn frame(&self, to_here: &str, main: Markup) -> Markup {
         let (title, depth) = (&self.content.shared.title, self.names().count());
         let top = if self.is_in_collection() { "Home" } else { self.top_name() };
+        let later = self.later_version().await;
         let above = [top].into_iter().chain(self.names()).take(depth).enumerate();
         let main = html! {
             @if depth > 0 {
@@ -146,34 +163,10 @@ impl Visit<'_> {
                     li { a href={ (self.folder_url(at)) (query) } { bdi { (name) } } }
                 } } }
             }
+            (later)
             (main)
         };
         html::reading(title, self.name(), main)
-    }
-
-    /// How to cite what the page is about.
-    fn citation(&self) -> Markup {
-        let is_file = matches!(self.admitted.link, Link::File(_));
-        let url = format!("{}{}", self.site(), self.place.url());
-        let url = url + if is_file { "?view" } else { "/" };
-        let parts =
-            self.is_in_collection().then(|| self.top_name()).into_iter().chain(self.names());
-        let words = Vec::from_iter(parts).join(", ");
-        html! {
-            p #citation { @if !words.is_empty() { (words) ". " } a href=(url) { (url) } }
-            p { small {
-                "The link in it is a fingerprint of the content, so it always leads to these very bytes. "
-                a href={ "/copies?link=" (self.admitted.link) } rel="nofollow" { "See who keeps the copies" } "."
-            } }
-        }
-    }
-
-    /// The scheme and host by which the reader has come.
-    fn site(&self) -> String {
-        let headers = &self.request.headers;
-        let scheme = text(headers, HeaderName::from_static("x-forwarded-proto"));
-        let scheme = scheme.filter(|scheme| *scheme == "https").unwrap_or("http");
-        text(headers, header::HOST).map_or(String::new(), |host| format!("{scheme}://{host}"))
     }
 
     /// Up to `bytes` from the start of a file.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FileLink, Link, escape};
+use sectionstore_client::{Entry, FileLink, Link, Reference, escape};
 
 use super::{ROWS, TEXT_BYTES, Visit, href, optional, turn};
 use crate::content::media::{self, SNIFF_BYTES};
@@ -96,11 +96,12 @@ pub(super) async fn page(visit: &Visit<'_>, file: &FileLink) -> Result<Markup, P
     let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
     let mime = named.unwrap_or_else(|| media::sniff(&start));
 
-    let (name, url) = (visit.name(), visit.place.url());
+    let (name, url) = (visit.name(), Reference::new(visit.lasting_root(), &visit.place.path).url());
     let folder = visit.folder_url(visit.names().count().saturating_sub(1));
     let to =
         |near: &Option<(Key, Entry)>| near.as_ref().map(|(_, e)| format!("{folder}{}", href(e)));
-    let url_of = |form: &Entry| format!("{folder}{}", escape(&form.name));
+    let beside = url.rsplit_once('/').unwrap_or_default().0;
+    let url_of = |form: &Entry| format!("{beside}/{}", escape(&form.name));
     let stand_in = around.picture().filter(|_| mime.starts_with("image/"));
     let shown = html! {
         @if PICTURES.contains(&mime) {
@@ -138,7 +139,7 @@ pub(super) async fn page(visit: &Visit<'_>, file: &FileLink) -> Result<Markup, P
     };
     let to_here =
         if around.before < ROWS { String::new() } else { format!("?from={}", escape(name)) };
-    Ok(visit.frame(&to_here, main))
+    Ok(visit.frame(&to_here, main).await)
 }
 
 fn is_text(mime: &str) -> bool {

@@ -1,0 +1,88 @@
+//! How to cite a page, and whether a later version has something else to say.
+
+use axum::http::{HeaderName, header};
+use maud::{Markup, html};
+use sectionstore_client::{Error, Link, Reference, Root, Version};
+
+use super::{Visit, optional};
+use crate::content::text;
+use crate::names::Start;
+use crate::problem::Problem;
+
+impl Visit<'_> {
+    /// It names the version by number. As a re-founding can undo that, it has the version's link too.
+    pub(super) fn citation(&self) -> Markup {
+        let url = self.site() + &self.page_url(self.lasting_root());
+        let archive = (self.version.is_some() || self.is_in_collection()).then(|| self.top_name());
+        let words = Vec::from_iter(archive.into_iter().chain(self.names())).join(", ");
+        html! {
+            p #citation {
+                @if !words.is_empty() { (words) ". " }
+                @if let Some(version) = self.version { "Version " (version.number()) ". " }
+                a href=(url) { (url) }
+                @if let Some(version) = self.version { " " small { "(" (version.link()) ")" } }
+            }
+            p { small {
+                @if self.version.is_some() {
+                    "This address stays with this version, and will say when there is a later one. "
+                }
+                "The long word is a fingerprint, by which anyone can verify the content. "
+                a href={ "/copies?link=" (self.admitted.link) } rel="nofollow" { "See who keeps the copies" } "."
+            } }
+        }
+    }
+
+    /// What a reader must know of a version that is not the newest, or may not be.
+    pub(super) async fn later_version(&self) -> Markup {
+        let Some(version) = self.version else { return html! {} };
+        let latest = self.content.shared.names.latest(version.name());
+        let Some(later) = latest.version.filter(|later| later.number() > version.number()) else {
+            let is_confirmed = latest.is_current || matches!(self.root, Root::Name(_, None));
+            return html! { @if !is_confirmed { p .note {
+                "This is version " (version.number()) ". The network cannot confirm just now that there is no later one."
+            } } };
+        };
+        let what = if matches!(self.admitted.link, Link::File(_)) { "record" } else { "folder" };
+        let (outcome, is_there) = match optional(async { Ok(self.link_in(&later).await) }).await {
+            Some(Ok(link)) if link == self.admitted.link => {
+                (format!("This {what} is the same in it."), true)
+            }
+            Some(Ok(_)) => (format!("This {what} has changed since."), true),
+            Some(Err(Problem::Client(Error::NoSuchPath(_)))) => {
+                (format!("This {what} has been moved or removed since."), false)
+            }
+            _ => (String::new(), true),
+        };
+        let newest = Root::Name(version.name().clone(), None);
+        let url =
+            if is_there { self.page_url(newest) } else { Reference::new(newest, "").url() + "/" };
+        html! {
+            p .note {
+                "This is version " (version.number()) ", and there is a later one, version " (later.number()) ". "
+                (outcome) " " a href=(url) { "Open the newest version" }
+            }
+        }
+    }
+
+    /// What the same path leads to in another version.
+    async fn link_in(&self, version: &Version) -> Result<Link, Problem> {
+        let (shared, reader) = (&self.content.shared, &self.content.reader);
+        match shared.names.start(&Reference::new(version.root(), &self.place.path)).await? {
+            Start::At { place, .. } => Ok(shared.deny.admit(&place, reader).await?.link),
+            Start::Unconfirmed(_) => Err(Problem::Late),
+        }
+    }
+
+    fn page_url(&self, root: Root) -> String {
+        let is_file = matches!(self.admitted.link, Link::File(_));
+        Reference::new(root, &self.place.path).url() + if is_file { "?view" } else { "/" }
+    }
+
+    /// The scheme and host by which the reader has come.
+    fn site(&self) -> String {
+        let headers = &self.request.headers;
+        let scheme = text(headers, HeaderName::from_static("x-forwarded-proto"));
+        let scheme = scheme.filter(|scheme| *scheme == "https").unwrap_or("http");
+        text(headers, header::HOST).map_or(String::new(), |host| format!("{scheme}://{host}"))
+    }
+}
