@@ -81,6 +81,8 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [slow-readers.md](slow-readers.md) | A slow reader owns 96 KiB of a gateway, and borrows the rest. |
 | [overload.md](overload.md) | A gateway past its capacity. |
 | [page.md](page.md) | The network's page. |
+| [pages.md](pages.md) | Pages for readers: natural order without an index, and whole listings for mirrors. |
+| [withdrawal.md](withdrawal.md) | Withdrawing a record from readers, and purging it. |
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |

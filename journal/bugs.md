@@ -18,6 +18,9 @@ outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entr
 
 **A 64 MiB master takes 1.9 s on mixed homes, and 2.9 s with `get`,** where the aim is 1.5. More chunks in flight do not help: [read-ahead.md](read-ahead.md#large-files).
 
+**A withdrawn record is still served** from the cache of a gateway that cannot reach the network, and for some seconds by a node that restarts between a notice and its list.
+See [withdrawal.md](withdrawal.md).
+
 **A gateway forgets what its deny list covered when it restarts.** Paths are refused at once, but a denied folder's files are served by their own
 links until its manifests have been read again. See [takedowns.md](takedowns.md#limits).
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use sectionstore_client::{Client, Grant, Ticket};
-use sectionstore_protocol::Prefix;
+use sectionstore_client::{Client, Error, Grant, Ticket};
+use sectionstore_protocol::{Prefix, SecretKey};
 use serde::Serialize;
 
 use crate::console::note;
@@ -13,7 +13,7 @@ use crate::signals::Interrupts;
 use crate::{secret, words};
 
 /// How a command reaches a network.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Access {
     /// The network's ticket, or a file that holds it
     #[arg(long, env = "SECTIONSTORE_TICKET", hide_env_values = true)]
@@ -23,18 +23,25 @@ pub struct Access {
     map_dir: Option<PathBuf>,
     #[arg(skip)]
     forgets: bool,
+    #[arg(skip)]
+    key: Option<SecretKey>,
 }
 
 impl Access {
     /// With the map in its usual place.
     pub fn new(ticket: String) -> Self {
         let map_dir = std::env::var_os("SECTIONSTORE_MAP_DIR").map(PathBuf::from);
-        Self { ticket, map_dir, forgets: false }
+        Self { ticket, map_dir, forgets: false, key: None }
     }
 
     /// Starts from the ticket alone, and saves no map.
     pub fn forgetful(ticket: String) -> Self {
-        Self { ticket, map_dir: None, forgets: true }
+        Self { ticket, map_dir: None, forgets: true, key: None }
+    }
+
+    /// Shows nodes this key.
+    pub fn with_key(self, key: SecretKey) -> Self {
+        Self { key: Some(key), ..self }
     }
 
     pub fn ticket(&self) -> Result<Ticket> {
@@ -49,9 +56,10 @@ impl Access {
     ) -> Result<Option<T>> {
         let mut interrupts = Interrupts::catch()?;
         let map_dir = if self.forgets { None } else { self.map_dir() };
-        let client = Client::connect(&self.ticket()?, map_dir.as_deref()).await?;
+        let client =
+            Client::connect_as(&self.ticket()?, map_dir.as_deref(), self.key.clone()).await?;
         let result = tokio::select! {
-            result = work(&client) => result.map(Some),
+            result = async { explain(&client, work(&client).await).await } => result.map(Some),
             () = interrupts.next() => Ok(None),
         };
         let outdated = client.outdated(result.is_err()).await.ok().flatten();
@@ -72,6 +80,17 @@ impl Access {
         let default = || dirs::cache_dir().map(|cache| cache.join("sectionstore"));
         self.map_dir.clone().or_else(|| default().filter(|dir| secret::create_dir(dir).is_ok()))
     }
+}
+
+/// Nodes say no more of a withdrawn chunk than of a lost one. The notice tells them apart.
+async fn explain<T>(client: &Client, result: Result<T>) -> Result<T> {
+    let cause = result.as_ref().err().and_then(|error| error.root_cause().downcast_ref());
+    if let Some(&Error::Unavailable(chunk)) = cause
+        && client.fresh_takedowns().await?.of(&chunk).is_some()
+    {
+        bail!(Error::TakenDown(chunk));
+    }
+    result
 }
 
 /// A publisher's permission to write.

@@ -146,3 +146,18 @@ pub fn quoted(path: &Path) -> String {
 pub fn program() -> String {
     std::env::args_os().next().map_or_else(|| "sectionstore".into(), |path| quoted(path.as_ref()))
 }
+
+/// Fails unless the user has said `yes` already, or now types it after the `warning`.
+pub async fn confirm(yes: bool, warning: &str) -> Result<()> {
+    use std::io::IsTerminal;
+
+    if !yes {
+        let is_asked = std::io::stdin().is_terminal();
+        anyhow::ensure!(is_asked, "nothing is done yet, as {warning}: if that is meant, add --yes");
+        note(format_args!("Careful: {warning}. Type yes to go on."));
+        let answer = tokio::task::spawn_blocking(|| std::io::stdin().lines().next());
+        let answer = answer.await?.transpose()?.unwrap_or_default();
+        anyhow::ensure!(answer.trim() == "yes", "nothing is done, as you have not typed yes");
+    }
+    Ok(())
+}

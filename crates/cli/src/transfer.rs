@@ -51,7 +51,7 @@ impl Put {
         }
         let grant = self.publishing.permission.grant()?;
         let put = async |client: &Client| {
-            let link = self.save(client, self.publishing.publisher(client, grant)?).await?;
+            let link = self.save(client, self.publishing.publisher(client, grant).await?).await?;
             Ok((link, client.stats().await?.written_bytes))
         };
         let (link, sent) = self.publishing.access.run(put).await?;

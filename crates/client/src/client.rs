@@ -24,7 +24,7 @@ use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::{Call, Reply};
 use sectionstore_protocol::{
-    Address, Grant, Network, Notices, Peer, Prefix, PublicKey, Ticket, Time,
+    Address, Grant, Network, Notices, Peer, Prefix, PublicKey, SecretKey, Ticket, Time,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
@@ -77,16 +77,27 @@ impl Client {
     /// With `map_dir`, the verified map is kept in that folder, in one file for each network. Then
     /// later runs start from what this one has learnt, and never go back behind it.
     pub async fn connect(ticket: &Ticket, map_dir: Option<&Path>) -> Result<Self, Error> {
+        Self::connect_as(ticket, map_dir, None).await
+    }
+
+    /// The same, but nodes see `key` if there is one. They give withdrawn chunks to the steward's.
+    pub async fn connect_as(
+        ticket: &Ticket,
+        map_dir: Option<&Path>,
+        key: Option<SecretKey>,
+    ) -> Result<Self, Error> {
+        let endpoints = if key.is_some() { 1 } else { Endpoints::wanted() };
         let network =
             Network::with_scheme(ticket.genesis.clone(), &Remembering).map_err(Error::Ticket)?;
         let map_file = map_dir.map(|dir| MapFile::new(dir, &network));
         let loaded = map_file.clone();
         let saved = blocking(move || Ok(loaded.and_then(|file| file.load()))).await?;
         let machine = Machine::new(Time::default(), network.clone(), ticket, saved, entropy()?);
-        let mut config = Config::client(network.clone(), entropy()?.into(), &ticket.peers);
+        let mut config =
+            Config::client(network.clone(), key.unwrap_or(entropy()?.into()), &ticket.peers);
         config.notices = machine.notices().clone();
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
-        for _ in 1..Endpoints::wanted() {
+        for _ in 1..endpoints {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
         }
         let (commands, queue) = mpsc::unbounded_channel();
@@ -375,7 +386,7 @@ impl Client {
         result.map_err(|_| Error::Closed)
     }
 
-    async fn look<T: Send + 'static>(
+    pub(crate) async fn look<T: Send + 'static>(
         &self,
         look: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Error> {
@@ -456,7 +467,7 @@ impl Sink for Granted {
     }
 }
 
-fn entropy() -> Result<[u8; 32], Error> {
+pub(crate) fn entropy() -> Result<[u8; 32], Error> {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).map_err(cannot_start)?;
     Ok(bytes)

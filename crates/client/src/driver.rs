@@ -6,6 +6,7 @@ use std::time::Duration;
 use sectionstore_net::Incoming;
 use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
+use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -36,6 +37,7 @@ pub(crate) struct Driver {
     pub machine: Machine,
     pub endpoints: Endpoints,
     notices: watch::Receiver<Notices>,
+    takedowns: Takedowns,
     proofs: Proofs,
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
@@ -60,6 +62,7 @@ impl Driver {
         Self {
             machine,
             notices: endpoints.any().notices(),
+            takedowns: Takedowns::default(),
             endpoints,
             proofs,
             epoch: Instant::now(),
@@ -163,10 +166,17 @@ impl Driver {
         self.machine.notices()
     }
 
+    /// The last whole lists of those.
+    pub fn takedowns(&mut self) -> &Takedowns {
+        self.follow_notices();
+        &self.takedowns
+    }
+
     fn follow_notices(&mut self) {
         let notices = self.notices.borrow_and_update().clone();
         self.has_unsaved_notices |= notices != *self.machine.notices();
         self.machine.handle_notices(self.now(), &notices);
+        self.takedowns.follow(self.machine.notices());
     }
 
     fn receive(&mut self, incoming: Incoming) {

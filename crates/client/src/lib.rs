@@ -66,6 +66,7 @@ mod publisher;
 mod reader;
 mod reference;
 mod scan;
+mod takedown;
 pub mod testing;
 #[cfg(test)]
 mod tests;

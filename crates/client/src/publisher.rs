@@ -12,6 +12,7 @@ use bytes::{BufMut, Bytes};
 use futures_util::future::BoxFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use sectionstore_protocol::client::{WriteError, WriteOptions};
+use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Prefix};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Semaphore, mpsc};
@@ -61,6 +62,7 @@ pub struct Publisher {
     sink: Arc<dyn Sink>,
     window_bytes: usize,
     skipped: Arc<BTreeSet<Address>>,
+    takedowns: Arc<Takedowns>,
     patience: Option<Patience>,
 }
 
@@ -69,7 +71,13 @@ type Addressed = (Address, Bytes);
 impl Publisher {
     /// A publisher that saves chunks in `sink`.
     pub fn new(sink: Arc<dyn Sink>) -> Self {
-        Self { sink, window_bytes: WINDOW_BYTES, skipped: Arc::default(), patience: None }
+        Self {
+            sink,
+            window_bytes: WINDOW_BYTES,
+            skipped: Arc::default(),
+            takedowns: Arc::default(),
+            patience: None,
+        }
     }
 
     /// Sets the most that each transfer has unacknowledged, which bounds its memory. The default
@@ -100,6 +108,12 @@ impl Publisher {
         Self { skipped: Arc::new(chunks), ..self }
     }
 
+    /// Fails on a chunk that has been taken down. Nodes would store a withdrawn one, but give it to no reader.
+    #[must_use]
+    pub fn refusing(self, takedowns: Takedowns) -> Self {
+        Self { takedowns: Arc::new(takedowns), ..self }
+    }
+
     /// Saves the file or folder at `path`. Run it again to resume: every chunk is acknowledged
     /// afresh, but holders are sent only what they lack.
     ///
@@ -120,9 +134,12 @@ impl Publisher {
         let mut unfinished: Option<(Link, BTreeSet<Address>)> = None;
         loop {
             let ((sender, chunks), tree, root) = (channel(), tree.clone(), path.to_owned());
+            let takedowns = self.takedowns.clone();
             let cut = blocking(move || {
                 tree.cut(&root, shape, &mut |chunk| {
                     let address = Address::of_chunk(&chunk);
+                    // Here already, where the file's name is known.
+                    takedowns.of(&address).map_or(Ok(()), |_| Err(Error::TakenDown(address)))?;
                     sender.blocking_send((address, chunk)).map_err(|_| Error::Closed)?;
                     Ok(address)
                 })
@@ -212,6 +229,9 @@ impl<'a> Transfer<'a> {
             let left = &left;
             async move {
                 let (_memory, bytes) = (memory, chunk.len() as u64);
+                if self.publisher.takedowns.of(&address).is_some() {
+                    return Err(Error::TakenDown(address));
+                }
                 if self.publisher.skipped.contains(&address)
                     || self.save(room, address, chunk).await?
                 {

@@ -83,7 +83,7 @@ impl Tree {
 
     /// Emits every chunk of the tree, which lies at `path`.
     pub fn cut(&self, path: &Path, shape: Shape, emit: Emit) -> Result<Link, Error> {
-        match self {
+        let link = match self {
             Self::File(version) => cut_file(path, *version, shape, emit).map(Link::File),
             Self::Folder(trees) => {
                 let entries = trees.iter().map(|(name, tree)| {
@@ -92,7 +92,14 @@ impl Tree {
                 let entries = entries.collect::<Result<Vec<_>, Error>>()?;
                 folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)
             }
-        }
+        };
+        link.map_err(|cause| match cause {
+            Error::TakenDown(_) => {
+                let reason = "has been taken down: leave it out, or ask the steward";
+                Error::Unsavable { path: path.to_owned(), reason }
+            }
+            cause => cause,
+        })
     }
 }
 

@@ -27,7 +27,7 @@ pub(crate) fn router(
 ) -> Router {
     pages::router(shared, collection.clone())
         .merge(content::router(shared, collection))
-        .route("/upload", upload::route(uploader, shared.metrics.clone()))
+        .route("/upload", upload::route(uploader, shared.clone()))
         .route("/metrics", get(report).with_state(shared.clone()))
         .route("/healthz", get("ok\n"))
         .fallback(NO_ROUTE)

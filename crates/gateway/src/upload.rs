@@ -18,8 +18,8 @@ use tokio_io_timeout::TimeoutReader;
 use tokio_util::io::StreamReader;
 
 use crate::budget::Budget;
-use crate::metrics::Metrics;
 use crate::problem::Problem;
+use crate::shared::Shared;
 use crate::socket::STALL;
 use crate::token::Token;
 
@@ -36,10 +36,10 @@ pub(crate) struct Uploader {
 }
 
 /// Without an `uploader`, it refuses everyone.
-pub(crate) fn route(uploader: Option<Uploader>, metrics: Arc<Metrics>) -> MethodRouter {
+pub(crate) fn route(uploader: Option<Uploader>, shared: Shared) -> MethodRouter {
     let uploader = uploader.map(Arc::new);
     post(async move |request: Parts, body: Body| {
-        uploader.ok_or(Problem::ReadOnly)?.post(&request, body, &metrics).await
+        uploader.ok_or(Problem::ReadOnly)?.post(&request, body, &shared).await
     })
 }
 
@@ -56,7 +56,7 @@ impl Uploader {
         &self,
         request: &Parts,
         body: Body,
-        metrics: &Metrics,
+        Shared { deny, metrics, .. }: &Shared,
     ) -> Result<Response, Problem> {
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         self.token.check(source, &request.headers).await?;
@@ -66,7 +66,8 @@ impl Uploader {
             body.into_data_stream().map_err(io::Error::other),
         ));
         input.set_timeout(Some(STALL));
-        let link = self.publisher.put_stream(pin!(input)).await?;
+        let link =
+            self.publisher.clone().refusing(deny.takedowns()).put_stream(pin!(input)).await?;
         metrics.uploaded_bytes.inc_by(link.bytes());
         let location = [(header::LOCATION, format!("a/{link}"))];
         let answer = Json(json!({ "address": link.to_string() }));

@@ -138,6 +138,11 @@ impl Statement for Stamped {
 }
 
 impl Grant {
+    /// What its stamps name it by.
+    pub fn public(&self) -> PublicKey {
+        self.key.public()
+    }
+
     /// Makes a grant around `key`, which must be fresh.
     pub fn issue(network: &Network, steward: &StewardKey, key: SecretKey) -> Self {
         let signature = network.sign(&steward.secret, &Granted(key.public()));

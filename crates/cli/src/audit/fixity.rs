@@ -39,6 +39,7 @@ impl Serialize for Report<'_> {
                 Fixity::Sound => ("sound", None),
                 Fixity::Short(copies) => ("short", Some(copies)),
                 Fixity::Missing => ("missing", None),
+                Fixity::TakenDown => ("taken down", None),
             };
             json!({
                 "path": name(&item), "link": item.link.to_string(), "bytes": item.link.bytes(),
@@ -73,11 +74,11 @@ impl<'a> Report<'a> {
         let mut text =
             format!("\nFixity: {} of {} sound", self.sound_files, count(self.files, "file"));
         for (fixity, name) in &self.worst {
-            let (state, copies) = match fixity {
-                Fixity::Short(copies) => ("SHORT", *copies),
-                _ => ("MISSING", 0),
+            text += &match fixity {
+                Fixity::Short(copies) => format!("\n  SHORT {name:?}: a chunk has copies {copies}"),
+                Fixity::TakenDown => format!("\n  TAKEN DOWN {name:?}"),
+                _ => format!("\n  MISSING {name:?}: a chunk has copies 0"),
             };
-            text += &format!("\n  {state} {name:?}: a chunk has copies {copies}");
         }
         if let more @ 1.. = self.unsound - self.worst.len() {
             text += &format!("\n  and {more} more, which --json lists");
@@ -91,7 +92,11 @@ impl<'a> Report<'a> {
         let mut list = BufWriter::new(File::create(to).with_context(cannot_write)?);
         let files = || {
             self.inventory.items(self.copies).filter_map(|item| match (name(&item), item.link) {
-                (name, Link::File(file)) if item.fixity != Fixity::Missing => Some((name, file)),
+                (name, Link::File(file))
+                    if !matches!(item.fixity, Fixity::Missing | Fixity::TakenDown) =>
+                {
+                    Some((name, file))
+                }
                 _ => None,
             })
         };

@@ -88,7 +88,10 @@ impl Args {
         };
         bar.set_message("counting copies");
         let inventory = match &link {
-            Some(link) => Some(Inventory::take(&client.reader(), link).await?),
+            Some(link) => {
+                let takedowns = client.fresh_takedowns().await?;
+                Some(Inventory::take(&client.reader(), link).await?.with_takedowns(takedowns))
+            }
             None => None,
         };
         let scope = Scope {

@@ -58,9 +58,10 @@ pub enum Change {
 type Steps = Vec<(String, Option<Link>)>;
 
 impl Publishing {
-    pub fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
+    pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
         let tell = |wait| console::above_progress(|| note(wait));
-        Ok(client.publisher(grant)?.with_patience(Duration::from_secs(self.patience), tell))
+        let publisher = client.publisher(grant)?.refusing(client.fresh_takedowns().await?);
+        Ok(publisher.with_patience(Duration::from_secs(self.patience), tell))
     }
 
     /// Publishes the change that `prepare` gives, and prints the new version's link. `prepare` may take
@@ -77,7 +78,7 @@ impl Publishing {
             "this grant is not for the name {name}: ask the steward for one (`steward grant --name {name}`)"
         );
         let publish = async |client: &Client| {
-            let publisher = self.publisher(client, grant.clone())?;
+            let publisher = self.publisher(client, grant.clone()).await?;
             let change = prepare(client, &publisher).await?;
             let done = self.publish(client, (&grant, &publisher), name, &change).await?;
             Ok((done, client.stats().await?.written_bytes))

@@ -3,6 +3,8 @@
 
 mod folder;
 mod refound;
+mod withdraw;
+mod withdrawals;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
@@ -28,6 +30,10 @@ pub enum Command {
     Grant(Grants),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
+    /// Have all nodes and gateways refuse a record to readers. This can be undone
+    Withdraw(withdraw::Withdraw),
+    /// Have all nodes delete what has been withdrawn, for good. This needs the root key
+    Purge(withdraw::Purge),
     /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
 }
@@ -93,6 +99,8 @@ impl Command {
     pub async fn run(self, console: Console) -> Result<()> {
         match self {
             Self::Refound(args) => args.run(console).await,
+            Self::Withdraw(args) => args.run(console).await,
+            Self::Purge(args) => args.run(console).await,
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
             Self::Relays(relays) => relays.run(console),

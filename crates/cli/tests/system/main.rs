@@ -16,6 +16,7 @@ mod readme;
 #[path = "../network/shell.rs"]
 mod shell;
 mod staff;
+mod takedowns;
 mod village;
 mod volunteers;
 

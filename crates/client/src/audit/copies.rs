@@ -4,6 +4,8 @@
 //! foresee. A holder is also asked for the chunks that only others listed, so that a write which
 //! lands between two listings raises no alarm. A chunk that nobody lists is found missing only if
 //! the scope names it. Every list is held in memory, so a very large archive is audited link by link.
+//!
+//! Nodes prove no withdrawn chunk to a stranger, so for those their word counts. Purged ones are left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -11,6 +13,7 @@ use std::hash::{BuildHasher, RandomState};
 use futures_util::stream::{self, StreamExt};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::network::HOLDERS;
+use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Request, Response, custody};
 use sectionstore_protocol::{Address, Params, Prefix, PublicKey};
 
@@ -72,13 +75,14 @@ pub(super) async fn count(
     nodes: &impl Nodes,
     params: &Params,
     sections: &[Section],
-    scope: &Scope,
+    (scope, takedowns): (&Scope, &Takedowns),
 ) -> Copies {
     let members =
         sections.iter().flat_map(|section| section.members.iter().map(move |m| (section, m)));
     let mut shelves: BTreeMap<Address, Shelf> = stream::iter(members)
         .map(async |(section, (address, member))| {
-            let chunks = list(nodes, section, member.key, scope).await;
+            let mut chunks = list(nodes, section, member.key, scope).await;
+            chunks.iter_mut().for_each(|chunks| chunks.retain(|c, _| !takedowns.is_purged(c)));
             (*address, Shelf { section, key: member.key, chunks })
         })
         .buffer_unordered(NODES_AT_ONCE)
@@ -87,6 +91,7 @@ pub(super) async fn count(
 
     let named = scope.chunks.iter().flatten().map(|chunk| (*chunk, 0));
     let mut lengths: BTreeMap<Address, u32> = named.collect();
+    lengths.retain(|chunk, _| !takedowns.is_purged(chunk));
     lengths.extend(shelves.values().filter_map(|shelf| shelf.chunks.as_ref()).flatten());
     let mut unlisted = BTreeMap::<Address, Vec<_>>::new();
     for (chunk, len) in &lengths {
@@ -96,13 +101,28 @@ pub(super) async fn count(
             }
         }
     }
+    let must_prove = &|chunk: &Address| scope.proved && takedowns.of(chunk).is_none();
     stream::iter(&mut shelves)
         .for_each_concurrent(NODES_AT_ONCE, |(address, shelf)| {
             let unlisted = unlisted.remove(address).unwrap_or_default();
-            async { shelf.chunks = shelf.confirm(nodes, unlisted, scope.proved).await }
+            async { shelf.chunks = shelf.confirm(nodes, unlisted, must_prove).await }
         })
         .await;
     tally(params, sections, lengths.into_keys(), &shelves)
+}
+
+pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Address> {
+    let (all, mut stored) = (&Scope { chunks: None, proved: false }, Vec::new());
+    for section in sections {
+        let lists = section.members.values().map(|member| list(nodes, section, member.key, all));
+        let (mut lists, mut own) =
+            (stream::iter(lists).buffer_unordered(NODES_AT_ONCE), BTreeSet::new());
+        while let Some(listed) = lists.next().await {
+            own.extend(listed.into_iter().flat_map(BTreeMap::into_keys));
+        }
+        stored.extend(own.range(section.prefix().range()));
+    }
+    stored
 }
 
 /// The `count` adults of its section that are closest to `chunk`.
@@ -153,17 +173,15 @@ impl Shelf<'_> {
     }
 
     /// The copies that count: those of `doubted` that the member proves, and the listed ones,
-    /// which it must prove too if `all`.
+    /// of which it `must_prove` some too.
     async fn confirm(
         &mut self,
         nodes: &impl Nodes,
         mut doubted: Vec<(Address, u32)>,
-        all: bool,
+        must_prove: &impl Fn(&Address) -> bool,
     ) -> Option<BTreeMap<Address, u32>> {
         let mut counted = self.chunks.take()?;
-        if all {
-            doubted.extend(std::mem::take(&mut counted));
-        }
+        doubted.extend(counted.extract_if(.., |chunk, _| must_prove(chunk)));
         let mut proofs = stream::iter(doubted)
             .map(async |(chunk, len)| Some((chunk, len, self.proves(nodes, chunk, len).await?)))
             .buffer_unordered(PROOFS_AT_ONCE);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 
+use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Hash};
 
 use super::Copies;
@@ -23,6 +24,7 @@ pub struct Inventory {
     /// Those that could be read.
     manifests: HashMap<Address, Manifest>,
     chunks: BTreeSet<Address>,
+    takedowns: Takedowns,
 }
 
 /// A file, or a folder's own listing.
@@ -44,7 +46,9 @@ pub enum Fixity {
     Missing,
     /// Some chunk is not on all five of its holders. The worst of those has this many copies.
     Short(usize),
-    /// Each chunk is.
+    /// The steward has withdrawn it, or the root has purged it. What is in such a folder is not known.
+    TakenDown,
+    /// Each chunk is on all five of its holders.
     Sound,
 }
 
@@ -72,7 +76,13 @@ impl Inventory {
         };
         walk(Branch::top(shape, link)?, visit).await?;
         let manifests = manifests.into_inner().expect("nothing panics under this lock");
-        Ok(Self { link: link.clone(), shape, manifests, chunks })
+        Ok(Self { link: link.clone(), shape, manifests, chunks, takedowns: Takedowns::default() })
+    }
+
+    /// Has items with any of these chunks reported as [`Fixity::TakenDown`].
+    #[must_use]
+    pub fn with_takedowns(self, takedowns: Takedowns) -> Self {
+        Self { takedowns, ..self }
     }
 
     /// The chunks of all items.
@@ -166,7 +176,9 @@ impl Items<'_> {
             Some(0) => Fixity::Missing,
             Some(copies) => Fixity::Short(*copies),
         };
-        if branch.is_data() {
+        if self.inventory.takedowns.of(&branch.address()).is_some() {
+            return own.min(Fixity::TakenDown);
+        } else if branch.is_data() {
             return own;
         }
         let identity = branch.identity();

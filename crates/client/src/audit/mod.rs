@@ -24,7 +24,7 @@ pub use replay::{Fault, Gap, Histories};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
-use sectionstore_protocol::{Network, PublicKey};
+use sectionstore_protocol::{Address, Network, PublicKey};
 
 use crate::{Client, Error};
 
@@ -47,7 +47,13 @@ pub async fn histories(client: &Client, records: &Records) -> Result<Histories, 
 /// Counts the copies of the chunks in `scope`, and compares them with where they should be.
 pub async fn copies(client: &Client, scope: &Scope) -> Result<Copies, Error> {
     let sections = client.sections().await?;
-    Ok(copies::count(client, client.network().params(), &sections, scope).await)
+    let takedowns = client.fresh_takedowns().await?;
+    Ok(copies::count(client, client.network().params(), &sections, (scope, &takedowns)).await)
+}
+
+/// Every chunk that some member says it has.
+pub async fn stored(client: &Client) -> Result<Vec<Address>, Error> {
+    Ok(copies::stored(client, &client.sections().await?).await)
 }
 
 /// `heads` are verified, and in the order of their prefixes.

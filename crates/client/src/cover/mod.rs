@@ -27,7 +27,7 @@ pub use self::paths::{Paths, Position};
 use crate::error::blocking;
 use crate::reader::walk;
 use crate::tree::{Below, Branch, Seen};
-use crate::{Error, Link, Reader};
+use crate::{Error, FileLink, Link, Reader};
 
 /// So that a line with many unavailable manifests does not hold up all the others.
 const LINES_AT_ONCE: usize = 4;
@@ -63,6 +63,13 @@ impl Line {
     pub fn new(root: Link, path: String) -> Self {
         let target = if path.is_empty() { Target::Found(root.clone()) } else { Target::Unknown };
         Self { root, path, target, known: Vec::new() }
+    }
+
+    /// A line that covers no path, but only these chunks.
+    pub fn of_chunks(known: Vec<Address>) -> Self {
+        // No path leads through a file.
+        let root = Link::File(FileLink { bytes: 0, top: Vec::new() });
+        Self { root, path: "none".into(), target: Target::Absent, known }
     }
 
     /// Finds its target. An error leaves it unknown.
@@ -263,7 +270,7 @@ fn note(unread: &mut Option<Error>, cause: Error) -> Result<(), Error> {
     match cause {
         Error::Closed => return Err(cause),
         // No reader gets past it either, so nothing is missed.
-        Error::Flawed(..) => {}
+        Error::Flawed(..) | Error::TakenDown(_) => {}
         _ => drop(unread.get_or_insert(cause)),
     }
     Ok(())

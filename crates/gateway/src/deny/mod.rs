@@ -5,6 +5,8 @@
 //! is served without a look at its chunks, since it spares them all: so no state of the network, and
 //! no line for a stranger's folder, takes the collection down. Any other request is given a reader
 //! that refuses covered chunks. [`follow`] finds those.
+//!
+//! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
 
 mod follow;
 mod named;
@@ -21,6 +23,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::cover::{Line, Paths, Position};
 use sectionstore_client::{Entry, Error, FileLink, FolderLink, Link, Name, Reader};
 use sectionstore_protocol::Address;
+use sectionstore_protocol::notice::{Takedown, Takedowns};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -57,6 +60,8 @@ struct Denied {
     chunks: Vec<Address>,
     /// Those under new lines, while the collection is searched for them.
     undecided: HashSet<Address>,
+    /// What the network's notices have taken down.
+    takedowns: Takedowns,
 }
 
 impl Denied {
@@ -73,8 +78,9 @@ pub(crate) struct Admitted {
     pub reader: Reader,
     paths: Arc<Paths>,
     position: Position,
-    /// The list, unless the path is in the collection.
-    filter: Option<Arc<DenyList>>,
+    list: Arc<DenyList>,
+    /// Whether the path is in the collection, whose chunks no line covers.
+    is_spared: bool,
 }
 
 /// A row of a folder's listing.
@@ -133,13 +139,29 @@ impl DenyList {
     pub(crate) async fn keep_purging(&self, purge: impl Fn(Address)) -> Infallible {
         loop {
             self.denied().chunks.iter().copied().for_each(&purge);
+            let takedowns = self.takedowns();
+            takedowns
+                .all(Takedown::Withdrawn)
+                .chain(takedowns.all(Takedown::Purged))
+                .for_each(&purge);
             timeout(PURGE_EVERY, self.covered_anew.notified()).await.ok();
+        }
+    }
+
+    pub(crate) fn takedowns(&self) -> Takedowns {
+        self.denied().takedowns.clone()
+    }
+
+    pub(crate) fn set_takedowns(&self, takedowns: Takedowns) {
+        if self.takedowns() != takedowns {
+            self.denied_mut().takedowns = takedowns;
+            self.covered_anew.notify_one();
         }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         let denied = self.denied();
-        denied.paths.is_empty() && denied.named.is_empty()
+        denied.paths.is_empty() && denied.named.is_empty() && denied.takedowns.is_empty()
     }
 
     /// Follows `place` with `reader`, unless it is denied.
@@ -156,11 +178,8 @@ impl DenyList {
             return Err(Problem::Denied);
         }
         let is_spared = self.file.is_none() || is_collection;
-        let filter = (!is_spared).then(|| self.clone());
-        let reader = match filter.clone() {
-            Some(list) => reader.clone().with_filter(move |chunk| list.check(chunk)),
-            None => reader.clone(),
-        };
+        let list = self.clone();
+        let reader = reader.clone().with_filter(move |chunk| list.judge(chunk, is_spared));
         let mut link = place.root.clone();
         let mut position = paths.start(&link).ok_or(Problem::Denied)?;
         for name in place.path.split('/').filter(|name| !name.is_empty()) {
@@ -170,17 +189,27 @@ impl DenyList {
             })?;
             position = paths.step(&position, name, &link).ok_or(Problem::Denied)?;
         }
-        let admitted = Admitted { link, reader, paths, position, filter };
+        let admitted = Admitted { link, reader, paths, position, list: self.clone(), is_spared };
         admitted.check(admitted.link.top())?;
         Ok(admitted)
     }
 
     /// Fails if `chunk` is covered, or may turn out to be.
     pub(crate) fn check(&self, chunk: Address) -> Result<(), Error> {
+        self.judge(chunk, false)
+    }
+
+    /// Fails if `chunk` has been withdrawn or purged.
+    pub(crate) fn check_notices(&self, chunk: Address) -> Result<(), Error> {
+        self.judge(chunk, true)
+    }
+
+    fn judge(&self, chunk: Address, is_spared: bool) -> Result<(), Error> {
         let denied = self.denied();
-        if denied.chunks.binary_search(&chunk).is_ok() {
+        let is_covered = !is_spared && denied.chunks.binary_search(&chunk).is_ok();
+        if is_covered || denied.takedowns.of(&chunk).is_some() {
             Err(Error::TakenDown(chunk))
-        } else if denied.undecided.contains(&chunk) {
+        } else if !is_spared && denied.undecided.contains(&chunk) {
             Err(Error::Unavailable(chunk))
         } else {
             Ok(())
@@ -199,7 +228,7 @@ impl DenyList {
 impl Admitted {
     /// Looks for covered chunks before the headers go, as the reader could then only cut the answer short.
     pub async fn check_around(&self, file: &FileLink, offset: u64) -> Result<(), Error> {
-        if self.filter.is_none() || self.paths.is_empty() {
+        if (self.is_spared || self.paths.is_empty()) && self.list.denied().takedowns.is_empty() {
             return Ok(());
         }
         self.check(&self.reader.chunks_around(file, offset).await?)
@@ -225,7 +254,6 @@ impl Admitted {
     }
 
     fn check(&self, chunks: &[Address]) -> Result<(), Error> {
-        let Some(list) = &self.filter else { return Ok(()) };
-        chunks.iter().try_for_each(|chunk| list.check(*chunk))
+        chunks.iter().try_for_each(|chunk| self.list.judge(*chunk, self.is_spared))
     }
 }

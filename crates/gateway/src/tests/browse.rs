@@ -2,6 +2,8 @@
 
 use std::io::Read;
 
+use sectionstore_client::Entry;
+
 use super::*;
 use crate::metrics::Metrics;
 
@@ -199,4 +201,67 @@ async fn a_browser_gets_each_refusal_as_a_page_and_a_record_outlasts_a_part_of_i
         assert!(page.contains("<h1>") && !page.contains("<b>"), "{page}");
     }
     assert_eq!(text(archive.site.get("/x", &[]).await).await.lines().count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_citation_names_its_version_and_a_page_says_what_a_later_one_has_made_of_it() {
+    let archive = Archive::new(["a/1.png", "a/2.png", "a/3.png", "b/2.png"]).await;
+    let (site, first) = (&archive.site, archive.link("a").await);
+    site.publish("maps", &first);
+    let page = archive.page("/c/maps/1.png?view").await;
+    assert!(page.contains("maps, 1.png. Version 1. <a href=\"/c/maps@1/1.png?view\""), "{page}");
+    assert!(page.contains(&first.to_string()) && page.contains("<img src=\"/c/maps@1/1.png\""));
+    assert!(page.contains("href=\"/c/maps/2.png?view\"") && !page.contains("class=\"note\""));
+
+    let entry =
+        async |name: &str, path| Entry { name: name.into(), link: archive.link(path).await };
+    let second = [entry("1.png", "a/1.png").await, entry("2.png", "b/2.png").await];
+    site.publish("maps", &site.memory.save_folder(second));
+    for (name, fate, newest) in [
+        ("1.png", "is the same in it", "/c/maps/1.png?view"),
+        ("2.png", "has changed since", "/c/maps/2.png?view"),
+        ("3.png", "has been moved or removed since", "/c/maps/"),
+    ] {
+        let cited = archive.open(&format!("/c/maps@1/{name}?view")).await;
+        assert_eq!(header(&cited, "cache-control"), "no-cache");
+        let note = format!("a later one, version 2. This record {fate}. <a href=\"{newest}\"");
+        assert!(text(cited).await.contains(&note), "{name}");
+    }
+    assert!(!archive.page("/c/maps@2/").await.contains("class=\"note\""));
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(archive.page("/c/maps@2/").await.contains("cannot confirm just now"));
+}
+
+#[tokio::test]
+async fn what_is_withdrawn_is_refused_from_the_cache_in_the_collection_and_as_an_upload() {
+    use sectionstore_protocol::notice::{List, Notices, Takedowns};
+
+    let (dir, memory, scan) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK), random(9 * CHUNK));
+    fs::write(dir.path().join("long"), &scan).unwrap();
+    fs::write(dir.path().join("short"), "secret").unwrap();
+    fs::write(dir.path().join("other"), "public").unwrap();
+    let root = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let collection = Some(Root::Link(root.clone()));
+    let site = Site::with(Config { collection, ..Config::default() }, memory).await;
+    let statuses = async || {
+        let answers =
+            ["long", "short", "short?view", "other"].map(|name| format!("/a/{root}/{name}"));
+        let answers = join_all(answers.iter().map(|path| site.get(path, &[]))).await;
+        Vec::from_iter(answers.iter().map(|answer| answer.status().as_u16()))
+    };
+    assert_eq!(statuses().await, [200; 4]);
+
+    let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
+    let (list, pieces) = List::new([b"secret", &scan[8 * CHUNK..]].map(|c| Address::of_chunk(c).0));
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.withdrawn = list).unwrap();
+    notices.add_pieces(&pieces);
+    let mut takedowns = Takedowns::default();
+    takedowns.follow(&notices);
+    site.shared.deny.set_takedowns(takedowns);
+    assert_eq!(statuses().await, [451, 451, 451, 200]);
+    assert_eq!(text(site.get("/", &[]).await).await.matches("taken down").count(), 1);
+    let upload = site.ask("POST /upload", &[("authorization", "Bearer secret")], b"secret").await;
+    assert_eq!(upload.status(), 451);
+    site.shared.deny.set_takedowns(Takedowns::default());
+    assert_eq!(statuses().await, [200; 4]);
 }

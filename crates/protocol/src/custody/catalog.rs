@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use crate::chunk::footprint;
+use crate::notice::Takedowns;
 use crate::wire::custody::{Digest, PAGE, Response};
 use crate::{Address, Hash, Prefix};
 
@@ -33,6 +34,8 @@ pub struct Known {
 /// nobody is left who claims it. That is how an operator sees that it is lost.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
+    /// A purged chunk is never in the catalog, and so is never listed, wanted or owed.
+    pub takedowns: Takedowns,
     chunks: BTreeMap<Address, Known>,
     missing: BTreeSet<Address>,
     bytes: u64,
@@ -111,6 +114,8 @@ impl Catalog {
                 // The least, so that a liar cannot make a chunk seem too large to fetch.
                 known.len = known.len.min(len);
             }
+        } else if self.takedowns.is_purged(&address) {
+            // The neighbour has not heard yet.
         } else if self.missing.len() < MAX_MISSING {
             self.chunks.insert(address, Known { len, held: false, confirmed: 0, claims: by });
             self.missing.insert(address);

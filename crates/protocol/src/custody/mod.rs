@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or is full and lacks the chunk. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
 //! | keeps | every copy for as long as there is room. The *extra* ones serve readers, and the next storm. | `room` |
-//! | deletes | only to make room, and only once five adults ahead of it have proved their copies. | `evict` |
+//! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `shelf` |
 //! | hands over | an extra copy that the holders lack. | `handoff` |
 //! | resizes | its radius, so that its share fits its disk. | `repair::resize` |
 //! | leaves | once four of the next holders have proved each chunk of its share. | `leave` |
@@ -151,6 +151,14 @@ impl Custody {
         self.drive(cx);
     }
 
+    /// The node has started, or has other notices.
+    pub fn handle_notices(&mut self, cx: &mut Context) {
+        if self.shelf.follow_notices(cx) {
+            self.repair.iter_mut().for_each(|repair| repair.stir(cx.now));
+            self.drive(cx);
+        }
+    }
+
     /// Answers a read, a write or a [`Request`], now or later.
     pub fn handle_request(
         &mut self,
@@ -188,6 +196,7 @@ impl Custody {
                 (address, Ask::Keep(chunk))
             }
             wire::Request::Custody(Request::Fetch { address, need }) => (address, Ask::Copy(need)),
+            wire::Request::Custody(Request::Stamp { address }) => (address, Ask::Stamp),
             wire::Request::Custody(Request::Has { chunks }) if chunks.len() <= PAGE => {
                 return self.inventory.ask(cx, id, from, chunks);
             }
@@ -436,7 +445,7 @@ impl Custody {
 
     /// Lets each part do what is due.
     fn drive(&mut self, cx: &mut Context) {
-        self.refusers.send_due(cx, &mut self.nonces);
+        self.refusers.send_due(cx, &self.shelf.catalog.takedowns, &mut self.nonces);
         self.shelf.salvage_due(cx);
         let is_open = !self.is_closed();
         let Self { shelf, peers, nonces, .. } = self;

@@ -16,6 +16,7 @@ use crate::chunk::{Chunk, footprint};
 use crate::crypto::Nonces;
 use crate::history::Member;
 use crate::io::{CallId, CallResult, Context, said};
+use crate::notice::Takedowns;
 use crate::wire::custody::{Need, Request, Response};
 use crate::wire::{self, Receipt, Refusal};
 use crate::{Address, Hash, PublicKey, Time};
@@ -109,7 +110,7 @@ impl Refusers {
         self.open.values().filter_map(pause).chain(self.verdicts.values().map(|v| v.until)).min()
     }
 
-    pub fn send_due(&mut self, cx: &mut Context, nonces: &mut Nonces) {
+    pub fn send_due(&mut self, cx: &mut Context, takedowns: &Takedowns, nonces: &mut Nonces) {
         self.verdicts.retain(|_, verdict| verdict.until > cx.now);
         self.open.retain(|holder, inquiry| {
             if !matches!(inquiry.stage, Stage::Pause(until) if until <= cx.now) {
@@ -117,6 +118,7 @@ impl Refusers {
             }
             let (address, nonce) = (inquiry.address, nonces.draw());
             let responsible = cx.section.prefix().covers(&address)
+                && !takedowns.is_purged(&address)
                 && cx.section.holders(&address).contains(&(*holder, inquiry.accused.key));
             if responsible {
                 let ask = wire::Request::Write { address, nonce, chunk: None };

@@ -9,6 +9,7 @@ use crate::Time;
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
 use crate::io::{Context, Origin};
+use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
 use crate::wire::{Receipt, Refusal, Response};
 
@@ -73,6 +74,13 @@ impl Server {
         Question { from, address, asks, .. }: &Question,
     ) -> Result<Option<Work>, Refusal> {
         let writes = matches!(asks, Ask::Receipt { .. } | Ask::Keep(_));
+        match shelf.catalog.takedowns.of(address) {
+            Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
+            // Proofs and fetches give bytes too. Members need all three, to challenge and to repair.
+            // The reader hears only "not here", as it could not take one node's word for the reason.
+            Some(_) if !writes && !may_read_withdrawn(cx, from) => return Ok(None),
+            _ => {}
+        }
         if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
@@ -111,6 +119,7 @@ impl Server {
                 }
                 Work::Store(Chunk::clone(chunk))
             }
+            Ask::Stamp => Work::Check,
             Ask::Keep(_) if expected => Work::Check,
             Ask::Keep(chunk) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
@@ -161,6 +170,7 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
         (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
         (Ask::Proof(_), Ok(Done::Slice(slice))) => custody::Response::Proof(slice).into(),
         (Ask::Copy(_), Ok(Done::Chunk(chunk))) => custody::Response::Chunk(chunk.into()).into(),
+        (Ask::Stamp, Ok(Done::Chunk(chunk))) => custody::Response::Stamp(chunk.stamp.into()).into(),
         (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
@@ -178,7 +188,9 @@ fn absent(cx: &Context, shelf: &Shelf, asks: &Ask) -> Response {
     match asks {
         Ask::Read(_) => Response::Absent,
         Ask::Receipt { .. } => lacks(cx, shelf, u64::MAX),
-        Ask::Proof(_) | Ask::Copy(_) | Ask::Keep(_) => custody::Response::Missing.into(),
+        Ask::Proof(_) | Ask::Copy(_) | Ask::Keep(_) | Ask::Stamp => {
+            custody::Response::Missing.into()
+        }
     }
 }
 
@@ -196,6 +208,11 @@ fn lacks(cx: &Context, shelf: &Shelf, disk_free: u64) -> Response {
 fn can_make_room(cx: &Context, shelf: &Shelf) -> bool {
     let is_behind = shelf.is_full() || shelf.used() > shelf.room().at(Watermark::HoldersOnly);
     !(is_behind && cx.section.is_tight(cx.network.params()))
+}
+
+/// The steward must read withdrawn manifests to tell what lies under them, and could undo it anyway.
+fn may_read_withdrawn(cx: &Context, from: &Origin) -> bool {
+    cx.section.knows(&from.key) || from.key == cx.notices.steward_key(cx.network).key
 }
 
 fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> bool {

@@ -17,6 +17,7 @@ use super::room::{Load, Room, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
 use crate::io::{Context, DiskId, Origin, RequestId, back_off};
+use crate::notice::Takedown;
 use crate::wire::custody::Need;
 use crate::{Address, Hash, Time};
 
@@ -76,6 +77,7 @@ pub enum Ask {
     Keep(Box<Chunk>),
     Proof(Range<u32>),
     Copy(Need),
+    Stamp,
 }
 
 /// Work that has not ended.
@@ -237,6 +239,28 @@ impl Shelf {
         }
     }
 
+    /// Deletes those of `chunks` that have been purged. That needs no proofs.
+    fn purge(&mut self, cx: &mut Context, mut chunks: Vec<Address>) {
+        chunks.retain(|chunk| self.catalog.takedowns.is_purged(chunk));
+        if !chunks.is_empty() {
+            chunks.iter().for_each(|chunk| self.discard(cx, *chunk));
+            let takedowns = self.catalog.takedowns.clone();
+            self.catalog.forget(|chunk, _| takedowns.is_purged(chunk));
+        }
+    }
+
+    /// Takes up the lists of what has been taken down, and says whether they have changed.
+    pub fn follow_notices(&mut self, cx: &mut Context) -> bool {
+        let has_changed = self.catalog.takedowns.follow(cx.notices);
+        if has_changed {
+            let is_here =
+                |chunk: &Address| self.catalog.get(chunk).is_some() || self.has_file(chunk);
+            let purged = self.catalog.takedowns.all(Takedown::Purged).filter(is_here).collect();
+            self.purge(cx, purged);
+        }
+        has_changed
+    }
+
     /// Reads the next of the copies that are set aside, if it is time to.
     pub fn salvage_due(&mut self, cx: &mut Context) {
         if !cx.now.reached(self.poll_timeout()) {
@@ -287,6 +311,8 @@ impl Shelf {
                 self.aside.remove(&address);
                 self.load.add(footprint(chunk.bytes.len() as u32));
                 self.catalog.hold(address, chunk.bytes.len() as u32);
+                // It may have been on its way when the notice came.
+                self.purge(cx, vec![address]);
             }
             (Work::Store(_), Err(_)) => self.stuck = true,
             (Work::Delete(_), Ok(_)) => self.stuck = false,

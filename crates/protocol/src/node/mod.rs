@@ -111,6 +111,7 @@ impl Node {
             chain,
         };
         node.publish_contacts(now);
+        node.custody.handle_notices(&mut node.chain.cx(now));
         node.liveness.handle_section(&mut node.chain.cx(now));
         node.routes.resize(&mut node.chain.cx(now), journal.routes);
         if !node.chain.section.knows(&node.chain.key()) {
@@ -281,6 +282,7 @@ impl Node {
         if own.versions() != before || own.missing().next().is_none() {
             out.disk(DiskOp::Append(vec![Record::Notices(own.clone())]));
         }
+        self.custody.handle_notices(&mut self.chain.cx(now));
         self.settle(now);
     }
 

@@ -16,6 +16,7 @@ mod keys;
 mod list;
 mod series;
 mod signed;
+mod takedowns;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ pub use list::{Item, List, Piece, Proof};
 pub use series::{RootNotice, Series, ServiceNotice, StewardNotice};
 use signed::Signed;
 pub use signed::Version;
+pub use takedowns::{Takedown, Takedowns};
 
 use crate::relays::Relay;
 use crate::{Hash, Network, SecretKey};

@@ -40,6 +40,8 @@ pub struct RootNotice {
     pub contacts: Vec<String>,
     /// The invites and grants of earlier steward's keys that stay good.
     pub kept: List,
+    /// The chunks that nodes delete, and never take again.
+    pub purged: List,
 }
 
 impl RootNotice {
@@ -55,7 +57,7 @@ impl Series for RootNotice {
     }
 
     fn lists(&self) -> Vec<&List> {
-        vec![&self.kept]
+        vec![&self.purged, &self.kept]
     }
 }
 
@@ -69,6 +71,8 @@ pub struct StewardNotice {
     pub former_relays: Vec<Relay>,
     /// The invites and grants that are good no more.
     pub revoked: List,
+    /// The chunks that nodes keep, but refuse to readers.
+    pub withdrawn: List,
 }
 
 impl StewardNotice {
@@ -89,7 +93,7 @@ impl Series for StewardNotice {
     }
 
     fn lists(&self) -> Vec<&List> {
-        vec![&self.revoked]
+        vec![&self.withdrawn, &self.revoked]
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Priority;
 use crate::chunk::{Chunk, Slice};
-use crate::{Address, Hash, Prefix, Release, Share};
+use crate::{Address, Hash, Prefix, Release, Share, Stamp};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
@@ -47,6 +47,8 @@ pub enum Request {
     Has { chunks: Vec<Address> },
     /// What does the node have, and lack? Gives [`Response::Stock`].
     Stock,
+    /// Under whose grant was this copy stored? Gives [`Response::Stamp`] or [`Response::Missing`].
+    Stamp { address: Address },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -72,7 +74,7 @@ impl Request {
             Self::ListShare { .. } | Self::Offer { .. } | Self::Has { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Spare, .. } | Self::List { .. } => Priority::Spare,
-            Self::Prove { .. } => Priority::Scrub,
+            Self::Prove { .. } | Self::Stamp { .. } => Priority::Scrub,
         }
     }
 }
@@ -111,6 +113,7 @@ pub enum Response {
     Held(Vec<bool>),
     /// The node's own word, which is only for people to look at.
     Stock(Stats),
+    Stamp(Box<Stamp>),
 }
 
 impl From<Response> for super::Response {

@@ -283,6 +283,8 @@ pub enum Refusal {
     TooSoon,
     #[error("the node has passed the request on, and got no sound answer")]
     NoAnswer,
+    #[error("the chunk has been purged")]
+    Purged,
 }
 
 /// What members tell each other.

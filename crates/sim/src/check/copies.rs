@@ -22,6 +22,7 @@ struct Tracked {
     failures: usize,
     /// Whether it has been acknowledged.
     saved: bool,
+    purged: bool,
 }
 
 impl Copies {
@@ -29,6 +30,16 @@ impl Copies {
     pub fn saved(&self) -> impl Iterator<Item = &Address> {
         let kept = self.0.iter().filter(|(_, t)| t.saved && !t.keepers.is_empty());
         kept.map(|(chunk, _)| chunk)
+    }
+
+    /// The promises no longer hold for `chunk`, which the root has purged.
+    pub fn purge(&mut self, chunk: Address) {
+        let tracked = self.0.entry(chunk).or_default();
+        (tracked.saved, tracked.purged) = (false, true);
+    }
+
+    pub fn is_purged(&self, chunk: &Address) -> bool {
+        self.0.get(chunk).is_some_and(|tracked| tracked.purged)
     }
 
     pub fn keepers(&self, chunk: &Address) -> &[Address] {

@@ -104,7 +104,7 @@ impl World {
     pub(super) fn watch_deletion(&mut self, id: HostId, chunk: Address) {
         let volunteer = self.hosts[id.index()].volunteer();
         let is_stamped = |copy| self.signatures().chunk(&chunk, copy).is_ok();
-        if volunteer.disk.copy(&chunk).is_some_and(is_stamped) {
+        if volunteer.disk.copy(&chunk).is_some_and(is_stamped) && !self.copies.is_purged(&chunk) {
             require(self.deletions.deleted(&self.history, volunteer.address, chunk));
         }
     }

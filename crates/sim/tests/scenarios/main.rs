@@ -32,6 +32,7 @@ mod strays;
 mod stripes;
 mod successors;
 mod sweeps;
+mod takedowns;
 mod upgrades;
 mod words;
 mod writes;

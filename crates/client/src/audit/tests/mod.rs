@@ -293,7 +293,9 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
     };
     let scope = Scope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
     let sections = std::slice::from_ref(&root);
-    let copies = copies::count(&members, story.cast.network.params(), sections, &scope).await;
+    let copies =
+        copies::count(&members, story.cast.network.params(), sections, (&scope, &<_>::default()))
+            .await;
     (copies, closest.iter().map(|(address, _)| *address).collect())
 }
 

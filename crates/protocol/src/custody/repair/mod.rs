@@ -189,7 +189,7 @@ impl Repair {
     }
 
     /// Some chunk has come or gone, here or at a neighbour.
-    fn stir(&mut self, now: Time) {
+    pub fn stir(&mut self, now: Time) {
         self.stale_since.get_or_insert(now);
     }
 

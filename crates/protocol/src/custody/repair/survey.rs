@@ -228,7 +228,8 @@ impl Pass {
                 }
                 let sound = neighbours.get(&from)?.is_sound();
                 for chunk in chunks.into_iter().filter(|c| neighbours.share().covers(&c.0)) {
-                    let news = catalog.get(&chunk.0).is_none();
+                    let news =
+                        catalog.get(&chunk.0).is_none() && !catalog.takedowns.is_purged(&chunk.0);
                     self.news |= news && sound;
                     // A liar must not use up the room that honest claims need.
                     (sound || !news || !catalog.is_crowded()).then_some(())?;

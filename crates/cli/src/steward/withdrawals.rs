@@ -1,0 +1,107 @@
+//! The steward's own record of each withdrawal.
+//!
+//! The notice has only a set of addresses, so that it tells nobody which records were meant. Which paths
+//! they stand for, and which of them two withdrawals share, is kept here.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use sectionstore_client::Link;
+use sectionstore_client::cover::{Cover, Line, Target};
+use sectionstore_protocol::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::secret;
+
+const FILE: &str = "withdrawals.json";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Withdrawals {
+    /// Numbers are never used twice.
+    last_number: u64,
+    pub all: Vec<Withdrawal>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub number: u64,
+    /// What the steward has asked for.
+    pub what: String,
+    /// The link, the path in it and what that leads to. None if it is only a set of chunks.
+    pub place: Option<(Link, String, Link)>,
+    /// Collections without a name, which spare chunks as the named ones do.
+    pub spare: Vec<Link>,
+    pub withdrawn: BTreeSet<Address>,
+    pub purged: BTreeSet<Address>,
+}
+
+impl Withdrawal {
+    pub fn line(&self) -> Line {
+        let known = Vec::from_iter(self.withdrawn.iter().copied());
+        match self.place.clone() {
+            Some((root, path, link)) => Line { root, path, target: Target::Found(link), known },
+            None => Line::of_chunks(known),
+        }
+    }
+}
+
+impl Withdrawals {
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE);
+        let cannot = || format!("cannot read {}: put it back from a backup", path.display());
+        match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            read => serde_json::from_slice(&read.with_context(cannot)?).with_context(cannot),
+        }
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        secret::replace(&dir.join(FILE), &serde_json::to_string(self)?)
+    }
+
+    /// Gives its index. One that is there already is the same withdrawal, asked for again.
+    pub fn add(&mut self, new: Withdrawal) -> usize {
+        let is_same = |old: &Withdrawal| old.place == new.place && old.what == new.what;
+        let Some(index) = self.all.iter().position(is_same) else {
+            self.last_number += 1;
+            self.all.push(Withdrawal { number: self.last_number, ..new });
+            return self.all.len() - 1;
+        };
+        self.all[index].withdrawn.extend(new.withdrawn);
+        self.all[index].spare.extend(new.spare);
+        index
+    }
+
+    pub fn index(&self, number: u64) -> Result<usize> {
+        self.all.iter().position(|withdrawal| withdrawal.number == number).with_context(|| {
+            format!("there is no withdrawal {number}: `steward withdraw --list` shows them")
+        })
+    }
+
+    pub fn lines(&self) -> Vec<Line> {
+        self.all.iter().map(Withdrawal::line).collect()
+    }
+
+    pub fn spare(&self) -> Vec<Link> {
+        self.all.iter().flat_map(|withdrawal| withdrawal.spare.clone()).collect()
+    }
+
+    pub fn withdrawn(&self) -> BTreeSet<Address> {
+        self.all.iter().flat_map(|withdrawal| &withdrawal.withdrawn).copied().collect()
+    }
+
+    pub fn purged(&self) -> BTreeSet<Address> {
+        self.all.iter().flat_map(|withdrawal| &withdrawal.purged).copied().collect()
+    }
+
+    /// Takes what the [lines](Self::lines) cover now. A chunk that is spared now stays withdrawn unless it is
+    /// `lifted`, or any publisher could end a withdrawal by listing the file under another name.
+    pub fn take(&mut self, cover: &Cover, lifted: &BTreeSet<Address>) {
+        for (withdrawal, outcome) in self.all.iter_mut().zip(&cover.lines) {
+            withdrawal.withdrawn.retain(|chunk| !lifted.contains(chunk));
+            withdrawal.withdrawn.extend(&outcome.covered);
+        }
+    }
+}

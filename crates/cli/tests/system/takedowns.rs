@@ -1,0 +1,133 @@
+//! Withdrawing and purging on real processes, as `docs/takedowns.md` says.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::Result;
+use sectionstore_lab::{Address, Network, wait_until};
+
+use crate::BINARY;
+use crate::guide::Guide;
+use crate::shell::Shell;
+
+/// The collection `letters`, of two bags, in its second version.
+struct Archive {
+    network: Network,
+    shell: Shell,
+    guide: Guide,
+}
+
+impl Archive {
+    fn new() -> Result<Self> {
+        let network = Network::start(BINARY, "--nodes 8 --elders 4 --chunk-kib 4")?;
+        let (shell, mut guide) = (Shell::of(&network), Guide::open("docs/takedowns.md"));
+        std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+        shell.write("grant", shell.run("steward grant --name letters")?);
+        guide.fill("sectionstore rm", "sectionstore rm --grant grant");
+        for bag in ["box-17", "box-18"] {
+            shell.script(&format!("mkdir {bag}; head -c 100000 /dev/urandom > {bag}/scan"))?;
+            shell.write(&format!("{bag}/bagit.txt"), "BagIt-Version: 1.0\n");
+            shell.run(&format!("put {bag} --into letters/{bag} --grant grant"))?;
+        }
+        Ok(Self { network, shell, guide })
+    }
+
+    fn follow(&mut self, command: &str) -> Result<String> {
+        self.shell.script(&self.guide.take(command))
+    }
+
+    /// Waits until the gateway gives this status for each of the paths.
+    fn gives(&self, status: &str, paths: &[&str]) -> Result<()> {
+        let url = &self.network.dev()?.gateways[0].url;
+        paths.iter().try_for_each(|path| {
+            let curl = format!("curl -sL -o /dev/null -w '%{{http_code}}' '{url}{path}'");
+            wait_until(&format!("{status} for {path}"), || Ok(self.shell.script(&curl)? == status))
+        })
+    }
+
+    fn is_refused(&self, what: &str) -> Result<()> {
+        wait_until("the nodes' refusal", || {
+            let get = format!("rm -rf got; ! sectionstore get {what} -o got 2>&1");
+            Ok(self.shell.script(&get).is_ok_and(|said| said.contains("taken down")))
+        })
+    }
+
+    fn chunks(&self, file: &str) -> Result<BTreeSet<Address>> {
+        let address = |chunk| sectionstore_protocol::Address::of_chunk(chunk).to_string().parse();
+        let bytes = fs::read(self.shell.path(file))?;
+        bytes.chunks(4096).map(address).collect()
+    }
+}
+
+#[test]
+fn a_withdrawn_bag_is_refused_to_all_repaired_meanwhile_and_comes_back_whole() -> Result<()> {
+    let mut archive = Archive::new()?;
+    let own = format!("/a/{}", archive.shell.run("put box-17/scan")?);
+    let scan = ["/c/letters/box-17/scan", "/c/letters@1/box-17/scan?view", &own];
+    archive.gives("200", &scan)?;
+    let shown = archive.shell.script("! sectionstore steward withdraw letters/box-17 2>&1")?;
+    assert!(shown.contains("covers 27 chunks") && shown.contains("add --yes"), "{shown}");
+    assert_eq!(archive.shell.run("steward withdraw --list")?, "Nothing is withdrawn.");
+    let said = archive.follow("withdraw letters")?;
+    assert!(said.contains(archive.guide.fenced("text").trim()), "{said}");
+    archive.gives("451", &scan)?;
+    archive.gives("200", &["/c/letters/box-18/bagit.txt", "/c/letters/box-18/scan"])?;
+    archive.is_refused("letters/box-17/scan")?;
+    assert!(archive.shell.refuses("put box-17", "taken down").contains("box-17/scan"));
+    assert!(archive.shell.run("audit letters")?.contains("TAKEN DOWN \"box-17/\""));
+
+    // Once no other bag needs the file that they share, it goes too. It comes back with either.
+    let shared = format!("/a/{}", archive.shell.run("put box-18/bagit.txt")?);
+    archive.shell.run("steward withdraw letters/box-18 --yes")?;
+    archive.gives("451", &[&shared])?;
+    archive.shell.run("steward withdraw --undo 2 --yes")?;
+    archive.gives("200", &[&shared, "/c/letters/box-18/scan"])?;
+    archive.follow(" rm ")?;
+    archive.follow("--again")?;
+
+    archive.network.kill(&archive.network.nodes()?[7])?;
+    archive.network.add(2)?;
+    archive.network.await_copies(&archive.chunks("box-17/scan")?, 5)?;
+    archive.network.await_repair("a sound audit", || archive.shell.run("audit"))?;
+    archive.is_refused("letters@2/box-17/scan")?;
+    assert!(archive.follow("--list")?.contains("letters@2/box-17: 27 chunks withdrawn"));
+    archive.follow("--undo")?;
+    archive.gives("200", &scan[1..])?;
+    wait_until("the bag", || Ok(archive.shell.run("get letters@2/box-17 -o back").is_ok()))?;
+    archive.shell.script("diff -r box-17 back").map(drop)
+}
+
+#[test]
+fn what_a_thief_has_written_is_purged_but_for_what_a_collection_uses() -> Result<()> {
+    let mut archive = Archive::new()?;
+    let shell = &archive.shell;
+    shell.write("stolen-grant", shell.run("steward grant")?);
+    shell.script(
+        "mkdir loot; for f in loot/junk loot/used honest; do head -c 9000 /dev/urandom > $f; done",
+    )?;
+    shell.script("cp box-18/scan loot/")?;
+    let (loot, honest) = (shell.run("put loot --grant stolen-grant")?, shell.run("put honest")?);
+    let used = shell.run("put loot/used --grant stolen-grant")?;
+    shell.run(&format!("cp {used} letters/used --grant grant"))?;
+    shell.run("rm letters/used --grant grant --yes")?;
+    shell.run("steward withdraw letters/box-17 --yes")?;
+    let said = archive.follow("--written-by")?;
+    assert!(said.contains("no collection uses) covers 7 chunks"), "{said}");
+    archive.gives("451", &[&format!("/a/{loot}/"), &format!("/a/{used}")])?;
+
+    // A version that comes between the withdrawal and the purge has one of the files.
+    archive.shell.run("restore letters@3 --grant grant --yes")?;
+    let (off, junk) = (archive.network.nodes()?.remove(7), archive.chunks("loot/junk")?);
+    archive.network.kill(&off)?;
+    let said = archive.follow("purge")?;
+    assert!(said.contains("deletes 4 chunks. 3 stay withdrawn"), "{said}");
+    archive.network.restart(&[off])?;
+    wait_until("no copy", || Ok(archive.network.census()?.chunks().is_disjoint(&junk)))?;
+    archive.shell.refuses("put loot/junk", "taken down");
+
+    archive.shell.run("steward withdraw --undo 2 --yes")?;
+    archive
+        .gives("200", &["/c/letters/used", "/c/letters/box-18/scan", &format!("/a/{honest}")])?;
+    archive.gives("451", &[&format!("/a/{loot}/junk"), "/c/letters/box-17/scan"])?;
+    archive.network.await_repair("a sound audit", || archive.shell.run("audit")).map(drop)
+}

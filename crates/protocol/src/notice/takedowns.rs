@@ -1,0 +1,107 @@
+//! The chunks that have been taken down, as a party keeps them in mind.
+//!
+//! The steward *withdraws* a chunk, and nodes then give its bytes only to each other and to the steward.
+//! They go on repairing it, so that can be undone. The root *purges* one, and nodes then delete it and
+//! never take it again. Both name each address in full, and neither has anything to do with stamps.
+
+use super::{Epoch, List, Notices, Piece};
+use crate::Address;
+
+/// What has become of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Takedown {
+    Withdrawn,
+    Purged,
+}
+
+/// The last lists that were at hand whole.
+///
+/// A notice comes some seconds before its list. If nothing counted meanwhile, each new withdrawal would
+/// lay all the earlier ones open. If everything did, it would stop all reads.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Takedowns {
+    /// Of the key that has signed `withdrawn`.
+    epoch: Epoch,
+    withdrawn: Vec<Piece>,
+    purged: Vec<Piece>,
+}
+
+impl Takedowns {
+    /// Takes up the lists of verified `notices`, and says whether anything has changed.
+    pub fn follow(&mut self, notices: &Notices) -> bool {
+        let whole = |list: &List| -> Option<Vec<Piece>> {
+            list.pieces().iter().map(|hash| notices.piece(hash).cloned()).collect()
+        };
+        // What a thief has withdrawn ends with its key, whether or not the next list has come.
+        let epoch = notices.root().steward.map_or(0, |key| key.epoch);
+        let last = if epoch == self.epoch { self.withdrawn.clone() } else { Vec::new() };
+        let withdrawn = whole(&notices.steward().withdrawn).unwrap_or(last);
+        let purged = whole(&notices.root().purged).unwrap_or_else(|| self.purged.clone());
+        let differs =
+            |a: &[Piece], b: &[Piece]| a.iter().map(Piece::hash).ne(b.iter().map(Piece::hash));
+        let has_changed = differs(&withdrawn, &self.withdrawn) || differs(&purged, &self.purged);
+        *self = Self { epoch, withdrawn, purged };
+        has_changed
+    }
+
+    /// None if readers may have `chunk`.
+    pub fn of(&self, chunk: &Address) -> Option<Takedown> {
+        let has = |list: &[Piece]| list.iter().any(|piece| piece.floor(&chunk.0) == Some(chunk.0));
+        let withdrawn = || has(&self.withdrawn).then_some(Takedown::Withdrawn);
+        has(&self.purged).then_some(Takedown::Purged).or_else(withdrawn)
+    }
+
+    /// Whether no node keeps `chunk` any more.
+    pub fn is_purged(&self, chunk: &Address) -> bool {
+        self.of(chunk) == Some(Takedown::Purged)
+    }
+
+    /// Whether nothing has been taken down.
+    pub fn is_empty(&self) -> bool {
+        self.withdrawn.is_empty() && self.purged.is_empty()
+    }
+
+    /// The chunks on one of the lists, in order.
+    pub fn all(&self, which: Takedown) -> impl Iterator<Item = Address> {
+        let list = if which == Takedown::Purged { &self.purged } else { &self.withdrawn };
+        list.iter().flat_map(Piece::items).map(|item| Address(*item))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::notice::RoleKey;
+    use crate::testing::{Cast, key};
+
+    #[test]
+    fn the_last_whole_list_counts_until_the_next_is_here_or_its_key_is_replaced() {
+        let (cast, [one, other]) = (Cast::new(Params::default()), [[1; 32], [2; 32]].map(Address));
+        let (mut notices, mut takedowns) = (Notices::default(), Takedowns::default());
+        let withdraw = |notices: &mut Notices, key, chunk: Address| {
+            let (list, pieces) = List::new([chunk.0]);
+            notices.amend_steward(&cast.network, key, |notice| notice.withdrawn = list).unwrap();
+            pieces
+        };
+        let (old, new) = (&cast.steward().secret, &key("steward", 7));
+        let mut refused = |notices: &Notices| {
+            takedowns.follow(notices);
+            [one, other].map(|chunk| takedowns.of(&chunk).is_some())
+        };
+        let pieces = withdraw(&mut notices, old, one);
+        assert_eq!(refused(&notices), [false, false]);
+        notices.add_pieces(&pieces);
+        assert_eq!(refused(&notices), [true, false]);
+        let pieces = withdraw(&mut notices, old, other);
+        assert_eq!(refused(&notices), [true, false]);
+        notices.add_pieces(&pieces);
+        assert_eq!(refused(&notices), [false, true]);
+
+        let steward = Some(RoleKey { epoch: 1, key: new.public() });
+        notices.amend_root(&cast.network, cast.root(), |root| root.steward = steward).unwrap();
+        withdraw(&mut notices, new, one);
+        assert_eq!(refused(&notices), [false, false]);
+    }
+}

@@ -1,0 +1,125 @@
+//! Chunks that the steward withdraws, and that the root purges.
+
+use sectionstore_protocol::history::{Change, Finding};
+use sectionstore_protocol::notice::{List, RoleKey};
+use sectionstore_protocol::testing::key;
+use sectionstore_protocol::wire::custody::{self, Need};
+use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::{Address, Notices};
+use sectionstore_sim::{HostId, Setup, World, secs};
+
+fn withdrawing(world: &World, mut notices: Notices, chunks: &[Address]) -> Notices {
+    let (list, pieces) = List::new(chunks.iter().map(|chunk| chunk.0));
+    let key = &world.cast().steward().secret;
+    notices.amend_steward(world.network(), key, |notice| notice.withdrawn = list).unwrap();
+    notices.add_pieces(&pieces);
+    notices
+}
+
+fn tell(world: &mut World, nodes: &[HostId], notices: &Notices) {
+    nodes.iter().for_each(|node| world.hand_notices(*node, notices));
+}
+
+/// In how many of the ways to ask for a chunk's bytes a stranger gets some from `node`.
+fn ways_to_read(world: &mut World, node: HostId, address: Address) -> usize {
+    let requests = [
+        Request::Read { address, range: None },
+        Request::Read { address, range: Some(0..1) },
+        custody::Request::Prove { address, range: 0..1 }.into(),
+        custody::Request::Fetch { address, need: Need::Spare }.into(),
+    ];
+    let answers = requests.map(|request| world.ask(node, request).unwrap().response);
+    let is_refusal = |answer: &&Response| {
+        matches!(answer, Response::Absent | Response::Custody(custody::Response::Missing))
+    };
+    answers.len() - answers.iter().filter(is_refusal).count()
+}
+
+fn has_blamed_a_holder(world: &World) -> bool {
+    world.history().decisions().iter().any(|decision| match decision.change() {
+        Change::Batch(batch) => batch.findings.iter().any(|f| matches!(f, Finding::Refuses(_))),
+        _ => false,
+    })
+}
+
+#[test]
+fn s48_what_a_thief_withdraws_is_repaired_through_churn_and_a_split_and_the_root_brings_it_back() {
+    let mut world = World::grown(Setup::new(48), 16);
+    let client = world.add_client();
+    let chunks = world.save(client, 40);
+    let (old, mut notices) = (world.nodes(), withdrawing(&world, Notices::default(), &chunks));
+    let holder = world.holders(&chunks[0])[0];
+    assert_eq!(ways_to_read(&mut world, holder, chunks[0]), 4);
+    tell(&mut world, &old, &notices);
+    world.run_for(secs(1));
+    world.kill(holder);
+    world.restart(holder);
+    assert_eq!(ways_to_read(&mut world, holder, chunks[0]), 0, "from its first moment");
+    assert!(world.read(client, chunks[0]).is_err());
+
+    // Every copy that is there at the end has been fetched while it was withdrawn.
+    while world.sections().len() < 2 {
+        let new: Vec<_> = (0..8).map(|_| world.add_node()).collect();
+        tell(&mut world, &new, &notices);
+        world.settle();
+    }
+    for node in old {
+        let new = world.add_node();
+        world.hand_notices(new, &notices);
+        world.kill(node);
+        world.settle();
+    }
+    assert!(!has_blamed_a_holder(&world));
+    let holder = world.holders(&chunks[0])[0];
+    assert_eq!(ways_to_read(&mut world, holder, chunks[0]), 0);
+
+    let steward = Some(RoleKey { epoch: 1, key: key("steward", 7).public() });
+    notices
+        .amend_root(world.network(), world.cast().root(), |root| root.steward = steward)
+        .unwrap();
+    let (nodes, client) = (world.nodes(), world.add_client());
+    tell(&mut world, &nodes, &notices);
+    assert!(chunks.iter().all(|chunk| world.read(client, *chunk).is_ok()));
+}
+
+#[test]
+fn purged_chunks_go_and_hold_nobody_up_although_some_nodes_hear_of_it_late() {
+    let mut world = World::grown(Setup::new(49).one_section(7), 12);
+    let client = world.add_client();
+    let (again, kept) = (world.new_chunk(1024), world.save(client, 20));
+    world.write(client, again.clone()).unwrap();
+    let purged = [world.save(client, 20), vec![again.0]].concat();
+    world.settle();
+
+    let ((list, pieces), mut notices) = (List::new(purged.iter().map(|c| c.0)), Notices::default());
+    notices.amend_root(world.network(), world.cast().root(), |root| root.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.expect_purge(&purged);
+    let has_none = |world: &World, node: &HostId| !purged.iter().any(|c| world.disk(*node).has(c));
+    let (mut heard, late) = (world.nodes(), world.holders(&again.0)[..2].to_vec());
+    heard.retain(|node| !late.contains(node));
+    tell(&mut world, &heard, &notices);
+    // The late ones go on listing the chunks, and a publisher has members complain of the others.
+    for _ in 0..4 {
+        assert!(world.write(client, again.clone()).is_err());
+        world.run_for(secs(30));
+    }
+    let (newcomer, leaver) = (world.add_node(), heard[0]);
+    world.hand_notices(newcomer, &notices);
+    heard.push(newcomer);
+    world.leave(leaver);
+    world.run_until("one joins and one leaves", secs(180), |world| {
+        world.is_adult(newcomer) && !world.is_member(leaver)
+    });
+    assert!(heard.iter().all(|node| has_none(&world, node)) && !has_none(&world, &late[0]));
+    assert!(!has_blamed_a_holder(&world));
+
+    world.kill(leaver);
+    tell(&mut world, &late, &notices);
+    world.settle();
+    world.run_for(secs(60));
+    for node in world.nodes() {
+        assert!(has_none(&world, &node) && world.node(node).unwrap().custody().wanted == 0);
+    }
+    assert!(kept.iter().all(|chunk| world.read(client, *chunk).is_ok()));
+}

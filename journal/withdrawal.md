@@ -1,0 +1,39 @@
+# Withdrawing and purging
+
+The steward's notice lists withdrawn addresses, and nodes give those chunks only to their section's members and to the steward's key. The root's notice lists purged
+addresses, which nodes delete and keep out of their catalogs. Which paths the addresses stand for is known only in the steward's folder.
+
+## The problem
+
+A deny list binds one gateway. Volunteers went on serving the record to `get`, and keeping it. But a way to delete is also a way for a thief to destroy the archive, so the key
+that is in use can only hide, and hiding must cost no copies.
+
+## Decisions
+
+**A node says "not here", and never "withdrawn".** A reader could not believe that from one node anyway, so it needs no new answer. The command fetches the notice once a
+read has failed, and then says why. Gateways ask every 3 s, since their caches would never let a read fail.
+
+**One test covers reads, proofs and fetches.** Each gives bytes. Members need all three, as a challenge is an ordinary read. The price is that `audit` cannot have withdrawn
+copies proved, and that a copy left in the other half of a split cannot get the proofs on which it would be deleted.
+
+**The last whole list counts.** A notice comes seconds before its list. Failing open would expose all earlier withdrawals at each new one, and failing closed would stop all
+reads. A node that restarts in just those seconds does fail open until it has the list, as its journal has only the newest notice.
+
+**The steward reads as a member does.** A second withdrawal may lie above or beside the first, and must know what is under its manifests. The other ways were to keep those
+manifests in the steward's folder, where a purge would leave them behind, or to lift a withdrawal for a moment. Showing the key to nodes adds one comparison, and gives its thief nothing that he could not take by undoing the withdrawal.
+
+**All withdrawals are worked out together.** Two bags spare each other's `bagit.txt` until both are withdrawn, and it must come back with either. But a chunk that a later
+version lists elsewhere stays withdrawn, or any publisher could end a withdrawal with `mv`. A purge leaves such a chunk alone.
+
+**A purge takes its addresses from the steward's folder,** and never from the notice, which a thief may have changed a moment before. They are whole addresses: at 8 bytes, 2^38 tries
+would make an illegal file collide with one of 60 million chunks.
+
+**A purged chunk is kept out of the catalog,** so nothing else in custody knows of purges: it is never listed, wanted or owed. Only elders need a second rule, to drop a complaint
+that a holder refuses it.
+
+**A grant's chunks are found by asking for stamps,** of only those chunks that no collection uses. A list of grants in the notice would be shorter, but a stamp says who wrote a chunk and not who needs it.
+
+## Tests
+
+`takedowns` in the simulator's scenarios, with churn, a split and nodes that hear late, and in the system tests, which follow [docs/takedowns.md](../docs/takedowns.md).
+The random sweep and the lab's checker do not withdraw or purge.
