@@ -242,6 +242,21 @@ fn s33_without_a_quorum_chunks_stay_readable_and_are_copied_again() {
 }
 
 #[test]
+fn without_a_quorum_the_dead_do_not_use_up_the_time_to_repair() {
+    for seed in 100..106 {
+        let mut setup = Setup::new(seed).one_section(7);
+        setup.params.spares = 0;
+        let mut world = World::grown(setup, 30);
+        world.stock(200, 1024);
+        let plain = neighbourhood(&world, 9);
+        for victims in [&elders(&world)[..3]].into_iter().chain(plain.chunks(3)) {
+            victims.iter().for_each(|node| world.kill(*node));
+            assert!(world.await_repair() < secs(120));
+        }
+    }
+}
+
+#[test]
 fn s37_a_neighbourhood_that_returns_is_not_fetched_anew() {
     for count in [2, 4] {
         let mut world = one_section(37, 7, 40);

@@ -71,8 +71,10 @@ impl Probes {
     }
 
     pub fn send_due(&mut self, cx: &mut Context, neighbours: &Neighbours) {
-        let timeout =
-            PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.false_alarms + self.open.len() as u32 / 3);
+        // Without a quorum the dead stay neighbours. If they counted, each death would take longer
+        // to find than the one before.
+        let undecided = self.open.values().filter(|(_, misses)| *misses < MISSES).count() as u32;
+        let timeout = PROBE_TIMEOUT * MOST_PATIENCE.min(1 + self.false_alarms + undecided / 3);
         self.open.retain(|address, (probe, _)| {
             let Some(neighbour) = neighbours.get(address) else { return false };
             if matches!(*probe, Probe::Due(at) if at <= cx.now) {
