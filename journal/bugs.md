@@ -52,6 +52,11 @@ stays stale as well, it can keep it waiting. Found by reading: see [checker.md](
 happened in 11 of 120 runs that filled unequal disks under churn. **A section that loses more disk than its spares' room stays short of copies**, even if its
 sibling has room, and its leavers wait. See [custody-review.md](custody-review.md#not-fixed).
 
+**A full node that restarts forgets for a moment that it is full**, so a read of a chunk that lies beyond it can get a 503 until it has looked at its disk
+(6 of 32 other seeds of the scenario in which 14 full nodes restart).
+
+**Some scenarios' thresholds depend on the addresses.** With `SIM_SEED`, those that count stripes or fetches fail on some seeds, with no promise broken.
+
 **A member can add 160 entries by shrinking step by step**, and again after each new admission: by reading, 7,680 a day. It delays no removal or handover.
 
 **Small disks resize every night**, and fetch about a quarter of the first night's copies again. See [custody-review.md](custody-review.md#not-fixed).
@@ -104,6 +109,16 @@ entry or roll call, after about ten minutes at most, and holds nothing up. We le
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 ## In the protocol
+
+**Without a quorum, each death took longer to find than the one before**, until repair missed its 3 minutes (`SIM_SEED=105`, `s33_without_a_quorum…`, at f74e87c).
+A node waits longer for a probe when many are open, as it may be the slow one itself. But the dead stay neighbours until an entry removes them, so their probes
+stayed open for good. Now only undecided probes count. Over 24 seeds the fourth wave of three deaths is repaired in 35 to 98 s, where it took 87 to over 180.
+Test: `without_a_quorum_the_dead_do_not_use_up_the_time_to_repair`.
+
+**The second night fetched 11 to 14% of the first one's copies again**, with three sets of addresses in five (`s39_from_the_second_night…`, at 984984e). Those who
+went to bed last fetched spares for those who went first, and the order differs each night. Now each adult that goes puts off the others' spares by 4 s, and by 20 s
+at most. Holders' copies never wait. Over 13 seeds a later night fetches 0.6 to 9.6% of the first. The tables in [custody.md](custody.md) are from before this; they show no
+cost even for a wait of 135 s.
 
 **Two liars in another section kept a leaver waiting for good** (sweep seed 11101035, at 5adfa01). They held a chunk of that section which it had too. One sent
 wrong proofs and the other none, and only a node's own neighbours are ever caught lying. Now a wrong proof makes way for the next adult, as a refusal already

@@ -55,6 +55,9 @@ const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 /// keep. So for this long after its start or its promotion, one that has returned counts the other
 /// newcomers as adults, and fetches no spares.
 const REUNION: Duration = Duration::from_secs(20);
+/// When many go at once, as at bedtime, more are about to, and the spares that those fetch are wasted.
+/// So each adult that goes puts off the others' spares by this much, and by the second time at most.
+const LULL: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
 
 /// What the owner of a [`Repair`] may have to act on.
 pub enum Report {
@@ -86,6 +89,9 @@ pub struct Repair {
     /// Whether it had chunks when it became a member.
     has_returned: bool,
     reunion: Option<Time>,
+    /// The section's adults at its last entry, and until when their going puts off the spares.
+    adults: usize,
+    lull: Option<Time>,
     demoted: bool,
 }
 
@@ -112,6 +118,8 @@ impl Repair {
             patience: None,
             has_returned: returned,
             reunion: returned.then_some(cx.now + REUNION),
+            adults: 0,
+            lull: None,
             demoted: false,
         }
     }
@@ -158,6 +166,11 @@ impl Repair {
         if self.has_returned && !self.neighbours.is_adult() && cx.section.is_adult(&cx.address) {
             self.reunion = Some(cx.now + REUNION);
         }
+        let before = std::mem::replace(&mut self.adults, cx.section.adults().count());
+        if before > self.adults && self.neighbours.is_adult() {
+            let until = self.lull.unwrap_or(cx.now) + LULL.0 * (before - self.adults) as u32;
+            self.lull = Some(until.min(cx.now + LULL.1));
+        }
         self.review(cx, shelf);
     }
 
@@ -196,7 +209,7 @@ impl Repair {
     fn plan(&mut self, cx: &Context, shelf: &mut Shelf) {
         self.stale_since = None;
         self.resizer.update(cx, shelf, &mut self.neighbours);
-        let spares = self.reunion.is_none() && !self.neighbours.is_leaving();
+        let spares = self.reunion.or(self.lull).is_none() && !self.neighbours.is_leaving();
         self.fetcher.plan(shelf, &self.neighbours, spares, &mut self.nonces.rng());
     }
 
@@ -353,6 +366,9 @@ impl Repair {
         if self.reunion.take_if(|until| *until <= now).is_some() {
             self.review(cx, shelf);
         }
+        if self.lull.take_if(|until| *until <= now).is_some() {
+            self.stir(now);
+        }
         if self.visits.next_at <= now {
             self.visit(cx, shelf);
         } else if now.reached(self.review_at()) {
@@ -375,6 +391,7 @@ impl Repair {
             Some(self.visits.next_at),
             self.patience,
             self.reunion,
+            self.lull,
             self.plan_at(),
             self.review_at(),
             self.doubts.poll_timeout(),
