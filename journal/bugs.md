@@ -85,8 +85,8 @@ See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the
 
 **A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
 
-**A gateway that is short of processor refuses new reads for the sake of slow downloads** that are under way, unless the cache has them. So 5,000 downloads at 0.9 Mbit/s have
-yet to be shown on real processes: on a very busy machine they failed, and only a tenth of that speed held. See
+**A gateway that is short of processor refuses new reads for the sake of slow downloads** that are under way, unless the cache has them. 5,000 downloads at 0.9 Mbit/s need
+about four cores, and the process then takes about 600 MiB more than its buffers and cache, which its allocator keeps. See
 [slow-readers.md](slow-readers.md#limits). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the floods that are not defended.
 
 **Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct

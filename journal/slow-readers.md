@@ -47,8 +47,21 @@ All are single runs of release builds on loopback, on 32 cores that other work k
 | that at 0.3 Mbit/s | **106** | 0 of 684 | 32; 564, and for the cached one 6; 48 | 0.49 | 1,772 | 166 |
 
 Slow readers failed with 503, as far as we looked: the lab shows only the first failure. At 0.9 Mbit/s the gateway got under two cores, and fetched 125 to 400 MB/s.
-We take that for the cause, but have not shown it on a quiet machine. So the full speed has been shown only in simulated time
-(`five_thousand_slow_readers_keep_their_pace`, with a record for each reader). The buffers themselves took 540 to 700 MiB; beside the cache, most of the rest is what glibc keeps in 32 arenas.
+The buffers themselves took 540 to 700 MiB; beside the cache, most of the rest is what glibc keeps in 32 arenas.
+
+**On a quiet machine it holds at the full speed.** These are single runs at `fc71077` on 32 idle cores, of
+`TMPDIR=/dev/shm lab slow-readers --seconds 42 --records 24 --dev OPTIONS`. No read of either kind failed, and each of the 5,000 kept its 0.9 Mbit/s.
+
+| options | other reads: median; p99, ms | one popular record | fetched for each byte served | the gateway's cores | RSS, MiB | kernel, MiB |
+|---|---|---|---|---|---|---|
+| `--nodes 16` | 16; 69 | 3.4; 18 | 0.58 | 3.5 | 2,057 | 169 |
+| `--nodes 16 --cache-mib 0` | 16; 175 | 15; 29 | 0.99 | 4.4 | 1,737 | 167 |
+| `--nodes 48` | 19; 141 | 3.4; 18 | 0.58 | 3.3 | 2,121 | 167 |
+| `--nodes 48 --cache-mib 0` | 19; 71 | 19; 70 | 0.99 | 4.4 | 1,599 | 166 |
+
+So the responses keep within their 1 GiB, but **the process does not**: it takes about 600 MiB more than that and its cache. Three more runs on a machine
+with a load of 60 to 120 failed as the earlier ones did, with 1,600 to 2,900 slow readers refused. One of them had `MALLOC_ARENA_MAX=4`, which halved the
+memory but got no other read through, so we left the arenas alone.
 
 A flood of ten times the capacity (`CACHE_MIB=48 crates/lab/overload.sh`), with 411 reads of two favourites from the same address in each:
 
