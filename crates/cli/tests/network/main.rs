@@ -17,6 +17,7 @@ mod gateway;
 mod history;
 mod keeping;
 mod names;
+mod old_disk;
 mod refound;
 mod repair;
 mod repetitive;

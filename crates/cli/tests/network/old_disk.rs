@@ -1,0 +1,74 @@
+//! What an elder says between coming back with an old disk and catching up.
+//!
+//! A storm seldom asks a node in that moment, as it is short. Here all others are paused, so it lasts.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use sectionstore_client::Client;
+use sectionstore_lab::wait_for;
+use sectionstore_protocol::wire::{Call, Request, Response};
+use sectionstore_protocol::{Address, Hash};
+use tokio::runtime::Runtime;
+
+use crate::start;
+
+/// Well beyond the 3 s for which a starting node waits for its neighbours.
+const ALONE: Duration = Duration::from_secs(15);
+
+#[test]
+fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result<()> {
+    let (network, runtime) = (start("--nodes 7 --elders 7"), Runtime::new()?);
+    network.settle()?;
+    let dev = network.dev()?;
+    let client = runtime.block_on(Client::connect(&dev.ticket.parse()?, None))?;
+    let old = runtime.block_on(client.locate(Address([0; 32])))?;
+
+    // All seven are elders, and one join can unseat only one of them.
+    let backup = |index: usize| network.dir().join(format!("backup-{index}"));
+    for node in &dev.nodes[..2] {
+        network.pause(node)?;
+        let copied =
+            Command::new("cp").arg("-pR").arg(&node.dir).arg(backup(node.index)).status()?;
+        assert!(copied.success());
+        network.resume(node)?;
+    }
+    network.add(1)?;
+    let new = network.settle()?.sections.remove(0);
+    assert!(new.generation > old.generation);
+    let elder = dev.nodes[..2].iter().find(|node| new.elders.contains(&node.address)).unwrap();
+
+    network.kill(elder)?;
+    let others = network.nodes()?;
+    others.iter().try_for_each(|node| network.pause(node))?;
+    fs::remove_dir_all(&elder.dir)?;
+    fs::rename(backup(elder.index), &elder.dir)?;
+    network.restart(std::slice::from_ref(elder))?;
+
+    let key = old.members[&elder.address.to_string().parse()?].key;
+    let ask = |request| {
+        let call = Call { known: old.mark(), request };
+        runtime.block_on(client.call(key, call, Duration::from_secs(2)))
+    };
+    let confirm = || ask(Request::Confirm { nonce: Hash([1; 32]) });
+    let is_stale = || Ok(ask(Request::Ping)?.mark.generation < new.generation);
+    assert!(wait_for("the elder to run", is_stale)?);
+    let since = Instant::now();
+    while since.elapsed() < ALONE {
+        assert!(!confirm().is_ok_and(|reply| matches!(reply.response, Response::Confirmed(_))));
+        sleep(Duration::from_millis(100));
+    }
+
+    others.iter().try_for_each(|node| network.resume(node))?;
+    let first = wait_for("a confirmation", || {
+        let reply = confirm()?;
+        ensure!(matches!(reply.response, Response::Confirmed(_)), "{reply:?}");
+        Ok(reply.mark.generation)
+    })?;
+    assert!(first >= new.generation);
+    network.settle()?;
+    network.audit(&["--histories-only"]).map(drop)
+}
