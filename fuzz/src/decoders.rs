@@ -13,6 +13,7 @@ use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{self, Call, Note, Priority, Reply};
+use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::{
     Address, Grant, Invite, Network, Prefix, PublicKey, Ticket, Time, Zone, codec,
 };
@@ -140,9 +141,9 @@ fn manifest(input: &[u8]) -> Option<()> {
 }
 
 fn checkpoint(input: &[u8]) -> Option<()> {
-    let mut map = Map::new(&STAGE.captured);
-    map.skip_to(&Map::from_checkpoint(&STAGE.captured, input).ok()?);
-    assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, map.anchors().keys().copied()));
+    let checkpoint: Checkpoint = codec::decode(input).ok()?;
+    assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, checkpoint.points().keys().copied()));
+    checkpoint.point(&Prefix::ROOT.last());
     Some(())
 }
 
@@ -259,7 +260,11 @@ fn outsiders() -> Vec<Vec<u8>> {
     for (section, _) in &STAGE.history {
         // A section may be shown again after the other side of a split has moved on.
         map.adopt(section).ok();
-        samples.push(map.checkpoint(network).concat());
+        let points = map.anchors().iter().map(|(prefix, anchor)| {
+            let (authority, generation, head) = (anchor.authority, anchor.generation, anchor.head);
+            (*prefix, Point { authority, generation, head })
+        });
+        samples.push(codec::encode(&Checkpoint::new(points.collect()).unwrap()));
     }
     samples
 }

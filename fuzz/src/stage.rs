@@ -11,6 +11,7 @@ use sectionstore_protocol::client::{Outcome, Proof};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::wire::Request;
+use sectionstore_protocol::notice::ServiceNotice;
 use sectionstore_protocol::{Address, Hash, Network, PublicKey, SecretKey, Signature, Ticket};
 use sectionstore_sim::{Disk, HostId, Kind, Message, Setup, World, millis, secs};
 
@@ -129,7 +130,10 @@ impl Stage {
     }
 
     fn record_clients(&mut self, world: &mut World) {
-        let (plain, checkpointed) = (world.ticket(), world.checkpoint());
+        let (plain, mut checkpointed) = (world.ticket(), world.ticket());
+        let (key, checkpoint) = (world.cast().service(), Some(world.checkpoint()));
+        let sign = |notice: &mut ServiceNotice| notice.checkpoint = checkpoint;
+        checkpointed.notices.amend_service(world.network(), key, sign).unwrap();
         let (address, chunk) = world.new_chunk(40);
         for (ticket, task) in [
             (&plain, Task::Read(None)),

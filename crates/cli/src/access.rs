@@ -139,6 +139,12 @@ impl Unconfirmed {
 
 /// Fails if the client has ever seen two certified histories.
 pub async fn raise_alarm(client: &Client) -> Result<()> {
+    for rivals in client.map().await?.retired_rivals() {
+        let (prefix, rival) = (rivals.prefix, rivals.rival.header.hash());
+        note(format_args!(
+            "warning: retired elders of /{prefix} have signed {rival}; it is ignored"
+        ));
+    }
     let Some(rivals) = client.rivals().await?.into_iter().next() else { return Ok(()) };
     let prefix = rivals.prefix;
     bail!(

@@ -5,6 +5,7 @@
 
 mod access;
 mod audit;
+mod checkpoint;
 mod collection;
 mod console;
 mod dev;
@@ -91,8 +92,8 @@ enum Command {
     Relay(relay::Args),
     /// Show the verified map of all sections
     Status(status::Status),
-    /// Save a snapshot of the map, and print a ticket that starts from it
-    Checkpoint(status::Checkpoint),
+    /// Sign a checkpoint every day, from which new readers and nodes can start
+    Checkpoint(checkpoint::Args),
     /// Check every section's history and count the copies of chunks
     Audit(audit::Args),
     /// Print the script that completes these commands in a shell

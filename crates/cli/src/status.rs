@@ -9,8 +9,8 @@ use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::access::{Access, Permission, Unconfirmed, raise_alarm};
-use crate::console::{Console, count, note};
+use crate::access::{Access, Unconfirmed, raise_alarm};
+use crate::console::{Console, count};
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -32,6 +32,8 @@ struct Shown {
     hash: String,
     /// Whether a quorum of its elders has said, during this command, that it is current.
     confirmed: bool,
+    /// Whether its proof starts from a checkpoint, and so rests on the service's key.
+    from_checkpoint: bool,
     elders: BTreeSet<String>,
     adults: BTreeSet<String>,
     newcomers: BTreeSet<String>,
@@ -71,8 +73,10 @@ impl Status {
     async fn show_map(&self, client: &Client, console: Console) -> Result<()> {
         let Survey { sections, unreached, unconfirmed } = client.confirmed_survey().await?;
         let book = client.book().await?;
+        let map = client.map().await?;
         let show = |section: &Section| {
-            Shown::new(section, &book, !unconfirmed.contains(&section.prefix()))
+            let from_checkpoint = map.anchor(&section.prefix().first()).1.epoch.is_some();
+            Shown::new(section, &book, !unconfirmed.contains(&section.prefix()), from_checkpoint)
         };
         let sections: Vec<_> = sections.iter().map(show).collect();
         let unconfirmed = Unconfirmed::new(&unconfirmed);
@@ -129,7 +133,7 @@ fn who_runs_what(sections: &[Shown]) -> String {
 }
 
 impl Shown {
-    fn new(section: &Section, book: &Book, confirmed: bool) -> Self {
+    fn new(section: &Section, book: &Book, confirmed: bool, from_checkpoint: bool) -> Self {
         let with_role = |role| {
             let members = section.members.iter().filter(|(_, member)| member.role == role);
             members.map(|(address, _)| address.to_string()).collect()
@@ -145,6 +149,7 @@ impl Shown {
             generation: section.generation,
             hash: section.head().to_string(),
             confirmed,
+            from_checkpoint,
             elders: section.authority.seats.iter().map(|seat| seat.address.to_string()).collect(),
             adults: with_role(Role::Adult),
             newcomers: with_role(Role::Newcomer),
@@ -159,32 +164,5 @@ impl Shown {
                 ""
             },
         }
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Checkpoint {
-    #[command(flatten)]
-    access: Access,
-    #[command(flatten)]
-    permission: Permission,
-}
-
-impl Checkpoint {
-    pub async fn run(self, console: Console) -> Result<()> {
-        let grant = self.permission.grant()?;
-        let save = async |client: &Client| {
-            if let Some(warning) = Unconfirmed::ask(client).await?.warning() {
-                raise_alarm(client).await?;
-                bail!(warning);
-            }
-            let ticket = client.checkpoint(&grant).await?;
-            raise_alarm(client).await.map(|()| ticket)
-        };
-        console.word("ticket", self.access.run(save).await?)?;
-        note(
-            "Give readers this ticket in place of the old one. It spares them the history so far.",
-        );
-        Ok(())
     }
 }

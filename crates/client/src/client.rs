@@ -26,7 +26,7 @@ use sectionstore_protocol::wire::{Call, Reply};
 use sectionstore_protocol::{
     Address, Grant, Network, Notices, Peer, Prefix, PublicKey, SecretKey, Ticket, Time,
 };
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::driver::{Command, Driver, Work, answer};
@@ -68,6 +68,9 @@ impl Survey {
 pub struct Client {
     network: Network,
     commands: mpsc::UnboundedSender<Command>,
+    /// Whom a client without a map asks for a checkpoint, before its first operation.
+    first_peers: Arc<[Peer]>,
+    has_asked: Arc<OnceCell<()>>,
 }
 
 impl Client {
@@ -100,10 +103,11 @@ impl Client {
         for _ in 1..endpoints {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
         }
+        let first_peers = if machine.map().is_blank() { &ticket.peers[..] } else { &[] }.into();
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), Proofs::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
-        Ok(Self { network, commands })
+        Ok(Self { network, commands, first_peers, has_asked: Arc::default() })
     }
 
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
@@ -321,11 +325,11 @@ impl Client {
         self.look(|driver| driver.machine.stats()).await
     }
 
-    /// A ticket that names adults of today, from all over the address space, and no checkpoint.
+    /// A ticket that names adults of today, from all over the address space.
     pub async fn ticket(&self) -> Result<Ticket, Error> {
         let peers = self.spread_of(&self.sections().await?).await?;
         let notices = self.notices().await?.brief();
-        Ok(Ticket { genesis: self.network.genesis().clone(), peers, checkpoint: vec![], notices })
+        Ok(Ticket { genesis: self.network.genesis().clone(), peers, notices })
     }
 
     /// A few adults of `sections`, evenly spread.
@@ -336,17 +340,6 @@ impl Client {
             .collect();
         let count = adults.len().min(TICKET_PEERS);
         Ok((0..count).map(|i| adults[i * adults.len() / count].clone()).collect())
-    }
-
-    /// Saves the map of today in the network, and gives a fresh ticket that starts from it.
-    pub async fn checkpoint(&self, grant: &Grant) -> Result<Ticket, Error> {
-        let ticket = self.ticket().await?;
-        let granted = &Granted { client: self.clone(), grant: grant.clone() };
-        let writes = self.map().await?.checkpoint(&self.network).into_iter().map(async |bytes| {
-            let address = Address::of_chunk(&bytes);
-            granted.write(address, bytes, WriteOptions::default()).await.map(|()| address)
-        });
-        Ok(Ticket { checkpoint: try_join_all(writes).await?, ..ticket })
     }
 
     /// Calls one node of the map. Nothing in the reply is verified but who sent it.
@@ -367,7 +360,17 @@ impl Client {
         &self,
         op: impl FnOnce(&mut Machine, Time) -> OpId + Send + 'static,
     ) -> Result<Outcome, Error> {
+        self.has_asked.get_or_try_init(|| self.seek_checkpoint()).await?;
         self.work(|driver, done| driver.start(op, done)).await
+    }
+
+    async fn seek_checkpoint(&self) -> Result<(), Error> {
+        if !self.first_peers.is_empty() {
+            let peers = self.first_peers.to_vec();
+            self.look(|driver| driver.endpoints.any().seek_checkpoint(peers)).await?.await;
+            self.look(|driver| _ = driver.notices()).await?;
+        }
+        Ok(())
     }
 
     /// Starts work on the driver, and cancels it if this future is dropped.

@@ -8,7 +8,8 @@ use sectionstore_protocol::client::{PublishError, WriteError};
 use sectionstore_protocol::io::CallError;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::network::BadParams;
-use sectionstore_protocol::{Address, Name};
+use sectionstore_protocol::notice::BadNotice;
+use sectionstore_protocol::{Address, Name, Prefix};
 
 /// Why an operation failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -57,6 +58,18 @@ pub enum Error {
     Ticket(BadParams),
     #[error("cannot start a client: {0}")]
     Start(String),
+    #[error("{0}")]
+    Notice(BadNotice),
+    #[error(
+        "someone else has signed a checkpoint with the service key: unless that was a second copy \
+         of this command, the key is stolen, so have the root replace it"
+    )]
+    ForeignCheckpoint,
+    #[error(
+        "no first checkpoint can be made, as section /{0} has a fork alarm or may be out of date: \
+         see `status`"
+    )]
+    NoCheckpoint(Prefix),
     #[error("the client has been closed")]
     Closed,
     #[error("{path:?}: {cause}")]

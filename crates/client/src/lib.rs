@@ -45,6 +45,7 @@
 //! - The network never says that a chunk does not exist, only that it is [`Error::Unavailable`] now.
 
 pub mod audit;
+pub mod checkpoint;
 mod client;
 pub mod cover;
 mod diff;

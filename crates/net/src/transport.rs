@@ -128,6 +128,11 @@ impl Transport {
         self.hub.relays.learn(notices);
     }
 
+    /// Asks `peers` for a checkpoint, for a party that has no map. It ends within a few seconds.
+    pub fn seek_checkpoint(&self, peers: Vec<Peer>) -> impl Future<Output = ()> + use<> {
+        gossip::seek_checkpoint(self.hub.clone(), peers)
+    }
+
     /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.
     pub fn swap_notices(&self, peer: Peer) -> impl Future<Output = bool> + use<> {
         let swap = gossip::swap(self.hub.clone(), peer);

@@ -45,6 +45,10 @@ pub enum Error {
     Capacity(std::io::Error),
     #[error("this node's address is banned for voting both ways: ask the steward for a new invite")]
     Banned,
+    #[error(
+        "this node had followed a false checkpoint, whose key has now been replaced: start it again"
+    )]
+    Misled,
 }
 
 /// Runs a node until `stop` ends, or until it has left its section after `leave` has ended.
@@ -113,6 +117,9 @@ impl<T: Tap> Driver<T> {
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
 
         let Store { network, identity, .. } = store;
+        if journal.head.is_none() && identity.key.public() != network.genesis().founder {
+            transport.seek_checkpoint(identity.invite.ticket.peers.clone()).await;
+        }
         let address = identity.invite.invitation().address(&network);
         let reach = reach(&transport, &config.advertise);
         info!(%address, sockets = ?reach.sockets, chunks = chunks.len(), "starting");
@@ -149,6 +156,7 @@ impl<T: Tap> Driver<T> {
         if let Some(patience) = config.refound_after {
             driver.node.refound_after(patience);
         }
+        driver.follow_notices();
         if let Some(section) = driver.node.section().cloned() {
             driver.follow(&section);
         }
@@ -166,7 +174,7 @@ impl<T: Tap> Driver<T> {
         refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut ticks = 0u64;
         loop {
-            self.drain();
+            self.drain()?;
             match self.node.standing() {
                 Standing::Left => return Ok(()),
                 Standing::Banned => return Err(Error::Banned),
@@ -212,7 +220,7 @@ impl<T: Tap> Driver<T> {
         }
     }
 
-    fn drain(&mut self) {
+    fn drain(&mut self) -> Result<(), Error> {
         while let Some((id, op)) = self.node.poll_disk() {
             self.disk.execute(id, op);
         }
@@ -220,11 +228,12 @@ impl<T: Tap> Driver<T> {
             self.tap.execute(&mut self.transport, &self.node, op);
         }
         while let Some(event) = self.node.poll_event() {
-            self.observe(event);
+            self.observe(event)?;
         }
+        Ok(())
     }
 
-    fn observe(&mut self, event: Event) {
+    fn observe(&mut self, event: Event) -> Result<(), Error> {
         match event {
             Event::Accepted(section) => self.follow(&section),
             Event::Standing(standing) => {
@@ -245,7 +254,15 @@ impl<T: Tap> Driver<T> {
                 error!("ALARM: {alarm}; tell the steward");
                 self.report(|status| status.rivals = Some(alarm));
             }
+            Event::RetiredRivals(rivals) => {
+                let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
+                warn!(
+                    "retired elders have signed {rival} in the place of {accepted}; it is ignored"
+                );
+            }
+            Event::Misled => return Err(Error::Misled),
         }
+        Ok(())
     }
 
     fn follow_notices(&mut self) {

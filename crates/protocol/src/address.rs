@@ -191,6 +191,21 @@ impl fmt::Debug for Prefix {
     }
 }
 
+/// Whether `parts`, in order, cover every address of `whole` exactly once.
+pub fn tiles(whole: Prefix, parts: impl IntoIterator<Item = Prefix>) -> bool {
+    let mut unmerged: Vec<Prefix> = Vec::new();
+    for mut part in parts {
+        while let Some(parent) = part.parent().filter(|_| part.is_one_child()) {
+            if unmerged.pop_if(|last| Some(*last) == part.sibling()).is_none() {
+                break;
+            }
+            part = parent;
+        }
+        unmerged.push(part);
+    }
+    unmerged == [whole]
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -16,8 +16,6 @@ pub struct Ticket {
     pub genesis: Genesis,
     /// Nodes to ask first. One that is alive is enough.
     pub peers: Vec<Peer>,
-    /// The chunks, in order, of a checkpoint to start from. Empty to start from the genesis.
-    pub checkpoint: Vec<Address>,
     /// The root's and the steward's when the ticket was made. They name the stable contacts, who
     /// know live nodes when all of `peers` have gone, and the relays.
     pub notices: Notices,

@@ -10,6 +10,7 @@ use crate::chunk::{Chunk, Slice};
 use crate::consensus::Logged;
 use crate::contact::NodeInfo;
 use crate::history::{Certified, Entry, Section};
+use crate::map::Map;
 use crate::{Address, Contact, Hash, Invite, Notices, SecretKey};
 
 /// Who a node is. It is stored with the votes, so that to lose them is to lose the key too.
@@ -30,6 +31,12 @@ pub type Position = u64;
 pub enum Record {
     /// Adds a verified step of a proof.
     Step(Arc<Certified>),
+    /// Adds a step from before the base. It serves to prove the section to others.
+    OldStep(Arc<Certified>),
+    /// Replaces the map that later steps start from, and deletes all steps, old and new.
+    Base(Box<Map>),
+    /// Deletes the section and its votes, as they have turned out to be of a false history.
+    DropHead,
     /// Adds an entry, to be found by its hash.
     Entry(Position, Entry),
     /// Deletes the entries before this position.
@@ -52,6 +59,9 @@ pub enum Record {
 #[derive(Clone, Debug, Default)]
 #[allow(missing_docs)]
 pub struct Journal {
+    /// None if the steps start from the genesis.
+    pub base: Option<Map>,
+    pub old_steps: Vec<Arc<Certified>>,
     /// In the order in which they were added.
     pub steps: Vec<Arc<Certified>>,
     pub head: Option<Section>,

@@ -133,7 +133,7 @@ impl Cast {
         Ticket {
             genesis: self.network.genesis().clone(),
             peers: vec![],
-            checkpoint: vec![],
+
             notices: Notices::default(),
         }
     }

@@ -184,6 +184,14 @@ impl Disk {
                     self.entries.remove(&hash);
                 }
             }
+            Record::OldStep(step) => self.journal.old_steps.push(step),
+            Record::Base(map) => {
+                self.journal.base = Some(*map);
+                (self.journal.steps, self.journal.old_steps) = Default::default();
+            }
+            Record::DropHead => {
+                (self.journal.head, self.journal.votes, self.journal.gaps) = Default::default();
+            }
             Record::Head(section) => {
                 self.journal.head = Some(section);
                 self.journal.votes = Vec::new();

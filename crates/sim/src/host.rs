@@ -12,7 +12,7 @@ use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
 use sectionstore_protocol::node::{Event, Node, Standing};
 use sectionstore_protocol::wire::{Call, Note, Priority, Request};
-use sectionstore_protocol::{Address, PublicKey, Reach, Release, Time};
+use sectionstore_protocol::{Address, Notices, PublicKey, Reach, Release, Time};
 
 use crate::liar::Liar;
 use crate::link::{Link, TransferId};
@@ -152,9 +152,9 @@ pub enum Input {
     Result(CallId, CallResult),
     Disk(DiskId, DiskResult),
     Reach(Reach),
-    Notices(Box<sectionstore_protocol::Notices>),
     Leave,
     RefoundAfter(Duration),
+    Notices(Box<Notices>),
     Capacity(Option<u64>),
     Timeout,
 }
@@ -197,10 +197,11 @@ impl Machine {
             (Self::Node(node), Input::Result(id, result)) => node.handle_reply(now, id, result),
             (Self::Node(node), Input::Disk(id, result)) => node.handle_disk(now, id, result),
             (Self::Node(node), Input::Reach(reach)) => node.handle_reach(now, reach),
-            (Self::Node(node), Input::Notices(notices)) => node.handle_notices(now, &notices),
             (Self::Node(node), Input::Leave) => node.leave(now),
             (Self::Node(node), Input::RefoundAfter(patience)) => node.refound_after(patience),
             (Self::Node(node), Input::Capacity(bytes)) => node.set_capacity(now, bytes),
+            (Self::Node(node), Input::Notices(notices)) => node.handle_notices(now, &notices),
+            (Self::Client(client), Input::Notices(notices)) => client.handle_notices(now, &notices),
             (Self::Node(node), Input::Timeout) => node.handle_timeout(now),
             (Self::Client(client), Input::Result(id, result)) => {
                 client.handle_reply(now, id, result);

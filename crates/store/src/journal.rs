@@ -22,6 +22,7 @@ const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries
 const POSITIONS: TableDefinition<(Position, &[u8; 32]), ()> = TableDefinition::new("positions");
 /// Logs, in the order of their keys.
 const STEPS: Log = TableDefinition::new("steps");
+const OLD_STEPS: Log = TableDefinition::new("old steps");
 const VOTES: Log = TableDefinition::new("votes");
 type Log = TableDefinition<'static, u64, &'static [u8]>;
 
@@ -78,7 +79,7 @@ impl JournalFile {
             let last = |log| -> Result<_, redb::Error> {
                 Ok(read.open_table(log)?.last()?.map_or(0, |(key, _)| key.value()))
             };
-            Ok(last(STEPS)?.max(last(VOTES)?) + 1)
+            Ok(last(STEPS)?.max(last(OLD_STEPS)?).max(last(VOTES)?) + 1)
         })?;
         Ok(journal)
     }
@@ -105,6 +106,8 @@ impl JournalFile {
     pub fn load(&mut self) -> Result<Journal, StoreError> {
         self.read(|read| {
             Ok(Journal {
+                base: latest(read, "base")?,
+                old_steps: log(read, OLD_STEPS)?,
                 steps: log(read, STEPS)?,
                 head: latest(read, "head")?,
                 votes: log(read, VOTES)?,
@@ -203,10 +206,22 @@ fn write(database: &Database, records: &[Record], next: u64) -> Result<(), redb:
     {
         let (mut latest, mut entries) = (write.open_table(LATEST)?, write.open_table(ENTRIES)?);
         let (mut steps, mut votes) = (write.open_table(STEPS)?, write.open_table(VOTES)?);
-        let mut positions = write.open_table(POSITIONS)?;
+        let (mut positions, mut old_steps) =
+            (write.open_table(POSITIONS)?, write.open_table(OLD_STEPS)?);
         for (key, record) in (next..).zip(records) {
             match record {
                 Record::Step(step) => steps.insert(key, &*codec::encode(step)),
+                Record::OldStep(step) => old_steps.insert(key, &*codec::encode(step)),
+                Record::Base(map) => {
+                    steps.retain(|_, _| false)?;
+                    old_steps.retain(|_, _| false)?;
+                    latest.insert("base", &*codec::encode(map))
+                }
+                Record::DropHead => {
+                    votes.retain(|_, _| false)?;
+                    latest.remove("gaps")?;
+                    latest.remove("head")
+                }
                 Record::Vote(vote) => votes.insert(key, &*codec::encode(vote)),
                 Record::Entry(position, entry) => {
                     let hash = entry.header().hash().0;

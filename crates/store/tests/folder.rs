@@ -43,7 +43,10 @@ fn a_node_keeps_its_key_and_port_and_takes_a_newer_ticket() {
     let key = store.identity.key.clone();
     drop(store);
     let mut invite = cast().invite(1, None);
-    invite.ticket.checkpoint.push(Address([1; 32]));
+    invite
+        .ticket
+        .peers
+        .push(sectionstore_protocol::Peer { key: key.public(), reach: Default::default() });
     Store::open(dir.path(), Some(&invite)).unwrap();
     let mut store = Store::open(dir.path(), None).unwrap();
     assert_eq!(store.port().unwrap(), Some(4321));

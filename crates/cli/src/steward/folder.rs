@@ -98,7 +98,7 @@ impl Steward {
         let reach = Arc::new(Reach { sockets: vec![founder.socket], relay: None });
         let peers = vec![Peer { key: node_key.public(), reach }];
         let network = Network::new(genesis.clone())?;
-        let ticket = Ticket { genesis, peers, checkpoint: Vec::new(), notices: Notices::default() };
+        let ticket = Ticket { genesis, peers, notices: Notices::default() };
         let key = StewardKey::new(&network, &root, 0, key);
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 

@@ -1,6 +1,7 @@
 //! The steward's commands. They need no network, so the key can stay on an offline machine. Only
 //! [`refound`] has parts that do, and those need no key.
 
+mod clear;
 mod folder;
 mod refound;
 mod withdraw;
@@ -16,7 +17,7 @@ use sectionstore_protocol::{Name, Notices, Prefix, Ticket, Zone};
 use serde_json::json;
 
 use self::folder::{Folder, KEY_FILE, TICKET_FILE};
-pub use self::folder::{Founder, Steward};
+pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward};
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
 
@@ -36,6 +37,8 @@ pub enum Command {
     Purge(withdraw::Purge),
     /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
+    /// With the root key: end the fork alarms that retired elders have caused
+    ClearAlarm(clear::Args),
 }
 
 #[derive(clap::Args)]
@@ -101,6 +104,7 @@ impl Command {
             Self::Refound(args) => args.run(console).await,
             Self::Withdraw(args) => args.run(console).await,
             Self::Purge(args) => args.run(console).await,
+            Self::ClearAlarm(args) => args.run(console).await,
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
             Self::Relays(relays) => relays.run(console),

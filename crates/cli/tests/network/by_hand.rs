@@ -8,7 +8,7 @@ use sectionstore_lab::{Map, wait_for};
 
 use crate::shell::{Job, Shell, free_port, is_private};
 
-fn await_adults(shell: &Shell, ticket: &str, count: usize) -> Result<Map> {
+pub fn await_adults(shell: &Shell, ticket: &str, count: usize) -> Result<Map> {
     wait_for("the adults", || {
         let map: Map = serde_json::from_value(shell.json(&format!("status --ticket {ticket}"))?)?;
         ensure!(map.adults().len() == count && map.elders().is_subset(&map.adults()), "{map:?}");
@@ -16,7 +16,7 @@ fn await_adults(shell: &Shell, ticket: &str, count: usize) -> Result<Map> {
     })
 }
 
-fn join(shell: &Shell, name: &str, invite: &str) -> Job {
+pub fn join(shell: &Shell, name: &str, invite: &str) -> Job {
     shell.write(&format!("{name}.invite"), invite);
     let line =
         format!("node --dir {name} --invite {name}.invite --capacity 1GB --upload-limit 800Mbit");
@@ -57,14 +57,14 @@ fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
     assert_eq!(await_adults(&publisher, &fresh, 6)?.adults(), before);
 
     let reader = Shell::new();
-    let checkpointed = publisher.run(&format!("checkpoint --ticket {fresh} --grant grant"))?;
-    reader.run(&format!("get {link} -o scan --ticket {checkpointed}"))?;
+    steward.run(&format!("checkpoint --once --key steward/service-key --ticket {fresh}"))?;
+    reader.run(&format!("get {link} -o scan --ticket {fresh}"))?;
     assert_eq!(fs::read(reader.path("scan"))?, fs::read(publisher.path("scan"))?);
     assert_eq!(reader.run(&format!("get {link} -o - --ticket {fresh}"))?, "a page of the census");
     let mut piped = publisher.command(&format!("put - --ticket {fresh} --grant grant"));
     let printed = piped.stdin(fs::File::open(publisher.path("scan"))?).output()?.stdout;
     assert_eq!(printed, format!("{link}\n").as_bytes());
-    reader.run(&format!("audit --histories-only --ticket {checkpointed}"))?;
+    reader.run(&format!("audit --histories-only --ticket {fresh}"))?;
 
     let gateway =
         reader.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {fresh}"), "gateway.log");

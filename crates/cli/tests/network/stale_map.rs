@@ -45,7 +45,8 @@ fn a_map_from_an_old_disk_is_never_shown_as_current() -> Result<()> {
         assert_eq!(serde_json::from_slice::<Value>(&output.stdout)?["unconfirmed"], json!([""]));
         assert!(String::from_utf8(output.stderr)?.contains("may be out of date"), "{line}");
     }
-    shell.refuses("checkpoint", "may be out of date");
+    let key = network.dir().join("steward/service-key");
+    shell.refuses(&format!("checkpoint --once --key {}", key.display()), "may be out of date");
 
     // The saved map is the old one, and so is that of the node that gave it.
     others.iter().try_for_each(|node| network.resume(node))?;

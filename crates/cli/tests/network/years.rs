@@ -1,10 +1,12 @@
 //! Networks whose history is longer than what their nodes keep.
 
-use anyhow::Result;
-use sectionstore_lab::Network;
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use sectionstore_lab::{Network, wait_for};
 use serde_json::json;
 
-use crate::shell::Shell;
+use crate::by_hand::{await_adults, join};
+use crate::shell::{Job, Shell, free_port};
 use crate::start;
 
 /// Adds nodes until the one section has made so many more entries.
@@ -46,4 +48,140 @@ fn an_audit_resumes_reports_a_gap_and_keeps_what_nodes_drop() -> Result<()> {
     let report = network.await_repair("five copies", || shell.json(&line))?;
     assert!(report["histories"].is_null() && report["files"][0]["state"] == "sound", "{report}");
     Ok(())
+}
+
+#[test]
+fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_dropped()
+-> Result<()> {
+    let network = start("--nodes 6 --elders 4 --keep-entries 16");
+    let (staff, away) = (Shell::of(&network), Shell::of(&network));
+    staff.write("scan", "a scan");
+    let link = staff.run("put scan")?;
+    away.run("status")?;
+    let key = network.dir().join("steward/service-key");
+    let service = staff.spawn(&format!("checkpoint --every 1 --key {}", key.display()), "log");
+    service.says("Signed checkpoint 1,")?;
+    // The first node stays, as the ticket names it.
+    let mut terms = std::collections::BTreeSet::new();
+    while terms.len() < 7 {
+        network.add(1)?;
+        let elders = network.settle()?.elders();
+        let mut nodes = network.nodes()?.into_iter();
+        let elder = nodes.find(|node| node.index > 0 && elders.contains(&node.address)).unwrap();
+        network.command().args(["node", "leave", "--dir"]).arg(&elder.dir).output()?;
+        terms.insert(elders);
+    }
+    wait_for("the old proofs to be dropped", || {
+        let stale = Shell::of(&network);
+        let output = stale
+            .bash(&format!("cp -r {:?} . && sectionstore status --json", away.path(".cache")))
+            .output()?;
+        ensure!(output.status.success(), "{output:?}");
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        ensure!(status["sections"][0]["from_checkpoint"] == true, "{status}");
+        Ok(())
+    })?;
+    for reader in [&away, &Shell::of(&network)] {
+        assert_eq!(reader.run(&format!("get {link} -o -"))?, "a scan");
+    }
+
+    // Someone else signs with the same key.
+    wait_for("the service to notice", || {
+        Shell::of(&network).run(&format!("checkpoint --once --key {}", key.display()))?;
+        ensure!(service.count("the key is stolen") > 0, "it goes on");
+        Ok(())
+    })
+}
+
+/// Two networks with one genesis: the true one, and one that a copy of the founder's key has grown.
+struct Twins {
+    shell: Shell,
+    /// Those of the true one, and of the other.
+    tickets: [String; 2],
+    nodes: Vec<Job>,
+}
+
+impl Twins {
+    /// Both have handed over from the founder, and the false one has made more entries.
+    fn grow() -> Result<Self> {
+        let shell = Shell::new();
+        let first =
+            shell.run(&format!("steward init --address 127.0.0.1:{} --elders 4", free_port()))?;
+        shell.script("cp -a founder twin && cp -a steward thief && sectionstore steward grant > grant && chmod 600 grant")?;
+        let mut twins = Self { shell, tickets: Default::default(), nodes: Vec::new() };
+        for (side, (founder, steward, nodes)) in
+            [("twin", "thief", 8), ("founder", "steward", 5)].into_iter().enumerate()
+        {
+            let (founder_job, witness) = (
+                twins.shell.spawn(&format!("node --dir {founder}"), &format!("{founder}.log")),
+                Shell::new(),
+            );
+            for number in 1..=nodes {
+                twins.nodes.push(twins.join(steward, &format!("{founder}{number}"), "")?);
+                await_adults(&witness, &first, number + 1)?;
+            }
+            twins.shell.run(&format!("node leave --dir {founder}"))?;
+            founder_job.says("stopped")?;
+            await_adults(&witness, &first, nodes)?;
+            twins.tickets[1 - side] =
+                witness.run(&format!("status --fresh-ticket --ticket {first}"))?;
+        }
+        Ok(twins)
+    }
+
+    fn join(&self, steward: &str, name: &str, options: &str) -> Result<Job> {
+        Ok(join(
+            &self.shell,
+            name,
+            &self.shell.run(&format!("steward invite --dir {steward} {options}"))?,
+        ))
+    }
+
+    /// Has `reader` meet the false network's nodes, which it asks only if its own do not answer.
+    fn show_rival(&self, reader: &Shell) -> Result<String> {
+        let own = &self.nodes[8..];
+        own.iter().try_for_each(|node| node.signal(Signal::STOP))?;
+        let output = reader.command(&format!("status --ticket {}", self.tickets[1])).output()?;
+        own.iter().try_for_each(|node| node.signal(Signal::CONT))?;
+        Ok(String::from_utf8(output.stderr)?)
+    }
+
+    fn put(&self, publisher: &Shell, text: &str) -> Result<String> {
+        publisher.write("scan", text);
+        let grant = self.shell.path("grant");
+        publisher.run(&format!(
+            "put scan --patience 5 --ticket {} --grant {}",
+            self.tickets[0],
+            grant.display()
+        ))
+    }
+}
+
+#[test]
+fn s46_the_founders_rival_past_stops_nothing_after_a_checkpoint_and_only_the_root_clears_an_alarm()
+-> Result<()> {
+    let twins = Twins::grow()?;
+    let (staff, early, late, ticket) =
+        (&twins.shell, Shell::new(), Shell::new(), &twins.tickets[0]);
+    let checkpoint = format!("checkpoint --once --key steward/service-key --ticket {ticket}");
+    for shell in [staff, &early, &late] {
+        await_adults(shell, ticket, 5)?;
+    }
+    for shell in [staff, &early] {
+        assert!(twins.show_rival(shell)?.contains("FORK"));
+    }
+    staff.refuses(&checkpoint, "has a fork alarm");
+    assert!(twins.put(&early, "refused").is_err());
+
+    let clear = format!("steward clear-alarm --ticket {ticket}");
+    assert!(staff.run(&clear).is_err());
+    wait_for("the true nodes", || staff.run(&format!("{clear} --yes")))?;
+    wait_for("the alarm to be cleared", || early.run(&format!("status --ticket {ticket}")))?;
+    twins.put(&early, "saved")?;
+    wait_for("a checkpoint", || staff.run(&checkpoint))?;
+
+    late.run(&format!("status --ticket {ticket}"))?;
+    let warnings = twins.show_rival(&late)?;
+    assert!(warnings.contains("it is ignored") && !warnings.contains("FORK"), "{warnings}");
+    wait_for("a write", || twins.put(&late, "saved too")).map(drop)
 }

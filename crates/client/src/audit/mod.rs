@@ -23,6 +23,7 @@ use replay::Replay;
 pub use replay::{Fault, Gap, Histories};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::map::Map;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Network, PublicKey};
 
@@ -41,7 +42,8 @@ const SECTIONS_AT_ONCE: usize = 8;
 
 /// Fetches every section's entries since the last audit in `records`, and replays them.
 pub async fn histories(client: &Client, records: &Records) -> Result<Histories, Error> {
-    check_histories(client, client.network(), &client.sections().await?, records).await
+    let heads = client.sections().await?;
+    check_histories(client, client.network(), (&client.map().await?, &heads), records).await
 }
 
 /// Counts the copies of the chunks in `scope`, and compares them with where they should be.
@@ -56,11 +58,11 @@ pub async fn stored(client: &Client) -> Result<Vec<Address>, Error> {
     Ok(copies::stored(client, &client.sections().await?).await)
 }
 
-/// `heads` are verified, and in the order of their prefixes.
-async fn check_histories(
+/// The same with any `nodes`. `heads` are those of `map`, in the order of their prefixes.
+pub async fn check_histories(
     nodes: &impl Nodes,
     network: &Network,
-    heads: &[Section],
+    (map, heads): (&Map, &[Section]),
     records: &Records,
 ) -> Result<Histories, Error> {
     let start = &records.bookmark(network).await?;
@@ -69,7 +71,9 @@ async fn check_histories(
     }
     let old = records.old();
     let mut writer = records.begin(network, start)?;
-    let mut replay = Replay::new(network, start, old, fetch::witnessed(nodes, heads).await);
+    let mut witnessed = fetch::witnessed(nodes, heads).await;
+    witnessed.retain(|seen| !map.is_retired(&seen.header));
+    let mut replay = Replay::new(network, start, old, witnessed);
     let junctions = &Mutex::new(start.heads());
     let mut fetched = stream::iter(heads)
         .map(async |head| {
@@ -87,7 +91,8 @@ async fn check_histories(
 }
 
 /// The members, as an audit reaches them.
-trait Nodes {
+#[allow(async_fn_in_trait, reason = "an audit runs on one task")]
+pub trait Nodes {
     /// One attempt. None if the node does not answer.
     async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response>;
 

@@ -89,7 +89,7 @@ fn map_of(sections: impl IntoIterator<Item = Section>) -> Map {
     let anchor = |section: Section| {
         let (authority, generation) = (section.authority.id(), section.generation);
         let (prefix, head) = (section.prefix(), section.head());
-        (prefix, Anchor { authority, generation, head, last_seen: Some(section) })
+        (prefix, Anchor { authority, generation, head, last_seen: Some(section), epoch: None })
     };
     Map::from_anchors(sections.into_iter().map(anchor).collect()).unwrap()
 }

@@ -135,13 +135,14 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
 }
 
 fn adopt(hub: &Arc<Hub>, key: PublicKey, connection: Connection, retired: CancellationToken) {
-    let has_notices = hub.relays.latest().versions() != Default::default();
-    if has_notices && hub.config.role == Role::Client {
+    // Nobody dials a client, so it must ask even if it has no notices.
+    let is_client = hub.config.role == Role::Client;
+    if is_client {
         // For the one call that a client takes: a later notice, while it can still hear it.
         connection.set_max_concurrent_bi_streams(1u32.into());
     }
     serve::adopt(hub, connection, retired, None);
-    if has_notices {
+    if is_client || hub.relays.latest().versions() != Default::default() {
         gossip::begin(hub, key);
     }
 }

@@ -1,6 +1,6 @@
 //! How notices spread.
 //!
-//! A party that has any compares versions with each node that it dials, and with all that it is
+//! A client, or a node that has any, compares versions with each node that it dials, and with all that it is
 //! connected to when it learns a later one. So one use of a new ticket brings its notices to the whole
 //! network. Lists are pulled afterwards, one piece at a time and from one peer at a time. Only a
 //! client pushes them, as the steward's is gone before anyone could ask it.
@@ -8,10 +8,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use sectionstore_protocol::notice::Swap;
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tracing::debug;
 
 use super::outbound;
@@ -23,6 +24,13 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a peer had no piece grows to the second of these, as a thief may name a list
 /// that nobody has.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
+
+/// A party without a map waits no longer than this for a checkpoint.
+const FIRST_WAIT: Duration = Duration::from_secs(5);
+/// Nor longer than this after the first peer that had none.
+const GRACE: Duration = Duration::from_secs(1);
+/// So many peers without a checkpoint show that the network has none.
+const ENOUGH: usize = 3;
 
 /// Our side of a swap that a peer has begun.
 pub fn answer(hub: &Hub, theirs: &Swap) -> Swap {
@@ -56,6 +64,31 @@ pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
         theirs = call(&hub, &peer, offer).await?;
     }
     Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_none())
+}
+
+/// Asks `peers` for their notices, until there is a checkpoint or it seems that the network has none.
+///
+/// A party that took a proof from the genesis first could be shown any past by the founder alone,
+/// whom old tickets name. No checkpoint would move it afterwards.
+pub async fn seek_checkpoint(hub: Arc<Hub>, peers: Vec<Peer>) {
+    let ask = async |peer| {
+        let ours = Swap { pulls: true, ..hub.relays.latest().swap(None) };
+        call(&hub, &peer, ours).await.is_some()
+    };
+    let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
+    let (mut deadline, mut answered) = (Instant::now() + FIRST_WAIT, 0);
+    let all_lack_one = async {
+        while answered < ENOUGH
+            && let Ok(Some(has_answered)) = timeout_at(deadline, answers.next()).await
+        {
+            if has_answered {
+                (deadline, answered) = (deadline.min(Instant::now() + GRACE), answered + 1);
+            }
+        }
+    };
+    let mut changes = hub.relays.changes();
+    let has_one = async { drop(changes.wait_for(|n| n.service().checkpoint.is_some()).await) };
+    tokio::select! { biased; () = has_one => {}, () = all_lack_one => {} }
 }
 
 /// Tells all who are connected of each later notice, until the transport ends.

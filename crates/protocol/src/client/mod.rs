@@ -5,7 +5,6 @@
 //! share is a map with its lookups, the rounds of confirmation, and what is known of each node's
 //! speed. An event costs the same however many operations are in flight.
 
-mod bootstrap;
 mod confirm;
 mod credit;
 mod cx;
@@ -29,7 +28,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use bootstrap::Bootstrap;
 use cx::{Input, Shared};
 use op::{Kind, Op};
 pub use outcome::{OpId, Outcome, PublishError, ReadError, Stats, WriteError};
@@ -43,7 +41,7 @@ use crate::chunk::Chunk;
 use crate::contact::Book;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, earliest};
-use crate::lookup::{LookupError, Navigator};
+use crate::lookup::Navigator;
 use crate::map::{Map, tiles};
 use crate::names::StampedVersion;
 use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
@@ -52,8 +50,6 @@ use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
     network: Hash,
-    /// The chunks of the last checkpoint that the map has moved up to.
-    checkpoint: Vec<Address>,
     map: Map,
     book: Book,
     notices: Notices,
@@ -64,10 +60,6 @@ pub struct Saved {
 pub struct Client {
     shared: Shared,
     notices: Notices,
-    /// As in [`Saved`].
-    checkpoint: Vec<Address>,
-    /// Until the ticket's checkpoint is in the map. No operation starts before that.
-    bootstrap: Option<Bootstrap>,
     ops: BTreeMap<OpId, Op>,
     timers: BTreeSet<(Time, OpId)>,
     done: VecDeque<(OpId, Outcome)>,
@@ -90,19 +82,16 @@ impl Client {
         let saved = saved.filter(sound);
         let known = saved.iter().map(|saved| &saved.notices).chain([&ticket.notices]);
         let notices = Notices::newest(&network, known);
-        let (checkpoint, map, book) = saved.map_or_else(
-            || (Vec::new(), Map::new(&network), Book::default()),
-            |saved| (saved.checkpoint, saved.map, saved.book),
-        );
+        let (mut map, book) = saved
+            .map_or_else(|| (Map::new(&network), Book::default()), |saved| (saved.map, saved.book));
+        map.handle_notices(&notices);
+        map.review(None);
         let mut nonces = Nonces::new(seed);
         let peers = ticket.peers.clone();
         let navigator = Navigator::new(network.clone(), map, book, peers, nonces.rng());
-        let wanted = !ticket.checkpoint.is_empty() && ticket.checkpoint != checkpoint;
         Self {
             shared: Shared::new(now, network, navigator, nonces),
             notices,
-            checkpoint,
-            bootstrap: wanted.then(|| Bootstrap::new(ticket.checkpoint.clone())),
             ops: BTreeMap::new(),
             timers: BTreeSet::new(),
             done: VecDeque::new(),
@@ -173,8 +162,6 @@ impl Client {
         self.shared.now = now;
         if let Some(op) = self.shared.callers.remove(&id) {
             self.step(op, Input::Reply(id, result));
-        } else if let Some(bootstrap) = self.bootstrap.as_mut().filter(|b| b.awaits(id)) {
-            bootstrap.handle_reply(&mut self.shared, id, result);
         } else {
             self.shared.handle_reply(id, result);
         }
@@ -184,7 +171,11 @@ impl Client {
     /// Takes notices that the driver has come by. Only what is later and authentic counts.
     pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
         self.shared.now = now;
-        self.notices.merge(&self.shared.network, notices);
+        if self.notices.merge(&self.shared.network, notices) {
+            let map = self.shared.navigator.map_mut();
+            map.handle_notices(&self.notices);
+            map.review(None);
+        }
     }
 
     /// The newest notices that the client has seen.
@@ -196,9 +187,6 @@ impl Client {
     pub fn handle_timeout(&mut self, now: Time) {
         self.shared.now = now;
         self.shared.handle_timeout();
-        if let Some(bootstrap) = &mut self.bootstrap {
-            bootstrap.handle_timeout(&mut self.shared);
-        }
         while let Some(&(_, op)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.step(op, Input::Wake);
         }
@@ -211,7 +199,6 @@ impl Client {
             self.timers.first().map(|(due, _)| *due),
             self.shared.navigator.poll_timeout(),
             self.shared.rounds.poll_timeout(),
-            self.bootstrap.as_ref().and_then(Bootstrap::poll_timeout),
         ])
     }
 
@@ -247,7 +234,6 @@ impl Client {
     pub fn saved(&self) -> Saved {
         Saved {
             network: self.shared.network.id(),
-            checkpoint: self.checkpoint.clone(),
             map: self.map().clone(),
             book: self.book().clone(),
             notices: self.notices.clone(),
@@ -266,10 +252,7 @@ impl Client {
         self.issued += 1;
         let id = OpId(self.issued);
         self.ops.insert(id, Op::new(now, address, kind));
-        match &mut self.bootstrap {
-            Some(bootstrap) => bootstrap.start(&mut self.shared),
-            None => self.step(id, Input::Start),
-        }
+        self.step(id, Input::Start);
         self.settle();
         id
     }
@@ -296,29 +279,10 @@ impl Client {
 
     /// Passes the results of shared work to the operations that wait for them.
     fn settle(&mut self) {
-        if let Some(result) = self.bootstrap.as_mut().and_then(Bootstrap::poll_done) {
-            self.handle_checkpoint(result);
-        }
         while let Some((op, input)) = self.shared.poll_input() {
             self.step(op, input);
         }
         // Only nodes keep steps, to prove their sections with.
         self.shared.navigator.map_mut().take_steps();
-    }
-
-    /// Without its checkpoint a client would take a retired elder's word, so it does nothing.
-    fn handle_checkpoint(&mut self, result: Result<Map, LookupError>) {
-        match result {
-            Ok(checkpoint) => {
-                self.shared.navigator.map_mut().skip_to(&checkpoint);
-                self.checkpoint = self.bootstrap.take().map(Bootstrap::finish).unwrap_or_default();
-                let parked: Vec<_> = self.ops.keys().copied().collect();
-                parked.into_iter().for_each(|op| self.step(op, Input::Start));
-            }
-            Err(error) => {
-                let parked = std::mem::take(&mut self.ops).into_iter();
-                self.done.extend(parked.map(|(id, op)| (id, op.unstarted(error))));
-            }
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::cx::{Common, Cx, Input, Shared};
-use super::outcome::{OpId, Outcome, PublishError, ReadError, WriteError};
+use super::outcome::{OpId, Outcome, WriteError};
 use super::publish::Publish;
 use super::read::Read;
 use super::write::Write;
@@ -77,18 +77,5 @@ impl Op {
     /// Cancels the calls that are left.
     pub fn abandon(self, id: OpId, shared: &mut Shared) {
         shared.abandon(id, self.common);
-    }
-
-    /// The outcome of an operation that could not begin.
-    pub fn unstarted(self, error: LookupError) -> Outcome {
-        match self.kind {
-            Kind::Read(_) => Outcome::Read(Err(ReadError::Unavailable)),
-            Kind::Write(_) => Outcome::Written(Err(WriteError::Lookup(error))),
-            Kind::Publish(_) => {
-                Outcome::Published(Err(PublishError::Undecided(WriteError::Lookup(error))))
-            }
-            Kind::Locate => Outcome::Located(Err(error)),
-            Kind::Confirm => Outcome::Confirmed(None),
-        }
     }
 }

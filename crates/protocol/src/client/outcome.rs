@@ -82,7 +82,7 @@ pub struct Stats {
     pub corrections: u64,
     /// Reads and stripes that were sent to another copy because the first was late.
     pub hedges: u64,
-    /// Bytes of corrections, lists of nodes and checkpoints received.
+    /// Bytes of corrections and lists of nodes received.
     pub proof_bytes: u64,
     /// Bytes of chunks sent to holders.
     pub written_bytes: u64,

@@ -1,10 +1,14 @@
 //! The steps that a node keeps in order to prove its section to others.
+//!
+//! It keeps about a month's worth, and beyond that all since the checkpoint: a new party has nowhere
+//! else to start. So no notice can shorten a proof to less than a month, and if the service stops,
+//! proofs only grow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::history::{Certified, Generation, Section, Slot};
-use crate::map::Correction;
+use crate::map::{Correction, Map};
 use crate::wire::MAX_CONTROL_BYTES;
 use crate::{Address, Contact, Hash, Prefix, codec};
 
@@ -32,18 +36,44 @@ impl Lineage {
         }
     }
 
-    /// The step that filled `slot`.
-    pub fn step_in(&self, slot: Slot) -> Option<&Arc<Certified>> {
-        self.0.values().find(|step| step.header.slot() == slot)
+    /// Every step.
+    pub fn steps(&self) -> Vec<Arc<Certified>> {
+        let by_hash = BTreeMap::from_iter(self.0.values().map(|step| (step.header.hash(), step)));
+        by_hash.into_values().cloned().collect()
     }
 
-    /// Proves `section` to someone who has followed its signers up to generation `since`.
-    pub fn correction(
-        &self,
-        section: &Section,
-        since: Generation,
-        contacts: impl FnOnce() -> Vec<Contact>,
-    ) -> Correction {
+    /// How many terms it has the first step of.
+    pub fn terms(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether it has the step that installed the term with this id.
+    pub fn has(&self, authority: &Hash) -> bool {
+        self.0.contains_key(authority)
+    }
+
+    /// Drops the steps that lie behind the last `keep` of each of the map's anchors, and behind the
+    /// checkpoint. A checkpoint whose terms are not in a proof drops nothing of that proof.
+    pub fn trim(&mut self, map: &Map, keep: usize) {
+        let points = map.checkpoint().into_iter().flat_map(|checkpoint| checkpoint.points());
+        let starts = BTreeSet::from_iter(points.map(|(prefix, point)| (*prefix, point.authority)));
+        let mut needed = BTreeSet::new();
+        for (prefix, anchor) in map.anchors() {
+            let (mut term, mut has_start) = ((*prefix, anchor.authority), false);
+            for (count, step) in self.proof(&anchor.authority).enumerate() {
+                has_start |= starts.contains(&term);
+                if has_start && count >= keep {
+                    break;
+                }
+                needed.insert(step.header.hash());
+                term = (step.header.authority.prefix, step.header.authority.id());
+            }
+        }
+        self.0.retain(|_, step| needed.contains(&step.header.hash()));
+    }
+
+    /// The steps that lead to the term with this id, newest first.
+    pub fn proof(&self, authority: &Hash) -> impl Iterator<Item = &Arc<Certified>> {
         // No step installed the founder's term. A later one that claims to have would close a loop.
         let installer = |step: &&Arc<Certified>| {
             let authority = &step.header.authority;
@@ -57,16 +87,36 @@ impl Lineage {
             };
             installer.filter(|installer| installer.header.generation < step.header.generation)
         };
-        let mut steps: Vec<_> =
-            std::iter::successors(self.0.get(&section.authority.id()), installer)
-                .take_while(|step| step.header.generation > since)
-                // A step that is the section's own last entry travels with the section.
-                .filter(|step| step.header.generation < section.generation)
-                .cloned()
-                .collect();
+        std::iter::successors(self.0.get(authority), installer)
+    }
+
+    /// The step that filled `slot`.
+    pub fn step_in(&self, slot: Slot) -> Option<&Arc<Certified>> {
+        self.0.values().find(|step| step.header.slot() == slot)
+    }
+
+    /// Proves `section` to someone who has followed its signers up to generation `since`.
+    pub fn correction(
+        &self,
+        section: &Section,
+        since: Generation,
+        contacts: impl FnOnce() -> Vec<Contact>,
+    ) -> Correction {
+        let mut steps: Vec<_> = self
+            .proof(&section.authority.id())
+            .take_while(|step| step.header.generation > since)
+            // A step that is the section's own last entry travels with the section.
+            .filter(|step| step.header.generation < section.generation)
+            .cloned()
+            .collect();
         steps.reverse();
-        if steps.len() > STEPS_PER_CORRECTION {
-            steps.truncate(STEPS_PER_CORRECTION);
+        // If the proof begins too late for the asker, its first step is enough to show that.
+        let is_late = steps
+            .first()
+            .is_some_and(|first| first.mandate.is_none() && first.header.authority.since > since);
+        let page = if is_late { 1 } else { STEPS_PER_CORRECTION };
+        if steps.len() > page {
+            steps.truncate(page);
             return Correction { steps, section: None, contacts: Vec::new() };
         }
         let whole = Correction { steps, section: Some(section.clone()), contacts: contacts() };

@@ -2,7 +2,9 @@
 //!
 //! A `navigator` keeps a [map](crate::map) current, by a `walk` from a `start` towards an address.
 //! The nodes on the way answer from their routing `table`, and the last one proves from its `lineage`.
+//! If no proof reaches back to the map, the `fallback` is the checkpoint.
 
+mod fallback;
 mod lineage;
 mod navigator;
 mod start;

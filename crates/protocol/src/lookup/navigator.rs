@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::fallback::{Recency, Tally};
 use super::lineage::STEPS_PER_CORRECTION;
-use super::start::starting_points;
+use super::start::{members, starting_points};
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
 use crate::contact::Book;
 use crate::history::{Generation, Mark};
@@ -22,6 +23,9 @@ use crate::{Address, Contact, Network, Peer, Prefix, PublicKey, Time, codec};
 const PATHS_BEHIND: usize = 3;
 /// The book is swept when it has grown to twice its size after the last sweep, plus this.
 const BOOK_SLACK: usize = 256;
+
+/// How many contacts from the book a lookup tries, if the map has no members.
+const FROM_BOOK: usize = 16;
 
 /// Why a lookup found no section, the least telling first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -37,8 +41,6 @@ pub enum LookupError {
     Behind,
     #[error("the section has two certified histories: tell the steward")]
     Fork,
-    #[error("the ticket's checkpoint cannot be fetched: try again later, or get a newer ticket")]
-    Checkpoint,
 }
 
 /// What lookups have received.
@@ -59,6 +61,7 @@ struct Lookup {
     behind: BTreeSet<usize>,
     /// The nearest node so far that has said it is in another section, with that one's prefix.
     neighbour: Option<(Hop, Prefix)>,
+    tally: Tally,
     error: LookupError,
 }
 
@@ -72,6 +75,14 @@ struct Ask {
     known: Generation,
     /// Whether this node has been asked to go back to the start of the map.
     rewound: bool,
+    /// Whether it is asked for a proof from the checkpoint.
+    tries_checkpoint: bool,
+}
+
+impl Ask {
+    fn new(hop: Hop, address: Address, known: Generation) -> Self {
+        Self { hop, address, since: known, known, rewound: false, tries_checkpoint: false }
+    }
 }
 
 /// A map, the contacts of its members, and the lookups that keep both current.
@@ -90,6 +101,7 @@ pub struct Navigator {
     timers: BTreeSet<(Time, Address)>,
     done: VecDeque<(Address, Result<(), LookupError>)>,
     received: Received,
+    recency: Recency,
 }
 
 impl Navigator {
@@ -114,6 +126,7 @@ impl Navigator {
             timers: BTreeSet::new(),
             done: VecDeque::new(),
             received: Received::default(),
+            recency: Recency::default(),
         }
     }
 
@@ -141,6 +154,11 @@ impl Navigator {
     /// For what the owner learns in other ways.
     pub fn book_mut(&mut self) -> &mut Book {
         &mut self.book
+    }
+
+    /// The owner has followed the section of `address` to its latest entry.
+    pub fn note_current(&mut self, now: Time, address: &Address) {
+        self.recency.note(now, &self.map, address);
     }
 
     /// What all lookups have cost so far.
@@ -175,6 +193,7 @@ impl Navigator {
             asks: BTreeMap::new(),
             behind: BTreeSet::new(),
             neighbour: None,
+            tally: Tally::default(),
             error: LookupError::NoAnswer,
         };
         let first = lookup.walk.elsewhere(now);
@@ -204,6 +223,9 @@ impl Navigator {
         }
         let failed = result.is_err();
         let next = match result.map(|reply| (reply.response, reply.mark.prefix)) {
+            Ok((Response::Map(correction), _)) if ask.tries_checkpoint => {
+                self.try_checkpoint(now, out, target, &mut lookup, ask, &correction)
+            }
             Ok((Response::Map(correction), _)) => {
                 self.handle_correction(now, out, target, &mut lookup, ask, correction)
             }
@@ -246,7 +268,15 @@ impl Navigator {
 
     /// Whom a walk to `target` should start from.
     pub fn starting_points(&mut self, target: &Address) -> Vec<Peer> {
-        starting_points(&self.map, &self.book, &self.fallback, target, &mut self.rng)
+        let mut peers =
+            starting_points(&self.map, &self.book, &self.fallback, target, &mut self.rng);
+        // A checkpoint names no members, and may have replaced all that the map had.
+        let anchor = self.map.anchor(target).1;
+        if anchor.epoch.is_some() && peers.len() == self.fallback.len() {
+            let known = self.book.iter().map(|contact| contact.peer.clone());
+            peers.extend(self.rng.choose_multiple(known, FROM_BOOK));
+        }
+        peers
     }
 
     fn take(&mut self, target: Address) -> Lookup {
@@ -268,12 +298,7 @@ impl Navigator {
         }
         if let Some(hop) = hop {
             let known = self.map.anchor(&target).1.generation;
-            self.ask(
-                out,
-                target,
-                lookup,
-                Ask { hop, address: target, since: known, known, rewound: false },
-            );
+            self.ask(out, target, lookup, Ask::new(hop, target, known));
         }
     }
 
@@ -283,7 +308,7 @@ impl Navigator {
         let Mark { prefix: anchor, generation: known } = self.map.mark(&target);
         let is_inside = |part: &Prefix| anchor.contains(*part) && !part.covers(&target);
         if let Some((hop, part)) = lookup.neighbour.take().filter(|(_, part)| is_inside(part)) {
-            let ask = Ask { hop, address: part.first(), since: known, known, rewound: false };
+            let ask = Ask::new(hop, part.first(), known);
             self.ask(out, target, lookup, ask);
         }
     }
@@ -312,8 +337,22 @@ impl Navigator {
         if self.map.fresh_steps() >= steps + STEPS_PER_CORRECTION / 2 {
             lookup.walk.renew(now, &ask.hop);
         }
-        if self.follow_up(&mut ask, &correction, verdict) && lookup.walk.repeat(&ask.hop) {
+        if follow_up(&self.map, &mut ask, &correction, verdict) && lookup.walk.repeat(&ask.hop) {
             self.ask(out, target, lookup, ask);
+            return None;
+        }
+        if matches!(verdict, Err(Rejected::Unconnected(_) | Rejected::Retired))
+            && ask.address == target
+            && self.recency.allows_skip(now, &self.map, &target)
+        {
+            let map = lookup.tally.map.get_or_insert_with(|| self.map.at_checkpoint().into());
+            let since = map.anchor(&target).1.generation;
+            self.ask(
+                out,
+                target,
+                lookup,
+                Ask { since, known: since, tries_checkpoint: true, ..ask },
+            );
             return None;
         }
         // A section whose parts have all moved while apart hears of itself only from outside. One
@@ -331,44 +370,58 @@ impl Navigator {
         let error = match (verdict, offered) {
             (Err(Rejected::Rival), _) => LookupError::Fork,
             (_, Some(section)) if section.generation < ask.known => LookupError::Behind,
-            (Ok(()), Some(_)) if self.satisfy(&target, lookup) => return None,
+            (Ok(()), Some(_)) if self.satisfy(now, &target, lookup) => return None,
             (Ok(()), Some(_)) => LookupError::Behind,
             _ => LookupError::Unproved,
         };
         lookup.error = lookup.error.max(error);
+        lookup.tally.disagree(ask.hop.path);
         if error >= LookupError::Behind {
             lookup.behind.insert(ask.hop.path);
         }
         (lookup.behind.len() < PATHS_BEHIND).then(|| lookup.walk.elsewhere(now)).flatten()
     }
 
-    /// Changes `ask` into the next question for the same node, if there is one.
-    fn follow_up(
-        &self,
-        ask: &mut Ask,
+    /// Counts whether `correction` is a proof from the checkpoint, and says whom to visit next.
+    fn try_checkpoint(
+        &mut self,
+        now: Time,
+        out: &mut Outbox,
+        target: Address,
+        lookup: &mut Lookup,
+        mut ask: Ask,
         correction: &Correction,
-        verdict: Result<(), Rejected>,
-    ) -> bool {
-        let since = match (verdict, correction.steps.last()) {
-            (Ok(()), Some(last)) if correction.section.is_none() => {
-                Some(last.header.generation).filter(|since| *since > ask.since)
+    ) -> Option<Hop> {
+        let map = lookup.tally.map.as_mut().expect("it was made with the question");
+        let verdict = map.correct(&self.network, correction);
+        if map.take_steps().len() >= STEPS_PER_CORRECTION / 2 {
+            lookup.walk.renew(now, &ask.hop);
+        }
+        if follow_up(map, &mut ask, correction, verdict) && lookup.walk.repeat(&ask.hop) {
+            self.ask(out, target, lookup, ask);
+            return None;
+        }
+        let offered = correction.section.as_ref().filter(|s| s.prefix().covers(&target));
+        let holds = verdict.is_ok() && map.section(&target).is_some();
+        lookup.error = lookup.error.max(LookupError::Unproved);
+        if !holds || offered.is_none_or(|section| section.generation < ask.known) {
+            lookup.tally.disagree(ask.hop.path);
+        } else if lookup.tally.agree(ask.hop.path, ask.hop.peer) {
+            let last_seen = self.map.anchor(&target).1.last_seen.as_ref();
+            for hop in lookup.walk.ask_all(now, members(last_seen, Prefix::ROOT, &self.book)) {
+                self.visit(now, out, target, lookup, Some(hop));
             }
-            (Err(Rejected::Unconnected(signers)), _) if !ask.rewound => {
-                // After a merge, the proof comes through the other side, which we may know less of.
-                let other_side = self.map.anchor(&signers.first()).1.generation;
-                // Otherwise it is forged or a rival, and only the step where it parts can tell.
-                ask.rewound = other_side >= ask.since;
-                let since = if ask.rewound { self.map.start() } else { Some(other_side) };
-                since.filter(|since| *since < ask.since)
-            }
-            _ => None,
-        };
-        since.map(|since| ask.since = since).is_some()
+        }
+        if lookup.tally.is_clear() {
+            lookup.walk.close();
+        }
+        lookup.walk.elsewhere(now)
     }
 
     /// Answers those who wait for the section of `target`, and says whether that was all of them.
-    fn satisfy(&mut self, target: &Address, lookup: &mut Lookup) -> bool {
+    fn satisfy(&mut self, now: Time, target: &Address, lookup: &mut Lookup) -> bool {
         let Some(section) = self.map.section(target) else { return false };
+        self.recency.note(now, &self.map, target);
         let met =
             lookup.wanted.extract_if(section.prefix().range(), |_, at| *at <= section.generation);
         self.done.extend(met.map(|(address, _)| (address, Ok(()))));
@@ -403,12 +456,45 @@ impl Navigator {
             self.calls.remove(&id);
             out.cancel(id);
         }
+        let is_lost =
+            wanted && lookup.behind.len() < PATHS_BEHIND && lookup.error != LookupError::Fork;
+        let may_skip = is_lost && self.recency.allows_skip(now, &self.map, &target);
+        let witnesses = lookup.tally.majority().filter(|_| may_skip);
+        if witnesses.is_some() {
+            self.map.skip(&target);
+        }
         for (address, at_least) in lookup.wanted {
-            if prefix.covers(&address) {
-                self.done.push_back((address, Err(lookup.error)));
-            } else {
+            if !prefix.covers(&address) {
                 self.refresh(now, out, address, at_least, Vec::new());
+            } else if let Some(witnesses) = &witnesses {
+                self.refresh(now, out, address, at_least, witnesses.clone());
+            } else {
+                self.done.push_back((address, Err(lookup.error)));
             }
         }
     }
+}
+
+/// Changes `ask` into the next question for the same node, if there is one.
+fn follow_up(
+    map: &Map,
+    ask: &mut Ask,
+    correction: &Correction,
+    verdict: Result<(), Rejected>,
+) -> bool {
+    let since = match (verdict, correction.steps.last()) {
+        (Ok(()), Some(last)) if correction.section.is_none() => {
+            Some(last.header.generation).filter(|since| *since > ask.since)
+        }
+        (Err(Rejected::Unconnected(signers)), _) if !ask.rewound => {
+            // After a merge, the proof comes through the other side, which we may know less of.
+            let other_side = map.anchor(&signers.first()).1.generation;
+            // Otherwise it is forged or a rival, and only the step where it parts can tell.
+            ask.rewound = other_side >= ask.since;
+            let since = if ask.rewound { map.start() } else { Some(other_side) };
+            since.filter(|since| *since < ask.since)
+        }
+        _ => None,
+    };
+    since.map(|since| ask.since = since).is_some()
 }

@@ -48,7 +48,7 @@ pub fn starting_points(
 }
 
 /// The members under `prefix` that can be dialled.
-fn members(section: Option<&Section>, prefix: Prefix, book: &Book) -> Vec<Peer> {
+pub fn members(section: Option<&Section>, prefix: Prefix, book: &Book) -> Vec<Peer> {
     let members = section.into_iter().flat_map(|s| s.members.range(prefix.range()));
     members.filter_map(|(_, member)| Some(book.get(&member.key)?.peer.clone())).collect()
 }

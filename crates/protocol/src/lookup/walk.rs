@@ -50,6 +50,8 @@ pub struct Walk {
     /// With their reach, or a liar could hide a node by naming it at a wrong one.
     asked: Vec<Peer>,
     asks_left: usize,
+    /// Whether only the paths that are under way go on.
+    is_closed: bool,
     /// The path that named nodes last.
     hottest: usize,
     asked_at: Time,
@@ -65,6 +67,7 @@ impl Walk {
             paths: Vec::new(),
             asked: Vec::new(),
             asks_left: MAX_ASKS,
+            is_closed: false,
             hottest: 0,
             asked_at: now,
             hedge_at: now + HEDGE_AFTER,
@@ -101,6 +104,9 @@ impl Walk {
 
     /// The next starting point; or, when none is left, the best node of the least used path.
     pub fn elsewhere(&mut self, now: Time) -> Option<Hop> {
+        if self.is_closed {
+            return None;
+        }
         while let Some(start) = self.starts.pop_front() {
             if !self.asked.contains(&start) {
                 self.paths.push(Path::default());
@@ -110,6 +116,23 @@ impl Walk {
         let mut paths: Vec<_> = (0..self.paths.len()).collect();
         paths.sort_by_key(|path| self.paths[*path].asks);
         paths.into_iter().find_map(|path| self.follow(now, path))
+    }
+
+    /// Begins a path at each of `peers` that has not been asked, whatever the walk's limits.
+    pub fn ask_all(&mut self, now: Time, mut peers: Vec<Peer>) -> Vec<Hop> {
+        peers.retain(|peer| !self.asked.contains(peer));
+        self.asks_left += peers.len();
+        self.deadline = self.deadline.max(now + 2 * CALL_TIMEOUT);
+        let begin = |peer| {
+            self.paths.push(Path::default());
+            self.visit(now, peer, self.paths.len() - 1)
+        };
+        peers.into_iter().filter_map(begin).collect()
+    }
+
+    /// Begins no more paths.
+    pub fn close(&mut self) {
+        self.is_closed = true;
     }
 
     /// Puts the hedge off, and says so, if the last question is not late when each round trip takes

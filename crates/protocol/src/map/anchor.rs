@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Hash;
 use crate::history::{Generation, Section};
-use crate::{Hash, Prefix};
+use crate::notice::Epoch;
 
 /// The latest that is known of one prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub struct Anchor {
     pub head: Hash,
     /// The last full section that covered the prefix, which may be older than the anchor.
     pub last_seen: Option<Section>,
+    /// That of the service's key, if its proof starts from a checkpoint and not from the genesis.
+    pub epoch: Option<Epoch>,
 }
 
 impl Anchor {
@@ -23,19 +26,4 @@ impl Anchor {
     pub fn section(&self) -> Option<&Section> {
         self.last_seen.as_ref().filter(|section| section.generation == self.generation)
     }
-}
-
-/// Whether `parts`, in order, cover every address of `whole` exactly once.
-pub fn tiles(whole: Prefix, parts: impl IntoIterator<Item = Prefix>) -> bool {
-    let mut unmerged: Vec<Prefix> = Vec::new();
-    for mut part in parts {
-        while let Some(parent) = part.parent().filter(|_| part.is_one_child()) {
-            if unmerged.pop_if(|last| Some(*last) == part.sibling()).is_none() {
-                break;
-            }
-            part = parent;
-        }
-        unmerged.push(part);
-    }
-    unmerged == [whole]
 }

@@ -1,65 +1,218 @@
-//! A snapshot of a map's anchors, from which a new client can start.
+//! What a map makes of the service's [`Checkpoint`], and of the root's word on it.
 //!
-//! Proofs from the genesis grow with age, and long-retired elders could sign a rival past. A
-//! checkpoint cuts both off. It takes about 70 bytes for each section, and is stored as ordinary
-//! chunks. It carries no signature: it has the authority of the ticket that names those chunks.
+//! Nodes drop old proofs, so a party that is new, or has been away for a month, cannot reach the
+//! present by proofs. It must take the service's word. That key is online and may be stolen, so a
+//! checkpoint moves a map in three cases only:
+//!
+//! 1. The map has nothing but the genesis. The founder alone could sign any past from there.
+//! 2. A whole lookup has found no proof from one of its anchors: see [`crate::lookup`].
+//! 3. An anchor descends from the checkpoint of a key that the root has replaced, and the first
+//!    checkpoint of the new key does not lie in its past.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::anchor::Anchor;
-use super::trust::Map;
-use crate::codec::{self, Malformed};
-use crate::history::Generation;
-use crate::{Hash, Network, Prefix};
+use super::trust::{Cause, Map};
+use crate::history::{Generation, Header, Section};
+use crate::notice::{Checkpoint, Epoch, Point};
+use crate::{Address, Hash, Notices, Prefix};
 
-/// The variant is the format's version.
-#[derive(Serialize, Deserialize)]
-enum Checkpoint {
-    V1 { network: Hash, anchors: Vec<(Prefix, Hash, Generation, Hash)> },
+/// A term that ended this many generations ago is as old as what nodes drop. That stands in for a
+/// checkpoint in a network that has no service.
+const LONG_AGO: Generation = 4096;
+
+/// What the newest notices say that concerns a map. Its owner stores those itself.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Told {
+    checkpoint: Option<(Epoch, Checkpoint)>,
+    /// See [`RootNotice::cleared`](crate::notice::RootNotice::cleared).
+    cleared: BTreeSet<Hash>,
+    /// Whether an anchor has been moved since [`Map::take_moved`].
+    moved: bool,
+}
+
+impl From<&Section> for Point {
+    fn from(section: &Section) -> Self {
+        let (authority, head) = (section.authority.id(), section.head());
+        Self { authority, generation: section.generation, head }
+    }
 }
 
 impl Map {
-    /// The chunks of a checkpoint of this map. A ticket names them, in this order.
-    pub fn checkpoint(&self, network: &Network) -> Vec<Bytes> {
-        let anchors = self.anchors().iter().map(|(p, a)| (*p, a.authority, a.generation, a.head));
-        let checkpoint = Checkpoint::V1 { network: network.id(), anchors: anchors.collect() };
-        let bytes = codec::encode(&checkpoint);
-        bytes.chunks(network.params().chunk_bytes()).map(Bytes::copy_from_slice).collect()
+    /// Takes the newest authentic `notices`. A map with nothing but the genesis starts from their checkpoint.
+    pub fn handle_notices(&mut self, notices: &Notices) {
+        let epoch = notices.versions().service.epoch;
+        self.told.checkpoint = notices.service().checkpoint.clone().map(|points| (epoch, points));
+        self.told.cleared = notices.root().cleared.iter().copied().collect();
+        let mut rivals = std::mem::take(&mut self.rivals);
+        rivals.retain(|_, rivals| !self.is_cleared(&rivals.rival.header));
+        self.rivals = rivals;
+        if self.is_blank() {
+            self.skip(&Prefix::ROOT.first());
+        }
     }
 
-    /// The map in the joined chunks of a checkpoint.
-    pub fn from_checkpoint(network: &Network, bytes: &[u8]) -> Result<Self, Malformed> {
-        let Checkpoint::V1 { network: id, anchors } = codec::decode(bytes)?;
-        let anchors = anchors.into_iter().map(|(prefix, authority, generation, head)| {
-            (prefix, Anchor { authority, generation, head, last_seen: None })
-        });
-        Self::from_anchors(anchors.collect()).filter(|_| id == network.id()).ok_or(Malformed)
+    /// The newest checkpoint.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.told.checkpoint.as_ref().map(|(_, checkpoint)| checkpoint)
     }
 
-    /// Moves up to a trusted `checkpoint` wherever that is not behind this map.
-    pub fn skip_to(&mut self, checkpoint: &Self) {
-        let mut anchors = BTreeMap::new();
-        let both = self.anchors.keys().chain(checkpoint.anchors.keys());
-        let mut regions: Vec<Prefix> = both.copied().collect();
-        regions.sort_unstable();
-        regions.dedup_by(|inner, outer| outer.contains(*inner));
-        for region in regions {
-            let latest = |map: &Self| map.overlapping(region).map(|(_, a)| a.generation).max();
-            let head = |map: &Self| map.anchor(&region.first()).1.head;
-            if latest(self) > latest(checkpoint) || head(self) == head(checkpoint) {
-                anchors.extend(self.overlapping(region).map(|(p, anchor)| (*p, anchor.clone())));
-                continue;
-            }
-            for (prefix, anchor) in checkpoint.overlapping(region) {
-                let old = self.anchor(&prefix.first()).1.last_seen.clone();
-                let last_seen = old
-                    .filter(|s| s.prefix().contains(*prefix) && s.generation < anchor.generation);
-                anchors.insert(*prefix, Anchor { last_seen, ..anchor.clone() });
+    /// Whether it has nothing but the genesis.
+    pub fn is_blank(&self) -> bool {
+        self.anchors.get(&Prefix::ROOT).is_some_and(|a| a.generation == 0 && a.epoch.is_none())
+    }
+
+    /// The addresses that [`Self::skip`] would move. None unless the checkpoint is later for all of them.
+    pub(crate) fn skippable(&self, address: &Address) -> Option<Prefix> {
+        let checkpoint = self.checkpoint()?;
+        let region = checkpoint.region(self.anchor(address).0);
+        let latest = self.overlapping(region).map(|(_, anchor)| anchor.generation).max()?;
+        checkpoint.overlapping(region).all(|(_, point)| point.generation > latest).then_some(region)
+    }
+
+    /// Moves the anchor of `address` forwards to the checkpoint, with those that it cannot be parted from.
+    pub(crate) fn skip(&mut self, address: &Address) {
+        if let Some(region) = self.skippable(address) {
+            self.replace(region);
+        }
+    }
+
+    /// The map of a party that has nothing but the checkpoint.
+    pub(crate) fn at_checkpoint(&self) -> Self {
+        let mut map = Self::from_anchors(self.anchors.clone()).expect("the anchors tile the space");
+        map.told.checkpoint.clone_from(&self.told.checkpoint);
+        map.replace(Prefix::ROOT);
+        map
+    }
+
+    /// Whether the anchor of `address` rests on a replaced key, and [`Self::review`] would replace it.
+    pub(crate) fn is_in_doubt(&self, address: &Address) -> bool {
+        let (prefix, anchor) = self.anchor(address);
+        self.is_unreviewed(anchor) && !self.has_passed(prefix.first())
+    }
+
+    /// Replaces each anchor that rests on a replaced key and has not passed through the checkpoint,
+    /// whichever of the two is later. The anchor of `except` stays as it is, for now.
+    pub(crate) fn review(&mut self, except: Option<&Address>) {
+        let Some((epoch, checkpoint)) = self.told.checkpoint.clone() else { return };
+        let unreviewed = self.anchors.iter().filter(|(_, anchor)| self.is_unreviewed(anchor));
+        let verdicts = Vec::from_iter(unreviewed.map(|(at, _)| (*at, self.has_passed(at.first()))));
+        for (prefix, has_passed) in verdicts {
+            let region = checkpoint.region(prefix);
+            if has_passed {
+                self.anchors.entry(prefix).and_modify(|anchor| anchor.epoch = Some(epoch));
+                self.told.moved = true;
+            } else if except.is_none_or(|address| !region.covers(address)) {
+                self.replace(region);
+                // The thief's own elders may have raised them.
+                self.rivals.retain(|alarmed, _| !alarmed.overlaps(region));
             }
         }
-        self.anchors = anchors;
+    }
+
+    /// Notes that the anchor of `address` is known in another way to have passed through the checkpoint.
+    pub(crate) fn vouch(&mut self, address: &Address) {
+        let (prefix, epoch) = (self.anchor(address).0, self.told.checkpoint.as_ref().map(|c| c.0));
+        self.anchors.entry(prefix).and_modify(|anchor| anchor.epoch = epoch);
+        self.told.moved = true;
+    }
+
+    /// Whether an anchor has changed other than by a step since the last call.
+    pub(crate) fn take_moved(&mut self) -> bool {
+        std::mem::take(&mut self.told.moved)
+    }
+
+    /// What a node with this `address` stores of the map: no other section's state, and no term
+    /// that ended long ago.
+    pub(crate) fn outline(&self, address: &Address) -> Self {
+        let mut map = self.clone();
+        let others = map.anchors.iter_mut().filter(|(prefix, _)| !prefix.covers(address));
+        others.for_each(|(_, anchor)| anchor.last_seen = None);
+        map.ended.retain(|(prefix, _), end| !self.is_long_ago(*prefix, end.generation));
+        map
+    }
+
+    /// Whether a rival with this header is only logged: its signers' term has ended, and that was
+    /// before the checkpoint or long ago, or the root has cleared it.
+    ///
+    /// What generation the rival claims plays no part. And a false checkpoint cannot silence the
+    /// alarm about elders that still sit in this map.
+    pub fn is_retired(&self, header: &Header) -> bool {
+        let is_covered = |prefix: Prefix, generation| {
+            let mut points = self.checkpoint().map(|checkpoint| checkpoint.overlapping(prefix));
+            points.as_mut().is_some_and(|points| points.any(|(_, p)| p.generation >= generation))
+        };
+        let signers = &header.authority;
+        match self.end_of(signers) {
+            Some(end) => {
+                is_covered(signers.prefix, end.generation)
+                    || self.is_long_ago(signers.prefix, end.generation)
+                    || self.is_cleared(header)
+            }
+            // A true absorb seems to undo its sibling's entries if only the sibling has been skipped.
+            None => {
+                let sibling = signers.prefix.sibling().filter(|_| header.scope() != signers.prefix);
+                sibling.is_some_and(|sibling| {
+                    self.overlapping(sibling).any(|(_, anchor)| anchor.epoch.is_some())
+                        && is_covered(sibling, header.generation + 1)
+                })
+            }
+        }
+    }
+
+    /// The entry that ended the term which signed `header`. The root names it to clear an alarm.
+    pub fn ended_by(&self, header: &Header) -> Option<Hash> {
+        self.end_of(&header.authority).map(|end| end.entry)
+    }
+
+    fn is_cleared(&self, header: &Header) -> bool {
+        self.ended_by(header).is_some_and(|entry| self.told.cleared.contains(&entry))
+    }
+
+    fn is_long_ago(&self, prefix: Prefix, generation: Generation) -> bool {
+        self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation + LONG_AGO)
+    }
+
+    fn is_unreviewed(&self, anchor: &Anchor) -> bool {
+        let epochs = anchor.epoch.zip(self.told.checkpoint.as_ref());
+        epochs.is_some_and(|(own, (newest, _))| own < *newest)
+    }
+
+    /// Whether the map has been at the checkpoint's section of `address`, or has had word from its elders since.
+    fn has_passed(&self, address: Address) -> bool {
+        let Some((prefix, point)) = self.checkpoint().map(|c| c.point(&address)) else {
+            return false;
+        };
+        match (self.ended.get(&(prefix, point.authority)), self.anchors.get(&prefix)) {
+            // Only the absorber's elders sign an absorb, and they may be a thief's.
+            (Some(end), _) if end.cause == Cause::Absorb => {
+                let absorber = prefix.parent().map(|parent| parent.first());
+                absorber
+                    .is_some_and(|absorber| absorber != prefix.first() && self.has_passed(absorber))
+            }
+            (Some(_), _) => true,
+            (None, Some(anchor)) => {
+                let last = anchor.section().and_then(|section| section.certified.as_ref());
+                let is_theirs =
+                    last.is_some_and(|last| last.header.authority.id() == point.authority);
+                anchor.head == point.head || (is_theirs && anchor.generation > point.generation)
+            }
+            (None, None) => false,
+        }
+    }
+
+    /// Puts the checkpoint's sections in the place of all that is known of `region`.
+    fn replace(&mut self, region: Prefix) {
+        let Some((epoch, checkpoint)) = &self.told.checkpoint else { return };
+        let anchor = |(prefix, point): (&Prefix, &Point)| {
+            let Point { authority, generation, head } = *point;
+            (*prefix, Anchor { authority, generation, head, last_seen: None, epoch: Some(*epoch) })
+        };
+        let anchors = BTreeMap::from_iter(checkpoint.overlapping(region).map(anchor));
+        self.anchors.retain(|prefix, _| !region.contains(*prefix));
+        self.anchors.extend(anchors);
+        // Nothing connects these terms with the new anchors.
+        self.ended.retain(|(prefix, _), _| !prefix.overlaps(region));
+        self.told.moved = true;
     }
 }

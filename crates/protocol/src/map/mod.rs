@@ -7,6 +7,7 @@ mod rivals;
 mod tests;
 mod trust;
 
-pub use anchor::{Anchor, tiles};
+pub use crate::address::tiles;
+pub use anchor::Anchor;
 pub use rivals::Rivals;
 pub use trust::{Correction, Map, Rejected};

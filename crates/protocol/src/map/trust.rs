@@ -13,8 +13,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::anchor::{Anchor, tiles};
+use super::anchor::Anchor;
+use super::checkpoint::Told;
 use super::rivals::Rivals;
+use super::tiles;
 use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mark, Section, Term};
 use crate::{Address, Contact, Hash, Network, Prefix};
 
@@ -35,15 +37,15 @@ pub struct Correction {
 
 /// How a term that was trusted ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct End {
-    generation: Generation,
-    entry: Hash,
-    cause: Cause,
+pub(super) struct End {
+    pub generation: Generation,
+    pub entry: Hash,
+    pub cause: Cause,
 }
 
 /// What ended a term. Unless that was its own step, its last entries may never have been seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Cause {
+pub(super) enum Cause {
     OwnStep,
     Absorb,
     Refounding,
@@ -64,6 +66,9 @@ pub enum Rejected {
     /// It is certified, and contradicts what was accepted before.
     #[error("two certified histories contradict each other")]
     Rival,
+    /// The same, by elders who have long been retired. That is no alarm.
+    #[error("retired elders have signed another past")]
+    Retired,
 }
 
 /// All that has been verified of the network's sections.
@@ -72,9 +77,14 @@ pub struct Map {
     pub(super) anchors: BTreeMap<Prefix, Anchor>,
     /// By the anchor's prefix as well as the term's id. A header can give its outcomes any ids, so a
     /// captured section could otherwise put another section's term on one of its own halves, and end it.
-    ended: BTreeMap<(Prefix, Hash), End>,
+    pub(super) ended: BTreeMap<(Prefix, Hash), End>,
     /// The first for each prefix.
-    rivals: BTreeMap<Prefix, Rivals>,
+    pub(super) rivals: BTreeMap<Prefix, Rivals>,
+    /// The same for those that are no alarm.
+    #[serde(skip)]
+    retired_rivals: BTreeMap<Prefix, Rivals>,
+    #[serde(skip)]
+    pub(super) told: Told,
     #[serde(skip)]
     fresh_steps: Vec<Arc<Certified>>,
 }
@@ -84,17 +94,20 @@ impl Map {
     pub fn new(network: &Network) -> Self {
         let genesis = Section::genesis(network);
         let (authority, head) = (genesis.authority.id(), genesis.head());
-        let anchor = Anchor { authority, generation: 0, head, last_seen: Some(genesis) };
+        let anchor =
+            Anchor { authority, generation: 0, head, last_seen: Some(genesis), epoch: None };
         Self::from_anchors([(Prefix::ROOT, anchor)].into()).expect("the root tiles the space")
     }
 
-    /// A map that trusts these anchors, as those of a checkpoint, if they tile the address space.
+    /// A map that trusts these anchors, if they tile the address space.
     pub fn from_anchors(anchors: BTreeMap<Prefix, Anchor>) -> Option<Self> {
-        let (ended, rivals) = Default::default();
+        let (ended, rivals, retired_rivals, told) = Default::default();
         tiles(Prefix::ROOT, anchors.keys().copied()).then_some(Self {
             anchors,
             ended,
             rivals,
+            retired_rivals,
+            told,
             fresh_steps: Vec::new(),
         })
     }
@@ -124,6 +137,11 @@ impl Map {
     /// The contradictions seen so far.
     pub fn rivals(&self) -> impl Iterator<Item = &Rivals> {
         self.rivals.values()
+    }
+
+    /// The contradictions of this run that were [no alarm](Self::is_retired).
+    pub fn retired_rivals(&self) -> impl Iterator<Item = &Rivals> {
+        self.retired_rivals.values()
     }
 
     /// The steps accepted since the last call, oldest first. The owner must keep calling it.
@@ -203,10 +221,17 @@ impl Map {
     }
 
     fn raise_alarm(&mut self, found: impl IntoIterator<Item = Rivals>) -> Rejected {
+        let mut verdict = Rejected::Retired;
         for rivals in found {
-            self.rivals.entry(rivals.prefix).or_insert(rivals);
+            let list = if self.is_retired(&rivals.rival.header) {
+                &mut self.retired_rivals
+            } else {
+                verdict = Rejected::Rival;
+                &mut self.rivals
+            };
+            list.entry(rivals.prefix).or_insert(rivals);
         }
-        Rejected::Rival
+        verdict
     }
 
     fn accept_section(
@@ -312,7 +337,7 @@ impl Map {
     }
 
     /// How `term` ended, if it was trusted and is remembered.
-    fn end_of(&self, term: &Term) -> Option<&End> {
+    pub(super) fn end_of(&self, term: &Term) -> Option<&End> {
         self.ended.get(&(term.prefix, term.id()))
     }
 
@@ -344,7 +369,8 @@ impl Map {
     fn advance(&mut self, certified: &Arc<Certified>, signer: Hash, head: Hash) {
         let header = &certified.header;
         let generation = header.generation;
-        let last_seen = self.anchor(&header.authority.prefix.first()).1.last_seen.clone();
+        let Anchor { last_seen, epoch, .. } =
+            self.anchor(&header.authority.prefix.first()).1.clone();
         if header.is_step() {
             let replaced: BTreeMap<_, _> = (header.outcomes.iter())
                 .flat_map(|outcome| self.overlapping(outcome.prefix))
@@ -361,7 +387,8 @@ impl Map {
         }
         for outcome in &header.outcomes {
             let last_seen = last_seen.clone().filter(|old| old.prefix().contains(outcome.prefix));
-            let anchor = Anchor { authority: outcome.authority, generation, head, last_seen };
+            let anchor =
+                Anchor { authority: outcome.authority, generation, head, last_seen, epoch };
             self.anchors.insert(outcome.prefix, anchor);
         }
     }

@@ -237,10 +237,12 @@ impl Archive {
         matches!(self.task, Task::Fetching(_, own) if own == id)
     }
 
-    pub fn handle_reply(&mut self, cx: &mut Context, result: CallResult) {
-        let Task::Fetching(last, _) = self.task else { return };
-        let Ok(Reply { response: Response::Entries(mut page), .. }) = result else {
-            return self.retry(cx.now);
+    /// Gives the entries that have come and are sound.
+    pub fn handle_reply(&mut self, cx: &mut Context, result: CallResult) -> Vec<Entry> {
+        let Task::Fetching(last, _) = self.task else { return Vec::new() };
+        let mut page = match result {
+            Ok(Reply { response: Response::Entries(page), .. }) => page,
+            _ => Vec::new(),
         };
         // The hash chain makes each entry trusted, and with it the authority that it names.
         let mut expected = last;
@@ -250,10 +252,12 @@ impl Archive {
         });
         page.truncate(sound.count());
         if page.is_empty() {
-            return self.retry(cx.now);
+            self.retry(cx.now);
+        } else {
+            self.page_bytes = (self.page_bytes * 4).min(MAX_PAGE_BYTES);
+            self.fill(cx, last, page.clone());
         }
-        self.page_bytes = (self.page_bytes * 4).min(MAX_PAGE_BYTES);
-        self.fill(cx, last, page);
+        page
     }
 
     fn fill(&mut self, cx: &mut Context, gap: Hash, page: Vec<Entry>) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::archive::KEEP_ENTRIES;
 use super::directory::contacts_of;
 use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
@@ -15,6 +16,8 @@ use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
+/// One entry in eleven is a step. So this keeps a proof for somewhat longer than its entries.
+pub const ENTRIES_PER_STEP: u32 = 8;
 
 /// Who the node is and what it has verified: all that goes into a [`Context`].
 pub struct Chain {
@@ -25,7 +28,11 @@ pub struct Chain {
     pub navigator: Navigator,
     pub notices: Notices,
     pub out: Outbox,
+    /// How many steps of each proof to keep, at least.
+    pub keep_steps: usize,
     lineage: Lineage,
+    /// How many terms the lineage must have before it is next trimmed.
+    trim_at: usize,
     release: Release,
 }
 
@@ -37,14 +44,17 @@ impl Chain {
         journal: &Journal,
         rng: fastrand::Rng,
     ) -> Self {
-        let (mut map, mut lineage, mut book) =
-            (Map::new(&network), Lineage::default(), Book::default());
+        let (mut lineage, mut book) = (Lineage::default(), Book::default());
+        let mut map = journal.base.clone().unwrap_or_else(|| Map::new(&network));
+        journal.old_steps.iter().for_each(|step| lineage.insert(step));
+        // The base has forgotten old terms, and may be ahead of the head. What it therefore refuses,
+        // the node's first lookup makes up for.
         for step in &journal.steps {
-            map.adopt_step(step).expect("stored steps were accepted in this order");
+            map.adopt_step(step).ok();
             lineage.insert(step);
         }
         let section = journal.head.clone().unwrap_or_else(|| Section::genesis(&network));
-        map.adopt(&section).expect("the stored head follows from the stored steps");
+        map.adopt(&section).ok();
         map.take_steps();
         for contact in &journal.contacts {
             book.learn(&network, contact.clone());
@@ -62,7 +72,9 @@ impl Chain {
             identity,
             section,
             out,
+            keep_steps: (KEEP_ENTRIES / ENTRIES_PER_STEP) as usize,
             lineage,
+            trim_at: 0,
             release,
         }
     }
@@ -123,11 +135,63 @@ impl Chain {
     }
 
     /// The records of the steps that the map has accepted since the last call, if worth keeping.
+    /// If steps are dropped, or the map has moved without one, they replace all that was stored.
     pub fn take_steps(&mut self) -> Vec<Record> {
         let mut steps = self.navigator.map_mut().take_steps();
         steps.retain(|step| Lineage::concerns(step, &self.address));
         steps.iter().for_each(|step| self.lineage.insert(step));
-        steps.into_iter().map(Record::Step).collect()
+        let terms = self.lineage.terms();
+        if terms >= self.trim_at && self.navigator.map().checkpoint().is_some() {
+            self.lineage.trim(self.navigator.map(), self.keep_steps);
+            self.trim_at = self.lineage.terms() + 1 + self.keep_steps / 8;
+        }
+        let has_dropped = self.lineage.terms() < terms;
+        if !self.navigator.map_mut().take_moved() && !has_dropped {
+            return steps.into_iter().map(Record::Step).collect();
+        }
+        let base = Record::Base(self.navigator.map().outline(&self.address).into());
+        [base].into_iter().chain(self.lineage.steps().into_iter().map(Record::OldStep)).collect()
+    }
+
+    /// Adds the steps among `entries`, which are ancestors of the section. A node that has joined
+    /// from yesterday's checkpoint gets the rest of the month's proof in this way.
+    pub fn keep_old_steps(&mut self, entries: &[Entry]) -> Vec<Record> {
+        let mut steps = Vec::from_iter(entries.iter().map(|entry| entry.certified.clone()));
+        steps.retain(|step| {
+            let is_new = step.header.outcomes.iter().any(|o| !self.lineage.has(&o.authority));
+            step.header.is_step() && is_new && Lineage::concerns(step, &self.address)
+        });
+        steps.iter().for_each(|step| self.lineage.insert(step));
+        steps.into_iter().map(Record::OldStep).collect()
+    }
+
+    /// Shows the map the newest notices.
+    pub fn follow_notices(&mut self) {
+        // The founder's map is no blank at the genesis: it is that section.
+        if !self.is_member() || self.section.generation > 0 {
+            self.navigator.map_mut().handle_notices(&self.notices);
+        }
+        self.review(false);
+        self.trim_at = 0;
+    }
+
+    /// Whether the section may be a false one, from the checkpoint of a key that has been replaced.
+    pub fn is_in_doubt(&self) -> bool {
+        self.navigator.map().is_in_doubt(&self.address)
+    }
+
+    /// Replaces what rests on such a checkpoint and is not borne out by the new key's. The node's own
+    /// section may only be a little behind that, so it is spared until the node `has_looked`.
+    pub fn review(&mut self, has_looked: bool) {
+        let map = self.navigator.map_mut();
+        let point = map.checkpoint().map(|checkpoint| checkpoint.point(&self.address).1.authority);
+        let own = map.anchor(&self.address).1.authority;
+        if map.is_in_doubt(&self.address)
+            && self.lineage.proof(&own).any(|s| Some(s.header.authority.id()) == point)
+        {
+            map.vouch(&self.address);
+        }
+        map.review((!has_looked && self.section.generation > 0).then_some(&self.address));
     }
 
     /// Moves to the map's section if that is a later one, and gives the one before.

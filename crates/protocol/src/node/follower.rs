@@ -95,13 +95,16 @@ impl Follower {
         self.due.take().and_then(|(_, from)| from)
     }
 
-    /// Takes the end of a lookup, which may be someone else's.
-    pub fn finish(&mut self, now: Time, target: Address, found: bool) {
-        let Some((_, began)) = self.looking.take_if(|looking| looking.0 == target) else { return };
+    /// Takes the end of a lookup, which may be someone else's, and says whether it was not.
+    pub fn finish(&mut self, now: Time, target: Address, found: bool) -> bool {
+        let Some((_, began)) = self.looking.take_if(|looking| looking.0 == target) else {
+            return false;
+        };
         self.last_took = if found { Duration::ZERO } else { now - began };
         if !found {
             self.not_before = now + AFTER_FAILURE;
             self.due = self.due.map(|(at, from)| (at.max(self.not_before), from));
         }
+        true
     }
 }

@@ -59,6 +59,10 @@ use crate::lookup::RoutingTable;
 use crate::wire::{Note, Reply, Response, custody};
 use crate::{Contact, Notices, PublicKey, Reach, Time};
 
+/// A node that has lost track of its sibling would take the checkpoint's word for it. A thief of the
+/// service's key could then have a false sibling absorbed. Probes wake a node often enough for this.
+const FOLLOW_SIBLING_EVERY: Duration = Duration::from_secs(24 * 3600);
+
 /// A node. After any `handle_*`, drain every `poll_*`.
 pub struct Node {
     chain: Chain,
@@ -72,10 +76,12 @@ pub struct Node {
     custody: Custody,
     forwarder: Forwarder,
     vigil: Vigil,
+    next_sibling_look: Time,
     leaving: bool,
     rng: fastrand::Rng,
     /// The standing and the number of rivals that the owner was last told of.
     told: (Standing, usize),
+    told_retired_rivals: usize,
     events: VecDeque<Event>,
 }
 
@@ -104,12 +110,15 @@ impl Node {
                 .with_set_aside(set_aside),
             forwarder: Forwarder::default(),
             vigil: Vigil::new(now),
+            next_sibling_look: now + FOLLOW_SIBLING_EVERY,
             leaving: false,
             rng: nonces.rng(),
             told: (Standing::Starting, 0),
+            told_retired_rivals: 0,
             events: VecDeque::new(),
             chain,
         };
+        node.follow_notices(now);
         node.publish_contacts(now);
         node.custody.handle_notices(&mut node.chain.cx(now));
         node.liveness.handle_section(&mut node.chain.cx(now));
@@ -131,6 +140,7 @@ impl Node {
     /// Sets another number than [`KEEP_ENTRIES`].
     pub fn keep_entries(&mut self, count: u32) {
         self.archive.keep = count.max(1);
+        self.chain.keep_steps = (count / chain::ENTRIES_PER_STEP) as usize;
     }
 
     /// Takes the end of a call.
@@ -157,7 +167,11 @@ impl Node {
         } else if self.routes.awaits(id) {
             self.routes.handle_reply(&mut chain.cx(now), id, result);
         } else if self.archive.awaits(id) {
-            self.archive.handle_reply(&mut chain.cx(now), result);
+            let entries = self.archive.handle_reply(&mut chain.cx(now), result);
+            let steps = chain.keep_old_steps(&entries);
+            if !steps.is_empty() {
+                chain.out.disk(DiskOp::Append(steps));
+            }
         } else if let Some(elder) = self.elder.as_mut().filter(|elder| elder.awaits(id)) {
             elder.handle_reply(&mut chain.cx(now), id, result);
         } else if let Some(from) = self.follower.end_ask(id) {
@@ -230,6 +244,12 @@ impl Node {
             let at_least = if expects_news { chain.section.generation + 1 } else { 0 };
             chain.locate(now, &self.routes, target, at_least, claimant);
         }
+        if self.next_sibling_look <= now {
+            self.next_sibling_look = now + FOLLOW_SIBLING_EVERY;
+            if let Some(sibling) = chain.section.prefix().sibling() {
+                chain.locate(now, &self.routes, sibling.first(), 0, None);
+            }
+        }
         if let Some(elder) = &mut self.elder {
             elder.handle_timeout(&mut chain.cx(now), &mut self.liveness);
         }
@@ -283,6 +303,7 @@ impl Node {
             out.disk(DiskOp::Append(vec![Record::Notices(own.clone())]));
         }
         self.custody.handle_notices(&mut self.chain.cx(now));
+        self.follow_notices(now);
         self.settle(now);
     }
 

@@ -71,6 +71,11 @@ pub enum Event {
     JoinRefused(Refusal),
     /// It has seen two certified histories.
     Rivals(Rivals),
+    /// Elders that have long been retired have signed another past. That stops nothing.
+    RetiredRivals(Rivals),
+    /// It had started from a false checkpoint, whose key the root has replaced. It has dropped that
+    /// section from its journal, and must be stopped and started again.
+    Misled,
     /// An error has kept it from voting or proposing in one slot. That is a bug, or a damaged journal.
     VotingFailed(String),
 }

@@ -54,6 +54,7 @@ impl Node {
         }
         let gets_no_news = self.chain.section.sealed
             || self.chain.is_superseded()
+            || self.chain.is_in_doubt()
             || self.liveness.is_cut_off_since_start()
             || matches!(self.phase, Phase::Parting(_));
         if gets_no_news && !self.phase.is_starting() {
@@ -124,6 +125,8 @@ impl Node {
         let Some(before) = before else { return };
         self.events.push_back(Event::Accepted(self.chain.section.clone()));
         self.follower.advanced();
+        self.chain.review(false);
+        self.chain.navigator.note_current(now, &self.chain.address);
         self.chain.learn(contacts);
         self.publish_contacts(now);
         let cx = &mut self.chain.cx(now);
@@ -174,7 +177,9 @@ impl Node {
     }
 
     fn located(&mut self, now: Time, address: Address, found: bool) {
-        self.follower.finish(now, address, found);
+        if self.follower.finish(now, address, found) && self.chain.is_in_doubt() {
+            self.review_section();
+        }
         // A correction may bring contacts without bringing a later generation.
         self.publish_contacts(now);
         let (mut cx, map) = self.chain.cx_and_map(now);
@@ -188,6 +193,26 @@ impl Node {
         section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
         if let (Some(elder), Some(section)) = (&mut self.elder, section) {
             elder.handle_located(&mut cx, address, section);
+        }
+    }
+
+    pub(super) fn follow_notices(&mut self, now: Time) {
+        self.chain.follow_notices();
+        if self.chain.is_in_doubt() {
+            self.follower.hurry(now);
+        }
+    }
+
+    /// Gives up the section if it has still not passed through the new key's checkpoint. Forwards,
+    /// that is like any catching up. No part can move backwards, so that takes a fresh start.
+    fn review_section(&mut self) {
+        self.chain.review(true);
+        if self.chain.navigator.map().anchor(&self.chain.address).1.section().is_none()
+            && !self.chain.is_superseded()
+        {
+            let records = self.chain.take_steps().into_iter().chain([Record::DropHead]);
+            self.chain.out.disk(DiskOp::Append(records.collect()));
+            self.events.push_back(Event::Misled);
         }
     }
 
@@ -207,6 +232,11 @@ impl Node {
         let rivals = || self.chain.navigator.map().rivals();
         if std::mem::replace(&mut self.told.1, rivals().count()) != self.told.1 {
             self.events.extend(rivals().cloned().map(Event::Rivals));
+        }
+        let retired = || self.chain.navigator.map().retired_rivals();
+        if std::mem::replace(&mut self.told_retired_rivals, retired().count()) != retired().count()
+        {
+            self.events.extend(retired().cloned().map(Event::RetiredRivals));
         }
     }
 }

@@ -6,12 +6,13 @@
 //! |---|---|---|
 //! | root | in a safe | [`RootNotice`]: the other two keys, each with an epoch, and the stable contacts |
 //! | steward's | offline | invites, grants and [`StewardNotice`]: relays and revocations |
-//! | service's | online | [`ServiceNotice`] |
+//! | service's | online | [`ServiceNotice`]: a daily [`Checkpoint`] |
 //!
 //! [`Notices`] is the newest of each series that a party has seen. A notice counts only under the key
 //! and epoch that the root's newest names, so replacing a key voids all that its thief has said.
 //! Tickets carry them, and parties pass them on in a [`Swap`] whenever they connect.
 
+mod checkpoint;
 mod keys;
 mod list;
 mod series;
@@ -22,6 +23,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
+pub use checkpoint::{Checkpoint, Point};
 pub use keys::{Epoch, Issuer, RoleKey, StewardKey};
 pub use list::{Item, List, Piece, Proof};
 pub use series::{RootNotice, Series, ServiceNotice, StewardNotice};

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{BadNotice, List, RoleKey};
+use super::{BadNotice, Checkpoint, List, RoleKey};
+use crate::Hash;
 use crate::relays::Relay;
 
 /// The content of one key's notices. Each notice replaces the one before in full.
@@ -42,6 +43,9 @@ pub struct RootNotice {
     pub kept: List,
     /// The chunks that nodes delete, and never take again.
     pub purged: List,
+    /// Entries that have truly ended a term. In a map that has such an entry, a rival by that term's
+    /// elders is no alarm. A map on the other branch keeps its alarm.
+    pub cleared: Vec<Hash>,
 }
 
 impl RootNotice {
@@ -99,7 +103,10 @@ impl Series for StewardNotice {
 
 /// What the service's key says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServiceNotice {}
+pub struct ServiceNotice {
+    /// Where the sections stood when it was signed.
+    pub checkpoint: Option<Checkpoint>,
+}
 
 impl Series for ServiceNotice {
     const SIGNER: &'static str = "service";

@@ -119,7 +119,7 @@ impl Signatures<'_> {
 
     fn record(&self, record: &Record) -> Verdict {
         match record {
-            Record::Step(step) => self.certified(step),
+            Record::Step(step) | Record::OldStep(step) => self.certified(step),
             Record::Entry(_, entry) => self.entry(entry),
             Record::Head(section) => self.section(section),
             Record::Contacts(contacts) => self.contacts(contacts),

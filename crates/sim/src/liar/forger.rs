@@ -335,12 +335,7 @@ impl Forger {
     /// invitation, which is public.
     fn false_join(&self, cx: &mut Lies) -> Option<Join> {
         let (genesis, seen) = (cx.network.genesis().clone(), cx.section?.generation);
-        let ticket = Ticket {
-            genesis,
-            peers: Vec::new(),
-            checkpoint: Vec::new(),
-            notices: Default::default(),
-        };
+        let ticket = Ticket { genesis, peers: Vec::new(), notices: Default::default() };
         let invite =
             Invite::issue(cx.network, &impostor(cx.network, cx.key), ticket, new_key(cx), None);
         let node = new_key(cx);
@@ -466,11 +461,7 @@ fn refound(cx: &mut Lies, to: PublicKey) -> Option<()> {
 }
 
 fn own_invitation(network: &Network, key: &SecretKey) -> Invitation {
-    let ticket = Ticket {
-        genesis: network.genesis().clone(),
-        peers: vec![],
-        checkpoint: vec![],
-        notices: Default::default(),
-    };
+    let ticket =
+        Ticket { genesis: network.genesis().clone(), peers: vec![], notices: Default::default() };
     Invite::issue(network, &impostor(network, key), ticket, key.clone(), None).invitation()
 }

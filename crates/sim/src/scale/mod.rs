@@ -10,7 +10,7 @@ mod run;
 use std::time::Duration;
 
 use run::Run;
-use sectionstore_protocol::{Params, Ticket};
+use sectionstore_protocol::{Notices, Params, Ticket};
 
 use crate::{Conditions, Detail, Setup, Tally, World, millis};
 
@@ -83,7 +83,11 @@ impl Scale {
     }
 
     fn churn(&self, run: &mut Run, prepare: fn(&mut World)) {
-        let checkpoint = run.world.checkpoint().checkpoint;
+        // Only one gateway is shown it, in its ticket, so that another must start from the genesis.
+        let (mut notices, checkpoint) = (Notices::default(), Some(run.world.checkpoint()));
+        let (network, key) = (run.world.network(), run.world.cast().service());
+        let signed = notices.amend_service(network, key, |notice| notice.checkpoint = checkpoint);
+        signed.expect("it is the service's key");
         let gateways = run.warm_gateways();
         let old_map = run.world.client(gateways[0]).saved();
         run.phase("calm", SHORT_PHASE, &gateways, |_, _| {});
@@ -94,12 +98,12 @@ impl Scale {
         let turn_over = |run: &mut Run, _| run.turn_over();
         run.phase("churn", whole - 7 * short, &gateways, turn_over);
         let newcomers = [
-            ("new gateway, from the genesis", Vec::new(), None),
-            ("new gateway, from an old checkpoint", checkpoint, None),
-            ("new gateway, with an old map", Vec::new(), Some(old_map)),
+            ("new gateway, from the genesis", Notices::default(), None),
+            ("new gateway, from an old checkpoint", notices, None),
+            ("new gateway, with an old map", Notices::default(), Some(old_map)),
         ];
-        for (name, checkpoint, map) in newcomers {
-            let ticket = Ticket { checkpoint, ..run.world.ticket() };
+        for (name, notices, map) in newcomers {
+            let ticket = Ticket { notices, ..run.world.ticket() };
             let gateway = run.world.add_client_with(&ticket, map);
             run.phase(name, short, &[gateway], turn_over);
         }

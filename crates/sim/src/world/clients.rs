@@ -12,6 +12,7 @@ use sectionstore_protocol::history::Section;
 use sectionstore_protocol::io::CallResult;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::names::StampedVersion;
+use sectionstore_protocol::notice::Checkpoint;
 use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, PublicKey, Ticket, Time};
 
@@ -228,23 +229,20 @@ impl World {
         chunks.into_iter().map(|(address, _)| address).collect()
     }
 
-    /// Saves a checkpoint of all sections, and gives a fresh ticket that names it.
-    #[track_caller]
-    pub fn checkpoint(&mut self) -> Ticket {
-        let client = self.add_client();
-        let firsts: Vec<_> = self.history.sections().map(|s| s.prefix().first()).collect();
-        let lookups: Vec<_> = firsts.into_iter().map(|at| self.begin_locate(client, at)).collect();
-        for op in lookups {
-            let outcome = self.finish(op);
-            assert!(self.succeeded(op), "a lookup failed: {outcome:?}");
-        }
-        let mut ticket = self.ticket();
-        for bytes in self.client(client).map().checkpoint(self.network()) {
-            let chunk = self.chunk_of(bytes);
-            ticket.checkpoint.push(chunk.0);
-            self.write(client, chunk).expect("the checkpoint is saved");
-        }
-        ticket
+    /// Where the sections truly stand.
+    pub fn checkpoint(&self) -> Checkpoint {
+        let points = self.history.sections().map(|section| (section.prefix(), section.into()));
+        Checkpoint::new(points.collect()).expect("the sections tile the space")
+    }
+
+    /// Announces a true checkpoint, under the service's first key.
+    pub fn sign_checkpoint(&mut self) {
+        let (mut notices, checkpoint) = (self.notices.clone(), Some(self.checkpoint()));
+        let signed = notices.amend_service(self.network(), self.cast.service(), |notice| {
+            notice.checkpoint = checkpoint;
+        });
+        signed.expect("the root has not replaced the key");
+        self.announce(&notices);
     }
 
     /// Has a stranger ask `node` something, and waits for the end.

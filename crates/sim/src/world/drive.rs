@@ -18,7 +18,11 @@ impl World {
     /// Starts a process, with a clock of its own.
     pub(super) fn start(&mut self, id: HostId, make: impl FnOnce(Time) -> Machine) {
         let clock_offset = self.up_to(secs(1_000_000));
-        let process = Process::new(make(self.now + clock_offset), clock_offset);
+        let mut process = Process::new(make(self.now + clock_offset), clock_offset);
+        if self.notices != Default::default() {
+            let notices = Input::Notices(self.notices.clone().into());
+            process.machine.handle(self.now + clock_offset, notices);
+        }
         let (now, host) = (self.now, self.host_mut(id));
         assert!(host.process.replace(process.into()).is_none(), "{id:?} is running already");
         host.life += 1;

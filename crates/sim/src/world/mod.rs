@@ -9,6 +9,7 @@ mod drive;
 mod faults;
 mod net;
 mod nodes;
+mod notices;
 mod settle;
 mod watch;
 
@@ -24,7 +25,7 @@ pub use net::{Direction, Fate, FilterId};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::io::{CallError, CallId, DiskId};
 use sectionstore_protocol::testing::Cast;
-use sectionstore_protocol::{Address, Grant, Hash, Network, PublicKey, Time};
+use sectionstore_protocol::{Address, Grant, Hash, Network, Notices, PublicKey, Time};
 
 use crate::check::{Copies, Deletions, History, Verdict, Votes, Writes};
 use crate::host::{Host, HostId};
@@ -46,6 +47,7 @@ pub struct World {
     /// Those that run in the next beat.
     enlisted: Vec<HostId>,
     cast: Cast,
+    notices: Notices,
     grant: Grant,
     /// How many invites, node keys, chunks, requests and such have been numbered.
     issued: u64,
@@ -121,6 +123,7 @@ impl World {
             copies: Copies::default(),
             trace: Trace::new(setup.detail),
             cast,
+            notices: Notices::default(),
         };
         world.found();
         world

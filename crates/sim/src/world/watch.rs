@@ -161,6 +161,8 @@ impl World {
             }
             Event::JoinRefused(why) => self.tell(format_args!("{host:?} is not admitted: {why}")),
             Event::VotingFailed(error) => panic!("{host:?} could not vote: {error}"),
+            Event::RetiredRivals(_) => self.tell(format_args!("{host:?} logs a retired rival")),
+            Event::Misled => panic!("{host:?} has followed a false checkpoint"),
             Event::Rivals(_) => require(Err(Violation::FalseAlarm(host))),
         }
     }

@@ -253,30 +253,14 @@ fn routes_come_back_after_a_long_partition() {
 #[test]
 fn a_client_with_a_checkpoint_fetches_no_older_proof() {
     let mut world = many_sections(3);
-    let ticket = world.checkpoint();
+    world.sign_checkpoint();
+    let ticket = world.ticket();
     let steps = world.record(|envelope| {
         matches!(envelope.message.response(), Some(Response::Map(map)) if !map.steps.is_empty())
     });
-    let mut saved = None;
     for section in world.sections() {
         let client = world.add_client_with(&ticket, None);
         assert_eq!(world.locate(client, section.prefix().first()).unwrap().head(), section.head());
-        saved = Some(world.client(client).saved());
     }
     assert_eq!(steps.count(), 0);
-
-    let again = world.add_client_with(&ticket, saved);
-    assert!(world.locate(again, Address([0; 32])).is_ok());
-    assert_eq!(world.sent_by(again).of(Kind::Read).messages, 0, "it has the checkpoint already");
-}
-
-#[test]
-fn a_client_never_falls_back_from_its_checkpoint_to_the_genesis() {
-    let mut world = before_split(4);
-    let ticket = Ticket { checkpoint: vec![Address([1; 32])], ..world.ticket() };
-    let client = world.add_client_with(&ticket, None);
-    for _ in 0..2 {
-        assert_eq!(world.locate(client, Address([0; 32])), Err(LookupError::Checkpoint));
-    }
-    assert_eq!(world.client(client).stats().corrections, 0);
 }

@@ -1,10 +1,20 @@
 //! Histories that are longer than what nodes keep.
 
-use sectionstore_sim::{Setup, World, secs};
+use sectionstore_protocol::client::Saved;
+use sectionstore_protocol::history::{Change, Entry, Section};
+use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::map::{Anchor, Correction};
+use sectionstore_protocol::notice::{Checkpoint, RoleKey, RootNotice};
+use sectionstore_protocol::testing::key;
+use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response};
+use sectionstore_protocol::{Address, Prefix, Ticket, Time};
+use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_sim::{HostId, Message, Setup, World, secs};
 
 use crate::words::*;
 
 const KEEP: usize = 32;
+const ANYWHERE: Address = Address([0; 32]);
 
 /// One section whose nodes keep [`KEEP`] entries.
 fn forgetful(seed: u32) -> World {
@@ -41,4 +51,203 @@ fn an_idle_section_makes_few_empty_entries() {
     let before = root(&world).generation;
     world.run_for(secs(6 * 3600));
     assert!((5..=7).contains(&(root(&world).generation - before)));
+}
+
+/// How many steps of proof the node has on disk.
+fn steps(world: &World, node: HostId) -> usize {
+    let journal = &world.disk(node).journal;
+    journal.steps.len() + journal.old_steps.len()
+}
+
+fn steps_since(world: &World, start: Time) -> usize {
+    entries(world, start, is_handover).len()
+}
+
+/// Turns nodes over until there have been so many handovers, with a checkpoint before each turn.
+fn age(world: &mut World, handovers: usize) {
+    let start = world.now();
+    while steps_since(world, start) < handovers {
+        world.sign_checkpoint();
+        turn_over(world, 1);
+    }
+    world.run_for(secs(10));
+}
+
+/// What a client saves once it has fetched the section.
+fn saved_map(world: &mut World) -> Saved {
+    let client = world.add_client();
+    world.locate(client, ANYWHERE).unwrap();
+    world.client(client).saved()
+}
+
+/// The anchor of a client that starts from `saved`, and has found the section as it is now.
+fn catch_up(world: &mut World, saved: Option<Saved>) -> Anchor {
+    let ticket = world.ticket();
+    let client = world.add_client_with(&ticket, saved);
+    assert_eq!(world.locate(client, ANYWHERE).unwrap().head(), root(world).head());
+    world.client(client).map().anchor(&ANYWHERE).1.clone()
+}
+
+#[test]
+fn proofs_stay_short_and_whoever_has_been_away_too_long_starts_from_the_checkpoint() {
+    let mut world = forgetful(3);
+    let (old_map, sleeper) = (saved_map(&mut world), adults(&world)[0]);
+    remove(&mut world, &[sleeper]);
+    age(&mut world, 20);
+    for node in world.nodes() {
+        assert!((1..=KEEP / 8 + 3).contains(&steps(&world, node)), "{}", steps(&world, node));
+    }
+    assert_eq!(catch_up(&mut world, Some(old_map)).epoch, Some(0));
+
+    let mut disk = world.disk(sleeper).clone();
+    disk.identity.invite.ticket = world.ticket();
+    world.restart_from(sleeper, disk);
+    world.run_until("the sleeper is back", secs(120), |w| w.is_adult(sleeper));
+    for node in world.nodes() {
+        world.kill(node);
+        world.restart(node);
+    }
+    world.settle();
+    catch_up(&mut world, None);
+    assert_works(&mut world);
+}
+
+#[test]
+fn nodes_that_started_from_the_checkpoint_fetch_the_proof_from_before_it() {
+    let mut world = forgetful(4);
+    let (old_map, old_nodes, start) = (saved_map(&mut world), world.nodes(), world.now());
+    world.grow(4);
+    see_off(&mut world, &old_nodes[..4]);
+    world.sign_checkpoint();
+    let new = world.grow(6);
+    world.run_for(secs(10));
+    assert!((1..=KEEP / 8).contains(&steps_since(&world, start)));
+    // Only they answer the client.
+    let ticket =
+        Ticket { peers: new.iter().map(|node| world.peer(*node)).collect(), ..world.ticket() };
+    let client = world.add_client_with(&ticket, Some(old_map));
+    world.drop_messages(move |envelope| envelope.to == client && !new.contains(&envelope.from));
+    assert_eq!(world.locate(client, ANYWHERE).unwrap().head(), root(&world).head());
+    assert_eq!(world.client(client).map().anchor(&ANYWHERE).1.epoch, None);
+}
+
+#[test]
+fn if_the_service_stops_proofs_grow_and_everyone_still_gets_in() {
+    let mut world = forgetful(5);
+    age(&mut world, 6);
+    world.sign_checkpoint();
+    let start = world.now();
+    turn_over(&mut world, 40);
+    assert!(steps_since(&world, start) > 2 * KEEP / 8);
+    catch_up(&mut world, None);
+    assert_works(&mut world);
+}
+
+/// Answers every lookup with this proof.
+#[derive(Debug)]
+struct Impostor(Correction);
+
+impl Liar for Impostor {
+    fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        let is_lookup = matches!(request, Request::Map { .. });
+        Some(if is_lookup {
+            Reply { response: Response::Map(self.0.clone()), ..reply }
+        } else {
+            reply
+        })
+    }
+}
+
+/// A past that the founder's key alone has signed, with its own members: its first handover, and
+/// the section far ahead of the true one.
+fn invent(world: &World) -> (Entry, Section) {
+    let mut cast = world.cast().clone();
+    let (_, grown) = cast.grow(&Section::genesis(world.network()), 9000..9010);
+    let (handover, mut next) = cast.decide(&grown, cast.succession(&grown).unwrap());
+    for _ in 0..500 {
+        next = cast.decide(&next[0], Change::empty()).1;
+    }
+    (handover, next.remove(0))
+}
+
+#[test]
+fn s46_the_founders_key_signs_a_rival_past_and_writes_go_on() {
+    let mut world = one_section(46, 4, 10);
+    let (founder, publisher) = (world.nodes()[0], world.add_client());
+    world.save(publisher, 1);
+    world.sign_checkpoint();
+    let (handover, section) = invent(&world);
+    let steps = vec![handover.certified.clone()];
+    world
+        .corrupt(founder, Impostor(Correction { steps, section: Some(section), contacts: vec![] }));
+    for node in world.nodes().into_iter().filter(|node| *node != founder) {
+        let notice = Notice::Decided { entry: handover.clone(), contacts: Vec::new() };
+        world.inject(founder, node, Message::Note(Note { mark: Default::default(), notice }));
+    }
+    for _ in 0..100 {
+        world.locate(publisher, world.address(founder)).unwrap();
+    }
+    assert_eq!(world.client(publisher).map().retired_rivals().count(), 1);
+    world.save(publisher, 5);
+    world.grow(1);
+    assert_works(&mut world);
+}
+
+#[test]
+fn a_client_never_falls_back_from_its_checkpoint_to_the_genesis() {
+    let mut world = one_section(4, 4, 6);
+    world.sign_checkpoint();
+    let (founder, (handover, section)) = (world.nodes()[0], invent(&world));
+    let (steps, section) = (vec![handover.certified], Some(section));
+    world.corrupt(founder, Impostor(Correction { steps, section, contacts: vec![] }));
+    let ticket = Ticket { peers: vec![world.peer(founder)], ..world.ticket() };
+    let client = world.add_client_with(&ticket, None);
+    for _ in 0..2 {
+        assert_eq!(world.locate(client, ANYWHERE), Err(LookupError::Unproved));
+    }
+}
+
+#[test]
+fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_undoes_it() {
+    let mut world = forgetful(48);
+    age(&mut world, 6);
+    let (running, saved) = (world.add_client(), saved_map(&mut world));
+    let chunks = world.save(running, 5);
+
+    // The thief has two nodes, which bear its checkpoint out.
+    let (section, liars) = (invent(&world).1, adults(&world)[..2].to_vec());
+    let (mut notices, cast) = (world.notices().clone(), world.cast().clone());
+    let checkpoint = Checkpoint::new([(Prefix::ROOT, (&section).into())].into());
+    notices.amend_service(&cast.network, cast.service(), |n| n.checkpoint = checkpoint).unwrap();
+    world.announce(&notices);
+    let proof = Correction { steps: Vec::new(), section: Some(section.clone()), contacts: vec![] };
+    liars.iter().for_each(|liar| world.corrupt(*liar, Impostor(proof.clone())));
+
+    // The world itself checks that no node takes a false entry, though each is told to look.
+    let sleeper = adults(&world)[2];
+    world.kill(sleeper);
+    await_removal(&mut world, &[sleeper]);
+    world.restart(sleeper);
+    for node in world.nodes().into_iter().filter(|node| !liars.contains(node)) {
+        let note = Note { mark: section.mark(), notice: Notice::Ahead };
+        world.inject(liars[0], node, Message::Note(note));
+    }
+    world.run_until("the sleeper is back", secs(120), |w| w.is_adult(sleeper));
+    world.settle();
+    (0..20).for_each(|_| drop(catch_up(&mut world, Some(saved.clone()))));
+    world.save(running, 5);
+    // A client without a map is misled. The world would not let it finish an operation.
+    let misled = world.add_client();
+    world.run_for(secs(1));
+    assert_eq!(world.client(misled).map().anchor(&ANYWHERE).1.head, section.head());
+
+    let (new, checkpoint) = (key("service", 99), Some(world.checkpoint()));
+    let replace = |n: &mut RootNotice| n.service = Some(RoleKey { epoch: 1, key: new.public() });
+    notices.amend_root(&cast.network, cast.root(), replace).unwrap();
+    notices.amend_service(&cast.network, &new, |n| n.checkpoint = checkpoint).unwrap();
+    world.announce(&notices);
+    read_all(&mut world, misled, &chunks);
+    world.save(misled, 1);
+    world.grow(1);
+    assert_works(&mut world);
 }

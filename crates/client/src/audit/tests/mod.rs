@@ -104,7 +104,17 @@ impl Story {
         heads: &[Section],
         records: &Records,
     ) -> Histories {
-        check_histories(nodes, &self.cast.network, heads, records).await.unwrap()
+        self.try_audit(nodes, heads, records).await.unwrap()
+    }
+
+    async fn try_audit(
+        &self,
+        nodes: &impl Nodes,
+        heads: &[Section],
+        records: &Records,
+    ) -> Result<Histories, Error> {
+        let network = &self.cast.network;
+        check_histories(nodes, network, (&Map::new(network), heads), records).await
     }
 
     async fn audit(&self, heads: &[Section]) -> Histories {

@@ -59,7 +59,7 @@ async fn nodes_that_are_behind_the_last_audit_are_no_fork() {
     let (records, later) = (records(&dir, false), [story.idle(&root, 2)]);
     story.audit_into(&later, &records).await;
     let silent = |_: &Section, _, _| None;
-    let result = check_histories(&silent, &story.cast.network, &[root], &records).await;
+    let result = story.try_audit(&silent, &[root], &records).await;
     assert!(matches!(result, Err(Error::Lookup(LookupError::Behind))));
 }
 
@@ -122,6 +122,6 @@ async fn kept_entries_are_replayed_from_the_genesis_when_no_node_has_them() {
     bytes[100] ^= 1;
     std::fs::write(&path, bytes).unwrap();
     let silent = |_: &Section, _, _| None;
-    let result = check_histories(&silent, &story.cast.network, &heads, &again).await;
+    let result = story.try_audit(&silent, &heads, &again).await;
     assert!(matches!(result, Err(Error::Io { path: damaged, .. }) if damaged == path));
 }

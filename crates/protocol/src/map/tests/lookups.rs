@@ -13,38 +13,43 @@ use crate::{Peer, PublicKey, Time};
 const ROOT: Prefix = Prefix::ROOT;
 const ROUND_TRIP: Duration = Duration::from_millis(60);
 
-fn peer(number: u32) -> Peer {
+pub(super) fn peer(number: u32) -> Peer {
     Peer { key: PublicKey(crate::Hash::of("peer", &number).0), reach: Arc::default() }
 }
 
-fn is(who: &Peer, number: u32) -> bool {
+pub(super) fn is(who: &Peer, number: u32) -> bool {
     *who == peer(number)
 }
 
 /// A navigator whose calls a closure answers.
-struct Bench {
-    navigator: Navigator,
+pub(super) struct Bench {
+    pub(super) navigator: Navigator,
     out: Outbox,
-    now: Time,
-    asks: usize,
+    pub(super) now: Time,
+    pub(super) asks: usize,
 }
 
 impl Bench {
     /// It falls back on peers 0 to `peers` - 1.
-    fn new(past: &Past, map: Map, peers: u32) -> Self {
+    pub(super) fn new(past: &Past, map: Map, peers: u32) -> Self {
         let (network, peers) = (past.network().clone(), (0..peers).map(peer).collect());
         let rng = fastrand::Rng::with_seed(1);
         let navigator = Navigator::new(network, map, Book::default(), peers, rng);
         Self { navigator, out: Outbox::default(), now: Time::default(), asks: 0 }
     }
 
-    fn want(&mut self, address: Address, at_least: Generation, first: Vec<Peer>) -> &mut Self {
+    pub(super) fn want(
+        &mut self,
+        address: Address,
+        at_least: Generation,
+        first: Vec<Peer>,
+    ) -> &mut Self {
         self.navigator.refresh(self.now, &mut self.out, address, at_least, first);
         self
     }
 
     /// Runs until all lookups have ended. A peer that gives no answer hangs.
-    fn run(
+    pub(super) fn run(
         &mut self,
         mut answer: impl FnMut(&Peer, &Address, Generation) -> Option<Response>,
     ) -> Vec<Result<(), LookupError>> {
@@ -69,12 +74,12 @@ impl Bench {
         std::iter::from_fn(|| self.navigator.poll_done()).map(|(_, result)| result).collect()
     }
 
-    fn run_with(&mut self, past: &Past) -> Vec<Result<(), LookupError>> {
+    pub(super) fn run_with(&mut self, past: &Past) -> Vec<Result<(), LookupError>> {
         self.run(|_, address, since| proof(past, address, since))
     }
 }
 
-fn proof(past: &Past, address: &Address, since: Generation) -> Option<Response> {
+pub(super) fn proof(past: &Past, address: &Address, since: Generation) -> Option<Response> {
     Some(Response::Map(past.correction(address, since)))
 }
 

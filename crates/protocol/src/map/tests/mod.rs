@@ -1,5 +1,6 @@
 //! Histories made by hand, and what maps and lookups make of them.
 
+mod checkpoints;
 mod lookups;
 mod proofs;
 mod refounding;
@@ -12,8 +13,9 @@ use std::sync::Arc;
 use super::*;
 use crate::history::{Certified, Change, Entry, Finding, Generation, Section};
 use crate::lookup::{Lineage, LookupError};
+use crate::notice::{Checkpoint, Epoch, RoleKey, RootNotice};
 use crate::testing::Cast;
-use crate::{Address, Contact, Network, Params, Prefix};
+use crate::{Address, Contact, Network, Notices, Params, Prefix};
 
 const SMALL: Params = Params { elders: 4, split_at: 5, merge_at: 5, spares: 0, chunk_kib: 1 };
 
@@ -131,11 +133,38 @@ impl Past {
         map
     }
 
+    fn checkpoint(&self) -> Checkpoint {
+        let points = self.sections.iter().map(|(prefix, section)| (*prefix, section.into()));
+        Checkpoint::new(points.collect()).unwrap()
+    }
+
+    /// Notices with a checkpoint of this moment, under the service's key of `epoch`.
+    fn notices(&self, epoch: Epoch) -> Notices {
+        let (mut notices, service) = (Notices::default(), self.cast.service());
+        let name =
+            |root: &mut RootNotice| root.service = Some(RoleKey { epoch, key: service.public() });
+        notices.amend_root(self.network(), self.cast.root(), name).unwrap();
+        let checkpoint = Some(self.checkpoint());
+        notices.amend_service(self.network(), service, |n| n.checkpoint = checkpoint).unwrap();
+        notices
+    }
+
     /// The map of a new client with a checkpoint of this moment.
     fn checkpointed(&self) -> Map {
-        let (network, mut map) = (self.network(), Map::new(self.network()));
-        let bytes = self.map().checkpoint(network).concat();
-        map.skip_to(&Map::from_checkpoint(network, &bytes).unwrap());
-        map
+        told(Map::new(self.network()), &self.notices(0))
     }
+}
+
+/// What `map` is once its owner has had `notices`.
+fn told(mut map: Map, notices: &Notices) -> Map {
+    map.handle_notices(notices);
+    map.review(None);
+    map
+}
+
+/// `map` after lookups that have found no proof, for every address.
+fn skipped(map: Map, past: &Past) -> Map {
+    let mut map = told(map, &past.notices(0));
+    past.sections.keys().for_each(|prefix| map.skip(&prefix.first()));
+    map
 }

@@ -194,8 +194,7 @@ fn a_checkpoint_moves_a_map_forwards_only() {
     zero_on.split(prefix("0"));
     one_on.hand_over(prefix("1"));
     for (saved, checkpoint) in [(&zero_on, &one_on), (&one_on, &zero_on)] {
-        let mut map = saved.map();
-        map.skip_to(&checkpoint.checkpointed());
+        let map = skipped(saved.map(), checkpoint);
         assert!(tiles(ROOT, map.anchors().keys().copied()));
         assert_eq!(map.mark(&ROOT.first()), zero_on.section(&ROOT.first()).mark());
         assert_eq!(map.mark(&ROOT.last()), one_on.section(&ROOT.last()).mark());
@@ -206,12 +205,16 @@ fn a_checkpoint_moves_a_map_forwards_only() {
 fn a_checkpoint_is_for_one_network_and_whole() {
     let mut past = aged(0);
     past.split(ROOT);
-    let bytes = past.map().checkpoint(past.network()).concat();
     let other = Cast::with_scheme(SMALL, 1, &crate::crypto::Ed25519).network;
-    assert!(Map::from_checkpoint(&other, &bytes).is_err());
-    assert!(
-        (0..bytes.len()).all(|len| Map::from_checkpoint(past.network(), &bytes[..len]).is_err())
-    );
+    assert_eq!(Notices::newest(&other, [&past.notices(0)]).service().checkpoint, None);
+    let bytes = crate::codec::encode(&past.checkpoint());
+    assert!((0..bytes.len()).all(|len| crate::codec::decode::<Checkpoint>(&bytes[..len]).is_err()));
+    let mut points = past.checkpoint().points().clone();
+    points.values_mut().for_each(|point| point.generation = Generation::MAX);
+    assert_eq!(Checkpoint::new(points), None);
+    let mut points = past.checkpoint().points().clone();
+    points.pop_last();
+    assert!(crate::codec::decode::<Checkpoint>(&crate::codec::encode(&points)).is_err());
 }
 
 #[test]

@@ -316,6 +316,7 @@ fn the_genesis_and_the_step_that_a_checkpoint_stands_at_are_not_refused() {
             let correction = Correction { section: Some(section.clone()), ..nothing() };
             assert_eq!(map.correct(past.network(), &correction), Ok(()));
         }
+        map.anchors.values_mut().for_each(|anchor| anchor.epoch = None);
         assert_eq!(map.anchors(), past.map().anchors());
     }
 }
@@ -327,16 +328,15 @@ fn a_checkpoint_from_a_rival_past_leaves_no_overlap_and_no_section_that_is_too_n
     while whole.sections[&ROOT].generation <= halves.sections[&prefix("0")].generation {
         whole.idle(ROOT);
     }
-    let mut map = halves.map();
-    map.skip_to(&whole.checkpointed());
+    let map = skipped(halves.map(), &whole);
     assert!(map.anchors().keys().eq([&ROOT]));
     assert_eq!(map.anchor(&ROOT.last()).1.last_seen, None);
 
     (0..5).for_each(|_| halves.idle(prefix("1")));
-    for (mut map, checkpoint) in [(halves.map(), &whole), (whole.map(), &halves)] {
-        map.skip_to(&checkpoint.checkpointed());
-        assert!(map.anchors().keys().eq(halves.sections.keys()));
-    }
+    assert!(skipped(halves.map(), &whole).anchors().keys().eq(halves.sections.keys()));
+    assert!(skipped(whole.map(), &halves).anchors().keys().eq([&ROOT]), "one half would go back");
+    (0..5).for_each(|_| halves.idle(prefix("0")));
+    assert!(skipped(whole.map(), &halves).anchors().keys().eq(halves.sections.keys()));
 }
 
 #[test]
@@ -357,25 +357,6 @@ fn anchors_with_a_gap_or_an_overlap_make_no_map() {
     for (parts, tile) in cases {
         let anchors = parts.iter().map(|bits| (prefix(bits), anchor.clone())).collect();
         assert_eq!(Map::from_anchors(anchors).is_some(), tile, "{parts:?}");
-    }
-}
-
-#[test]
-fn a_checkpoint_replaces_a_rival_of_its_own_generation_and_keeps_only_older_sections() {
-    let (mut past, mut rival) = (Past::new(), Past::new());
-    let (older, address) = (past.map(), ROOT.first());
-    past.idle(ROOT);
-    rival.decide(ROOT, |cast, section| cast.find(section, &[Finding::Unfit(cast.address(1))]));
-    let section = &past.sections[&ROOT];
-    let cases = [
-        (rival.map(), None),
-        (older.clone(), older.section(&address)),
-        (past.map(), Some(section)),
-    ];
-    for (mut map, last_seen) in cases {
-        map.skip_to(&past.checkpointed());
-        let anchor = map.anchor(&address).1;
-        assert_eq!((anchor.head, anchor.last_seen.as_ref()), (section.head(), last_seen));
     }
 }
 

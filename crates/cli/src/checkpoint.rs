@@ -1,0 +1,87 @@
+//! The command that staff leave running, which signs a checkpoint every day.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sectionstore_client::checkpoint::{Renewed, Service};
+use sectionstore_client::{Client, Error};
+use sectionstore_protocol::{SecretKey, codec};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::access::Access;
+use crate::console::{Console, count, note};
+use crate::secret;
+use crate::steward::SERVICE_KEY_WORD;
+
+/// How often it looks whether someone else uses the key, and tries again after a failure.
+const LOOK_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+    /// The file with the service's key: a copy of service-key from the steward's folder
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The time between checkpoints
+    #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
+    every: u64,
+    /// Sign one checkpoint, and exit
+    #[arg(long, conflicts_with = "every")]
+    once: bool,
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let word = std::fs::read_to_string(&self.key)
+            .with_context(|| format!("cannot read the service's key in {}", self.key.display()))?;
+        secret::ensure_private(&self.key)?;
+        let key: SecretKey = codec::from_word(SERVICE_KEY_WORD, &word)?;
+        let dir = &self.access.map_dir().context("this needs a folder: name one with --map-dir")?;
+        if self.once {
+            let sign = async |client: &Client| Ok(Service { client, key, dir }.renew().await?);
+            return report(&self.access.run(sign).await?, console);
+        }
+        let serve =
+            async |client: &Client| self.serve(&Service { client, key, dir }, console).await;
+        self.access.run_until_interrupted(serve).await.map(drop)
+    }
+
+    /// Ends only if the key is of no more use, so that whoever watches the process hears of that.
+    async fn serve(&self, service: &Service<'_>, console: Console) -> Result<()> {
+        let (every, mut signed) = (Duration::from_secs(self.every), None::<Instant>);
+        loop {
+            if signed.is_none_or(|at| at.elapsed() >= every) {
+                match service.renew().await {
+                    Ok(renewed) => {
+                        signed = Some(Instant::now());
+                        report(&renewed, console)?;
+                    }
+                    Err(error @ (Error::NoCheckpoint(_) | Error::Lookup(_))) => {
+                        note(format_args!("warning: {error}"));
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            sleep(every.min(LOOK_EVERY)).await;
+            // Any connection brings the newest notices.
+            service.client.locate(sectionstore_protocol::Prefix::ROOT.first()).await.ok();
+            service.check_key().await?;
+        }
+    }
+}
+
+fn report(Renewed { number, sections, repeated }: &Renewed, console: Console) -> Result<()> {
+    let repeated = Vec::from_iter(repeated.iter().map(ToString::to_string));
+    if !repeated.is_empty() {
+        note(format_args!(
+            "warning: the checkpoint repeats the last one for /{}, which has a fork alarm or may be \
+             out of date: see `status`",
+            repeated.join(", /")
+        ));
+    }
+    let json = json!({ "number": number, "sections": sections, "repeated": repeated });
+    console.report(&json, format!("Signed checkpoint {number}, of {}", count(*sections, "section")))
+}

@@ -1,0 +1,63 @@
+//! Clearing a fork alarm, which only the root can do.
+
+use anyhow::{Context, Result, ensure};
+use sectionstore_client::Client;
+use sectionstore_protocol::Notices;
+use serde_json::json;
+
+use super::folder::{Folder, RootKey, Steward};
+use crate::access::Access;
+use crate::console::{Console, count, note};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: Folder,
+    #[command(flatten)]
+    root: RootKey,
+    #[command(flatten)]
+    access: Access,
+    /// Declare that this map is on the true branch. Without it, only show what would be signed
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let mut steward = Steward::open(&self.folder.dir)?;
+        let root = self.root.read(&self.folder.dir, &steward.network)?;
+        let clear = async |client: &Client| {
+            client.survey().await?;
+            let (map, mut entries) = (client.map().await?, Vec::new());
+            for rivals in map.rivals() {
+                let (prefix, rival) = (rivals.prefix, rivals.rival.header.hash());
+                let entry = map.ended_by(&rivals.rival.header).with_context(|| {
+                    format!(
+                        "the elders who signed {rival} still sit in /{prefix}: revoke their \
+                         invites, or re-found the section"
+                    )
+                })?;
+                note(format_args!(
+                    "/{prefix}: {entry} has ended the term that also signed {rival}"
+                ));
+                entries.push(entry);
+            }
+            ensure!(
+                !entries.is_empty(),
+                "this map has no alarm: name one that has, with --map-dir"
+            );
+            ensure!(self.yes, "nothing is signed: if this map is on the true branch, add --yes");
+
+            let Steward { network, ticket, .. } = &mut steward;
+            let mut notices = Notices::newest(network, [&ticket.notices, &client.notices().await?]);
+            notices.amend_root(network, &root, |notice| notice.cleared.extend(&entries))?;
+            ticket.notices = notices.brief();
+            steward.save_ticket(&self.folder.dir)?;
+            client.announce(notices).await?;
+            Ok(entries.len())
+        };
+        let cleared = self.access.run(clear).await?;
+        console
+            .report(&json!({ "cleared": cleared }), format!("Cleared {}", count(cleared, "alarm")))
+    }
+}

@@ -1,0 +1,75 @@
+//! When a lookup may give up on proofs, and take the service's checkpoint.
+//!
+//! Nobody can prove that no proof exists, and a thief of the service's key may run nodes that say so.
+//! So no single answer counts. A node whose proof does not start from the map is asked for one from
+//! the checkpoint. If it has one, the lookup also asks every member that the section was last seen
+//! to have, and waits for them all. A proof from the map, from anyone, still wins. Failing that, the
+//! checkpoint is taken if most of the paths that reached the section have borne it out.
+//!
+//! A thief must therefore keep a party from nearly all of the section's honest nodes. Against that,
+//! a party that has been up to date within the last day is not moved at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::map::Map;
+use crate::{Address, Peer, Prefix, Time};
+
+/// Once so many more paths are for the checkpoint than against it, no further ones are begun.
+const MARGIN: usize = 3;
+/// Longer than nearly any outage, and far shorter than the month for which nodes keep proofs. This
+/// only ever holds a party back, so no promise rests on its clock.
+const CURRENT_FOR: Duration = Duration::from_secs(24 * 3600);
+
+/// What the paths of one lookup have said of the checkpoint.
+#[derive(Debug, Default)]
+pub struct Tally {
+    /// The map that answers are tried against.
+    pub map: Option<Box<Map>>,
+    /// By path, the node whose proof starts from the checkpoint.
+    agreed: BTreeMap<usize, Peer>,
+    /// The paths that have ended in any other proof.
+    against: BTreeSet<usize>,
+}
+
+impl Tally {
+    /// Says whether this is the first path in favour.
+    pub fn agree(&mut self, path: usize, peer: Peer) -> bool {
+        self.agreed.insert(path, peer).is_none() && self.agreed.len() == 1
+    }
+
+    pub fn disagree(&mut self, path: usize) {
+        self.against.insert(path);
+    }
+
+    /// Whether enough paths have been tried.
+    pub fn is_clear(&self) -> bool {
+        self.agreed.len() >= self.against.len() + MARGIN
+    }
+
+    /// If most paths agree with the checkpoint, the nodes at their ends.
+    pub fn majority(&self) -> Option<Vec<Peer>> {
+        (self.agreed.len() > self.against.len()).then(|| self.agreed.values().cloned().collect())
+    }
+}
+
+/// When, in this run, each part of the map was last no older than the checkpoint.
+#[derive(Debug, Default)]
+pub struct Recency(BTreeMap<Address, Time>);
+
+impl Recency {
+    /// The section of `address` has just been proved.
+    pub fn note(&mut self, now: Time, map: &Map, address: &Address) {
+        let (prefix, anchor) = map.anchor(address);
+        if map.checkpoint().is_none_or(|c| c.point(address).1.generation <= anchor.generation) {
+            self.0.insert(prefix.first(), now);
+        }
+    }
+
+    /// Whether the checkpoint is ahead of the anchor of `address`, and may take its place.
+    pub fn allows_skip(&self, now: Time, map: &Map, address: &Address) -> bool {
+        let is_stale =
+            |region: Prefix| self.0.range(region.range()).all(|(_, at)| now - *at >= CURRENT_FOR);
+        map.skippable(address).is_some_and(is_stale)
+    }
+}

@@ -1,0 +1,231 @@
+//! When a checkpoint moves a map, and when a rival is no alarm.
+
+use std::time::Duration;
+
+use super::lookups::{Bench, is, look_up, proof};
+use super::*;
+use crate::history::Header;
+use crate::testing::key;
+use crate::{Contact, Peer};
+
+const ROOT: Prefix = Prefix::ROOT;
+
+impl Past {
+    fn age(&mut self, at: Prefix, handovers: usize) {
+        (0..handovers).for_each(|_| drop(self.hand_over(at)));
+        self.idle(at);
+    }
+
+    /// The same as nodes have it that keep only its last steps.
+    fn forgetful(&self) -> Self {
+        Self { steps: self.steps[self.steps.len() - 2..].to_vec(), ..self.clone() }
+    }
+
+    /// A long history that parts from this one at the genesis. Its nodes have dropped its beginning,
+    /// so it could as well have been made up by a thief of the service's key.
+    fn invented(handovers: usize) -> Self {
+        let mut past = Self { invited: 1000, ..Self::new() };
+        past.sections = [(ROOT, Section::genesis(past.network()))].into();
+        past.steps.clear();
+        past.grow(ROOT);
+        past.age(ROOT, handovers);
+        past
+    }
+
+    /// A map of this moment, and a past that has gone on for longer than nodes remember.
+    fn left_behind() -> (Map, Self) {
+        let mut past = Self::new();
+        let map = past.map();
+        past.age(ROOT, 6);
+        (map, past.forgetful())
+    }
+}
+
+fn head(map: &Map) -> crate::Hash {
+    map.anchor(&ROOT.first()).1.head
+}
+
+fn offer(map: &mut Map, past: &Past, step: &Arc<Certified>) -> Result<(), Rejected> {
+    let correction = Correction { steps: vec![step.clone()], section: None, contacts: Vec::new() };
+    map.correct(past.network(), &correction)
+}
+
+#[test]
+fn a_map_that_no_proof_reaches_starts_from_the_checkpoint() {
+    let (map, mut past) = Past::left_behind();
+    assert_eq!(look_up(map.clone(), &past, ROOT.first()).0, Err(LookupError::Unproved));
+    let map = told(map, &past.notices(0));
+    past.age(ROOT, 1);
+    let (result, map) = look_up(map, &past, ROOT.first());
+    assert_eq!((result, head(&map)), (Ok(()), past.sections[&ROOT].head()));
+    assert_eq!(map.anchor(&ROOT.first()).1.epoch, Some(0));
+}
+
+#[test]
+fn s48_one_honest_member_keeps_a_map_from_a_false_checkpoint_however_many_others_bear_it_out() {
+    let (past, thief) = (Past::new(), Past::invented(8).forgetful());
+    let keys = past.sections[&ROOT].keys();
+    let contacts =
+        (0..20).map(|n| Contact::new(past.network(), &key("node", n), <_>::default(), 1));
+    let contacts = Vec::from_iter(contacts.filter(|contact| keys.contains(&contact.peer.key)));
+    for honest in &contacts {
+        let mut bench = Bench::new(&past, told(past.map(), &thief.notices(0)), 20);
+        for contact in &contacts {
+            bench.navigator.book_mut().learn(past.network(), contact.clone());
+        }
+        let first = (0..5).map(super::lookups::peer).collect();
+        let results = bench.want(ROOT.first(), 0, first).run(|who: &Peer, address, since| {
+            proof(if *who == honest.peer { &past } else { &thief }, address, since)
+        });
+        assert_eq!(
+            (results, bench.navigator.map().anchors()),
+            (vec![Ok(())], past.map().anchors())
+        );
+    }
+}
+
+#[test]
+fn a_checkpoint_that_most_paths_do_not_bear_out_is_not_taken() {
+    let ((map, past), thief) = (Past::left_behind(), Past::invented(8).forgetful());
+    for (liars, is_moved) in [(1, false), (2, false), (3, true)] {
+        let mut bench = Bench::new(&past, told(map.clone(), &thief.notices(0)), 4);
+        bench.want(ROOT.first(), 0, Vec::new()).run(|who, address, since| {
+            proof(if (0..liars).any(|n| is(who, n)) { &thief } else { &past }, address, since)
+        });
+        assert_eq!(head(bench.navigator.map()) != head(&map), is_moved, "{liars}");
+    }
+}
+
+#[test]
+fn s48_a_party_that_was_current_today_is_not_moved_though_only_the_thief_answers() {
+    let (past, thief) = (Past::new(), Past::invented(8).forgetful());
+    let mut bench = Bench::new(&past, past.map(), 4);
+    assert_eq!(bench.want(ROOT.first(), 0, Vec::new()).run_with(&past), [Ok(())]);
+    bench.navigator.map_mut().handle_notices(&thief.notices(0));
+    for (hours, result) in [(23, Err(LookupError::Unproved)), (2, Ok(()))] {
+        bench.now = bench.now + Duration::from_secs(hours * 3600);
+        assert_eq!(bench.want(ROOT.first(), 0, Vec::new()).run_with(&thief), [result]);
+    }
+}
+
+#[test]
+fn s48_a_new_key_undoes_a_false_checkpoint_and_leaves_true_maps_alone() {
+    let (mut past, thief) = (Past::new(), Past::invented(8));
+    let (misled, honest) =
+        (look_up(thief.checkpointed(), &thief, ROOT.first()).1, past.checkpointed());
+    past.age(ROOT, 1);
+    let notices = past.notices(1);
+    assert_eq!(told(misled.clone(), &past.notices(0)).anchors(), misled.anchors());
+    assert_eq!(head(&told(misled, &notices)), past.sections[&ROOT].head());
+
+    for handovers in 0..2 {
+        past.age(ROOT, handovers);
+        let honest = told(look_up(honest.clone(), &past, ROOT.first()).1, &notices);
+        assert_eq!(honest.section(&ROOT.first()), Some(&past.sections[&ROOT]));
+        // The new key has vouched for it once, and its thief cannot move it.
+        assert_eq!(told(honest.clone(), &thief.notices(1)).anchors(), honest.anchors());
+    }
+    assert_eq!(told(past.map(), &thief.notices(2)).anchors(), past.map().anchors());
+}
+
+#[test]
+fn s46_a_rival_by_elders_who_retired_before_the_checkpoint_is_only_logged() {
+    let (mut past, rival) = (Past::new(), Past::invented(1));
+    past.age(ROOT, 1);
+    for generation in [0, rival.steps[0].header.generation, 1 << 40] {
+        let header = Header { generation: generation.max(1), ..rival.steps[0].header.clone() };
+        let draft = crate::history::Draft { header, change: Change::empty().into() };
+        let step = rival.cast.certify(draft).certified;
+        assert_eq!(offer(&mut past.map(), &past, &step), Err(Rejected::Rival));
+        let mut map = told(past.map(), &past.notices(0));
+        assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Retired));
+        assert_eq!((map.rivals().count(), map.retired_rivals().count()), (0, 1));
+        assert_eq!(map.anchors(), past.map().anchors());
+    }
+}
+
+#[test]
+fn s46_without_a_service_a_rival_is_only_logged_once_its_elders_are_long_retired() {
+    let (past, rival) = (Past::new(), Past::invented(1));
+    for (later, expected) in [(4095, Rejected::Rival), (4096, Rejected::Retired)] {
+        let mut map = past.map();
+        map.anchors.values_mut().for_each(|anchor| anchor.generation += later);
+        assert_eq!(offer(&mut map, &past, &rival.steps[0]), Err(expected));
+    }
+}
+
+#[test]
+fn no_checkpoint_silences_an_alarm_about_sitting_elders_or_clears_one() {
+    let (mut past, mut rival, thief) = (Past::new(), Past::new(), Past::invented(8));
+    past.idle(ROOT);
+    let step = rival.hand_over(ROOT).certified;
+    (0..8).for_each(|_| past.idle(ROOT));
+    let mut map = told(past.map(), &thief.notices(0));
+    assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Rival));
+    past.age(ROOT, 2);
+    let map = look_up(map, &past, ROOT.first()).1;
+    assert!(told(map, &past.notices(1)).is_forked(&ROOT.first()));
+}
+
+#[test]
+fn the_root_clears_an_alarm_for_good_and_only_on_the_true_branch() {
+    let (past, rival) = (Past::new(), Past::invented(1));
+    let mut notices = Notices::default();
+    let clear = |root: &mut RootNotice| root.cleared = vec![past.steps[0].header.hash()];
+    notices.amend_root(past.network(), past.cast.root(), clear).unwrap();
+    for (known, shown, again) in
+        [(&past, &rival, Rejected::Retired), (&rival, &past, Rejected::Rival)]
+    {
+        let mut map = known.map();
+        assert_eq!(offer(&mut map, &past, &shown.steps[0]), Err(Rejected::Rival));
+        map.handle_notices(&notices);
+        assert_eq!(map.is_forked(&ROOT.first()), again == Rejected::Rival);
+        assert_eq!(offer(&mut map, &past, &shown.steps[0]), Err(again));
+    }
+}
+
+#[test]
+fn a_true_merge_is_no_alarm_in_a_map_that_has_skipped_only_one_side() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let map = past.map();
+    past.merge(ROOT);
+    past.split(ROOT);
+    past.age(prefix("1"), 1);
+    let mut map = told(map, &past.notices(0));
+    map.skip(&ROOT.last());
+    assert_eq!(map.correct(past.network(), &past.correction(&ROOT.first(), 0)).ok(), None);
+    assert_eq!(map.rivals().count(), 0);
+    let (result, map) = look_up(map, &past, ROOT.first());
+    assert_eq!((result, map.section(&ROOT.first())), (Ok(()), Some(past.section(&ROOT.first()))));
+}
+
+#[test]
+fn a_proof_is_cut_only_behind_both_what_is_kept_and_a_true_checkpoint() {
+    let (mut past, thief) = (Past::new(), Past::invented(20));
+    past.age(ROOT, 3);
+    let old = past.notices(0);
+    past.age(ROOT, 6);
+    let cases = [(Notices::default(), 10), (thief.notices(0), 10), (old, 6), (past.notices(0), 2)];
+    for (notices, left) in cases {
+        let mut lineage = Lineage::default();
+        past.steps.iter().for_each(|step| lineage.insert(step));
+        lineage.trim(&told(past.map(), &notices), 2);
+        assert_eq!(lineage.proof(&past.sections[&ROOT].authority.id()).count(), left);
+    }
+}
+
+#[test]
+fn a_renewed_checkpoint_repeats_the_last_one_wherever_a_section_is_left_out() {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let last = past.checkpoint();
+    past.split(prefix("1"));
+    past.idle(prefix("0"));
+    let mut fresh = past.checkpoint().points().clone();
+    assert_eq!(Checkpoint::renew(Some(&last), &fresh), Some(past.checkpoint()));
+    fresh.remove(&prefix("11"));
+    assert_eq!(Checkpoint::renew(None, &fresh), None);
+    let expected = [(prefix("0"), fresh[&prefix("0")]), (prefix("1"), last.points()[&prefix("1")])];
+    assert_eq!(Checkpoint::renew(Some(&last), &fresh), Checkpoint::new(expected.into()));
+}
