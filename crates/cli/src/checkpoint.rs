@@ -31,6 +31,9 @@ pub struct Args {
     /// Sign one checkpoint, and exit
     #[arg(long, conflicts_with = "every")]
     once: bool,
+    /// For a new key's first checkpoint: declare that the map was begun before the old key was stolen
+    #[arg(long, requires = "once")]
+    trust_map: bool,
 }
 
 impl Args {
@@ -40,12 +43,16 @@ impl Args {
         secret::ensure_private(&self.key)?;
         let key: SecretKey = codec::from_word(SERVICE_KEY_WORD, &word)?;
         let dir = &self.access.map_dir().context("this needs a folder: name one with --map-dir")?;
+        let trusts_map = self.trust_map;
         if self.once {
-            let sign = async |client: &Client| Ok(Service { client, key, dir }.renew().await?);
+            let sign = async |client: &Client| {
+                Ok(Service { client, key, dir, trusts_map }.renew().await?)
+            };
             return report(&self.access.run(sign).await?, console);
         }
-        let serve =
-            async |client: &Client| self.serve(&Service { client, key, dir }, console).await;
+        let serve = async |client: &Client| {
+            self.serve(&Service { client, key, dir, trusts_map }, console).await
+        };
         self.access.run_until_interrupted(serve).await.map(drop)
     }
 

@@ -28,6 +28,8 @@ pub struct Service<'a> {
     pub key: SecretKey,
     /// The folder.
     pub dir: &'a Path,
+    /// Whether the staff know that the map was begun before any replaced key was stolen.
+    pub trusts_map: bool,
 }
 
 impl Service<'_> {
@@ -42,6 +44,13 @@ impl Service<'_> {
         let survey = self.client.confirmed_survey().await?;
         let (mut notices, alarms) =
             (self.notices(last.as_ref()).await?, self.client.rivals().await?);
+        // Every party that started from the old key's checkpoints gives up its map for the new key's
+        // first. Signed from a map that the thief has misled, that would carry off nearly all nodes.
+        let (epoch, map) = (Some(notices.service_key(network).epoch), self.client.map().await?);
+        let is_doubtful = map.anchors().values().any(|it| it.epoch.is_some() && it.epoch < epoch);
+        if is_doubtful && !self.trusts_map {
+            return Err(Error::DoubtfulMap);
+        }
         let is_sound = |prefix: Prefix| {
             !survey.unconfirmed.contains(&prefix)
                 && !alarms.iter().any(|a| a.prefix.overlaps(prefix))

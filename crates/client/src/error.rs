@@ -67,9 +67,15 @@ pub enum Error {
     ForeignCheckpoint,
     #[error(
         "no first checkpoint can be made, as section /{0} has a fork alarm or may be out of date: \
-         see `status`"
+         see `status`. If no proof leads to it, give --map-dir a copy of a gateway's map"
     )]
     NoCheckpoint(Prefix),
+    #[error(
+        "nothing is signed, as this map rests on a checkpoint of a replaced key, which may be a \
+         thief's. Give --map-dir a map that was begun before the theft, such as a copy of a \
+         gateway's, and add --trust-map"
+    )]
+    DoubtfulMap,
     #[error("the client has been closed")]
     Closed,
     #[error("{path:?}: {cause}")]

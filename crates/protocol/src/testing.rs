@@ -133,7 +133,6 @@ impl Cast {
         Ticket {
             genesis: self.network.genesis().clone(),
             peers: vec![],
-
             notices: Notices::default(),
         }
     }
