@@ -4,7 +4,8 @@
 //! present by proofs. It must take the service's word. That key is online and may be stolen, so a
 //! checkpoint moves a map in three cases only:
 //!
-//! 1. The map has nothing but the genesis. The founder alone could sign any past from there.
+//! 1. The map is blank. The founder alone could sign any past from the genesis, or from a first
+//!    checkpoint that it hands out again.
 //! 2. A whole lookup has found no proof from one of its anchors: see [`crate::lookup`].
 //! 3. An anchor descends from the checkpoint of a key that the root has replaced, and the first
 //!    checkpoint of the new key does not lie in its past.
@@ -39,7 +40,7 @@ impl From<&Section> for Point {
 }
 
 impl Map {
-    /// Takes the newest authentic `notices`. A map with nothing but the genesis starts from their checkpoint.
+    /// Takes the newest authentic `notices`. A blank map starts from their checkpoint.
     pub fn handle_notices(&mut self, notices: &Notices) {
         let epoch = notices.versions().service.epoch;
         self.told.checkpoint = notices.service().checkpoint.clone().map(|points| (epoch, points));
@@ -47,8 +48,8 @@ impl Map {
         let mut rivals = std::mem::take(&mut self.rivals);
         rivals.retain(|_, rivals| !self.is_cleared(&rivals.rival.header));
         self.rivals = rivals;
-        if self.is_blank() {
-            self.skip(&Prefix::ROOT.first());
+        if let Some(checkpoint) = self.checkpoint().filter(|_| self.is_blank()).cloned() {
+            checkpoint.points().keys().for_each(|prefix| self.skip(&prefix.first()));
         }
     }
 
@@ -57,9 +58,13 @@ impl Map {
         self.told.checkpoint.as_ref().map(|(_, checkpoint)| checkpoint)
     }
 
-    /// Whether it has nothing but the genesis.
+    /// Whether it has nothing but the genesis or a checkpoint.
     pub fn is_blank(&self) -> bool {
-        self.anchors.get(&Prefix::ROOT).is_some_and(|a| a.generation == 0 && a.epoch.is_none())
+        let is_bare = |anchor: &Anchor| match anchor.epoch {
+            None => anchor.generation == 0,
+            Some(_) => anchor.last_seen.is_none(),
+        };
+        self.ended.is_empty() && self.anchors.values().all(is_bare)
     }
 
     /// The addresses that [`Self::skip`] would move. None unless the checkpoint is later for all of them.

@@ -62,6 +62,14 @@ fn a_map_that_no_proof_reaches_starts_from_the_checkpoint() {
 }
 
 #[test]
+fn an_old_checkpoint_that_comes_first_does_not_keep_a_blank_map_from_the_newest() {
+    let mut past = Past::new();
+    let map = past.checkpointed();
+    past.split(ROOT);
+    assert_eq!(told(map, &past.notices(0)).anchors(), past.checkpointed().anchors());
+}
+
+#[test]
 fn s48_one_honest_member_keeps_a_map_from_a_false_checkpoint_however_many_others_bear_it_out() {
     let (past, thief) = (Past::new(), Past::invented(8).forgetful());
     let keys = past.sections[&ROOT].keys();
