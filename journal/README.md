@@ -32,6 +32,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [merges.md](merges.md) | Merging without rollback. |
 | [missed-splits.md](missed-splits.md) | A child that never heard of its split. |
 | [forks.md](forks.md) | Telling a rival from an old entry. |
+| [checkpoints.md](checkpoints.md) | Forgetting history after a month, and what an old network costs. |
 | [refounding.md](refounding.md) | The last resort when a quorum is gone for good, however few are left. |
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |

@@ -98,9 +98,6 @@ connections too. That works around a queue in iroh. See [relays.md](relays.md), 
 
 ### Small costs
 
-**A node's own proof grows with age**, in memory and on disk, by about 2 KB for each handover, split or merge of its section.
-That does not depend on the number of sections. To end it, nodes would have to prove their section from a checkpoint.
-
 **After fast growth, a few old nodes are in everyone's routing table** for some minutes: over 130 peers at 25,000 nodes, against a mean of
 10. See [scale.md](../docs/scale.md).
 

@@ -393,3 +393,15 @@ The rule changed on purpose ([refounding.md](refounding.md)), so the tests of th
 | `a_generation_that_leaves_no_room_to_count_on_is_refused` | The bound is now the next thousand million, and was half of all numbers. |
 | `the_checkers_reject_a_re_founding_that_the_scenario_has_not_ordered` | It is still rejected, as a fork and no longer for its missing votes. |
 | The simulator's check of a mandate | It demands each seat's consent in the place of most adults', and the root's key in the place of the steward's. |
+
+## Checkpoints in the notice: not yet checked
+
+A ticket no longer names a checkpoint, and a checkpoint no longer moves a map that proofs can reach ([checkpoints.md](checkpoints.md)).
+
+| test | change |
+|---|---|
+| `a_client_never_falls_back_from_its_checkpoint_to_the_genesis` | It named a chunk that does not exist. Now the founder offers a past from the genesis, which must be refused. |
+| The simulator's `s23` | It no longer checks that a saved checkpoint is not fetched again, as none is fetched. |
+| `a_checkpoint_replaces_a_rival_of_its_own_generation…` | Removed with that rule: a thief's checkpoint could have moved any map. `map::tests::checkpoints` demands the opposite. |
+| Three tests in `map::tests::proofs` and `refusals` | They skip by the new call. A checkpoint that would take one half back now moves neither. |
+| `a_network_is_founded_joined_and_outlives_its_founder`, `a_map_from_an_old_disk…` | They run `checkpoint --once --key` in the place of `checkpoint --grant`. |

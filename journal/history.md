@@ -47,8 +47,6 @@ hash, so that every member ends up with the whole history for `audit`.
 
 ## Known limits
 
-- A node keeps its proof steps in memory, 1.7 KB for each handover: roughly 15 MB a year at 4% churn an hour.
-- A node verifies its own section from the genesis and ignores checkpoints. Retired elders who sign a rival past are
-  outside the promises' assumptions; they could waste a volunteer's time but cannot make it harm the real network.
+- Nodes have since come to keep only a month of entries and proofs: see [checkpoints.md](checkpoints.md).
 - A report holds for its whole slot. In an idle section a lying proposer could add up statements made minutes apart;
   the empty entry that idle sections decide now and then bounds that.

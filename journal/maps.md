@@ -98,6 +98,4 @@ What is left is that a new client finds the sections a level at a time, each wit
   members copy leads. So liars who stay for months could slowly gain routes. That can delay a lookup and never falsify one.
   We have not measured it. The cure is a lead that proves its address with its invitation.
 - A stale node that learns from a client's request that it is behind asks that client first, and loses half a second.
-- A checkpoint moves a saved map forwards by generation alone. A map that has already followed a longer rival past stays on
-  it, with an alarm as soon as it meets an honest node.
-- A client whose checkpoint cannot be fetched does nothing, rather than fall back to the genesis.
+- [checkpoints.md](checkpoints.md#limits) has those of checkpoints.

@@ -143,6 +143,61 @@ fn if_the_service_stops_proofs_grow_and_everyone_still_gets_in() {
     assert_works(&mut world);
 }
 
+/// Replaces nodes on both sides until no proof reaches back to the time before.
+fn age_both_sides(world: &mut World) {
+    let start = world.now();
+    let is_young = |world: &World, address: Address| {
+        let handovers = entries(world, start, is_handover);
+        handovers.iter().filter(|it| it.entry.header().scope().covers(&address)).count() < KEEP / 4
+    };
+    for side in ["0", "1"].map(prefix) {
+        while is_young(world, side.first()) {
+            let nodes = nodes_under(world, side);
+            world.sign_checkpoint();
+            fill(world, side, nodes.len() + 1);
+            world.settle();
+            see_off(world, &nodes[..1]);
+        }
+    }
+    world.run_for(secs(10));
+}
+
+#[test]
+fn nodes_and_clients_that_slept_through_a_merge_or_a_split_start_from_the_checkpoint() {
+    let setup = Setup { keep_entries: KEEP as u32, ..Setup::new(6).sections(4, 9, 7) };
+    let (mut world, halves) = (sides(setup, [10, 10]), ["0", "1"].map(prefix));
+    let (publisher, mut maps) = (world.add_client(), Vec::new());
+    let chunks = world.save(publisher, 8);
+    for (nodes_under_one, sections) in [(5, 1), (10, 2)] {
+        let (client, sleepers) = (world.add_client(), halves.map(|at| nodes_under(&world, at)[0]));
+        read_all(&mut world, client, &chunks);
+        maps.push(world.client(client).saved());
+        remove(&mut world, &sleepers);
+        fill(&mut world, halves[1], nodes_under_one);
+        let leavers = nodes_under(&world, halves[1]).split_off(nodes_under_one);
+        see_off(&mut world, &leavers);
+        world.settle();
+        assert_eq!(world.history().sections().count(), sections);
+        age_both_sides(&mut world);
+
+        for map in &maps {
+            let ticket = world.ticket();
+            let client = world.add_client_with(&ticket, Some(map.clone()));
+            read_all(&mut world, client, &chunks);
+            world.save(client, 8);
+            let anchors = world.client(client).map().anchors().values();
+            assert!(anchors.map(|anchor| anchor.epoch).eq(vec![Some(0); sections]));
+        }
+        for sleeper in sleepers {
+            let mut disk = world.disk(sleeper).clone();
+            disk.identity.invite.ticket = world.ticket();
+            world.restart_from(sleeper, disk);
+            world.run_until("the sleeper is back", secs(120), |w| w.is_adult(sleeper));
+        }
+    }
+    assert_works(&mut world);
+}
+
 /// Answers every lookup with this proof.
 #[derive(Debug)]
 struct Impostor(Correction);

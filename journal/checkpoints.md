@@ -1,0 +1,38 @@
+# Forgetting history
+
+A node keeps its section's last 4,096 entries, and the proof since a daily checkpoint, but at least 512 steps of it.
+The checkpoint is signed by an online key, so it moves only a party that no proof can bring to the present.
+A rival past by elders who retired before it is logged, and stops nothing.
+
+## The problem
+
+One section-year, made by the rules of 0.2.0 in a trial before the code, had 70,777 entries, 58% of them empty. It was 7.2 MB of proof and 240 MB on each node.
+Scaled up, `audit` needed 110 GB of memory after a year, and a new gateway fetched 3.7 GB for each year. A checkpoint was a chunk that a
+ticket named, so it aged with the ticket. And one header signed with the departed founder's key stopped all writes for good.
+
+## The choices
+
+| question | chosen | rejected |
+|---|---|---|
+| What bounds the history? | A count of entries. | Days: no node trusts a clock. The checkpoint alone: its thief could make all nodes drop their proofs, and so move everyone. |
+| When does a map take the checkpoint? | When a whole lookup has found no proof, after asking every member that it last knew, and most paths bear the checkpoint out. | On one node's word that it has no proof: a thief runs such a node. Whenever it is later, as in 0.2.0: the online key would then be worth all elders. |
+| Which rivals are only logged? | Those whose signers' term has ended *in this map*, before the checkpoint or 4,096 generations ago. | By the rival's own generation, which its signer chooses. By the checkpoint alone: a false one would silence alarms about sitting elders. |
+| How is a misled party brought back? | An anchor remembers the epoch of the key that it started from. A new key's first checkpoint replaces it, unless it has passed through that checkpoint. | Dropping every such map: nearly all nodes start from a checkpoint, so all would restart at once. |
+
+An idle section's empty entries now come at doubling gaps, from 10 to 80 minutes.
+
+## What a review found
+
+- **Replacing a stolen key could have handed the thief every node.** Staff would set up a fresh service. Its blank map would start from the thief's
+  checkpoint, and the new key would sign that map, which all nodes obey. `checkpoint` now refuses such a map without `--trust-map`.
+- **The first answer fixed a new party's start.** The founder, whom old tickets name, could hand out a true checkpoint from the days when it sat
+  alone, and sign any past from there. A map that has followed no proof now moves on to each later checkpoint.
+
+## Limits
+
+- A map from a term whose quorum has since been stolen follows the thieves' proof, and no checkpoint moves it. That is outside the promises.
+- Without a service, the founder's rival is an alarm for 4,096 generations, or until the root clears it.
+- A party that was up to date within the last day of its own running time takes no checkpoint. A machine's clock stands still while it is suspended,
+  so one that has slept for over a month waits up to a day, unless its program is started again.
+- The thief of the service's key can sign any number of checkpoints, and each node fetches and stores each one.
+- Between the root's replacing the key and the new key's first checkpoint, a party without a map cannot get in.
