@@ -126,10 +126,12 @@ impl Client {
     /// Why this program must be upgraded, if it must. A node's refusal is only its word, so that
     /// counts only if the caller's work `has_failed`.
     pub async fn outdated(&self, has_failed: bool) -> Result<Option<Outdated>, Error> {
-        self.look(move |Driver { machine, endpoints, .. }| {
+        self.look(move |driver| {
+            let notices = driver.notices().clone();
+            let Driver { machine, endpoints, .. } = driver;
             let seen = machine.map().anchors().values().filter_map(|it| it.last_seen.as_ref());
             let rules = seen.map(|section| section.protocol);
-            Outdated::find(rules, has_failed && endpoints.were_refused())
+            Outdated::find(&notices, rules, has_failed && endpoints.were_refused())
         })
         .await
     }

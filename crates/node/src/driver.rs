@@ -338,7 +338,8 @@ impl<T: Tap> Driver<T> {
         let Status { rules, health, standing, outdated: before, .. } = *self.status.borrow();
         let is_alone =
             health.is_cut_off || matches!(standing, Standing::Starting | Standing::Joining);
-        let outdated = Outdated::find([rules], is_alone && self.transport.stats().newer_peers > 0);
+        let is_shut_out = is_alone && self.transport.stats().newer_peers > 0;
+        let outdated = Outdated::find(self.node.notices(), [rules], is_shut_out);
         if outdated != before {
             outdated.inspect(|why| warn!("this node is too old: {why}"));
             self.report(|status| status.outdated = outdated);

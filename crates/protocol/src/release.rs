@@ -13,6 +13,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Notices;
+
 /// The protocol of 0.3.0. Every history starts under its rules, whichever release founds it.
 pub const FIRST_PROTOCOL: u32 = 4;
 /// The newest protocol of this release.
@@ -71,6 +73,9 @@ pub enum Outdated {
     /// Nodes have closed their connections, and say that they no longer speak its protocol.
     #[error("nodes say that they no longer speak protocol {PROTOCOL}; upgrade sectionstore")]
     Refused,
+    /// The root's notice asks for this protocol.
+    #[error("the steward asks for protocol {0}, and this is {PROTOCOL}; upgrade sectionstore")]
+    Required(u32),
     /// A section's verified state is under the rules of this protocol.
     #[error(
         "the network is moving on to protocol {0}, and its next release will drop protocol \
@@ -80,11 +85,17 @@ pub enum Outdated {
 }
 
 impl Outdated {
-    /// For a party that has seen sections under these `rules`. Anyone can refuse it, so that counts
-    /// only while it `is_shut_out`: refused, and getting nowhere.
-    pub fn find(rules: impl IntoIterator<Item = u32>, is_shut_out: bool) -> Option<Self> {
-        let unknown = rules.into_iter().max().filter(|newest| !Release::OWN.knows_rules(*newest));
-        is_shut_out.then_some(Self::Refused).or(unknown.map(Self::Rules))
+    /// For a party that has these `notices`, and has seen sections under these `rules`. Anyone can
+    /// refuse it, so that counts only while it `is_shut_out`: refused, and getting nowhere.
+    pub fn find(
+        notices: &Notices,
+        rules: impl IntoIterator<Item = u32>,
+        is_shut_out: bool,
+    ) -> Option<Self> {
+        let is_newer = |protocol: &u32| *protocol > PROTOCOL;
+        let required = Some(notices.root().least_protocol).filter(is_newer).map(Self::Required);
+        let unknown = rules.into_iter().max().filter(is_newer).map(Self::Rules);
+        is_shut_out.then_some(Self::Refused).or(required).or(unknown)
     }
 }
 

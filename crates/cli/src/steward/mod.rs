@@ -4,6 +4,7 @@
 mod clear;
 mod folder;
 mod refound;
+mod require;
 mod withdraw;
 mod withdrawals;
 
@@ -35,6 +36,8 @@ pub enum Command {
     Withdraw(withdraw::Withdraw),
     /// Have all nodes delete what has been withdrawn, for good. This needs the root key
     Purge(withdraw::Purge),
+    /// Ask all who run an older protocol to upgrade, and print a ticket that spreads the news
+    RequireProtocol(require::Args),
     /// As a last resort, give new elders to sections whose quorum is gone for good
     Refound(refound::Args),
     /// With the root key: end the fork alarms that retired elders have caused
@@ -107,6 +110,7 @@ impl Command {
             Self::ClearAlarm(args) => args.run(console).await,
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
+            Self::RequireProtocol(args) => args.run(console),
             Self::Relays(relays) => relays.run(console),
             Self::Grant(Grants { folder, name }) => {
                 let into = name.as_ref().map(|name| format!(" --into {name}")).unwrap_or_default();

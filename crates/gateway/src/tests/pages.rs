@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use sectionstore_protocol::history::{Authority, Change, Member, Section, State};
 use sectionstore_protocol::map::{Anchor, Map};
 use sectionstore_protocol::wire::custody::Stats;
-use sectionstore_protocol::{Hash, Prefix, PublicKey};
+use sectionstore_protocol::{Hash, Prefix, PublicKey, Release};
 
 use super::*;
 use crate::health::{Answers, Condition, Health};
@@ -27,6 +27,27 @@ async fn the_page_shows_sections_and_a_fork() {
     site.monitor.draw(map);
     assert!(text(site.get("/", &[]).await).await.contains("Fork alarm"));
     assert_eq!(site.get("/healthz", &[]).await.status(), 200);
+}
+
+#[tokio::test]
+async fn the_page_and_the_metrics_show_who_runs_what() {
+    let (site, mut cast) = (Site::new(0, 1).await, Cast::new(Params::default()));
+    let section = cast.grow(&Section::genesis(&cast.network), 1..4).1;
+    for (key, minor) in section.keys().into_iter().zip([3, 3, 3, 4]) {
+        let release = Release { protocol: u32::from(minor) + 1, version: [0, minor, 0] };
+        site.monitor.note(key, Some(Stats { release, ..Stats::default() }));
+    }
+    site.monitor.draw(map_of([section]));
+    let page = text(site.get("/", &[]).await).await;
+    assert!(
+        page.contains(r#"0.3.0 (protocol 4)</td><td class="n">3</td><td class="n">75%"#),
+        "{page}"
+    );
+    let metrics = text(site.get("/metrics", &[]).await).await;
+    for line in [r#"releases{version="0.4.0",protocol="5"} 1"#, r#"section_rules{protocol="4"} 1"#]
+    {
+        assert!(metrics.contains(line), "{metrics}");
+    }
 }
 
 #[test]

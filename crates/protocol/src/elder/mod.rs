@@ -374,12 +374,13 @@ impl Elder {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
+        let protocol_of = |key: &PublicKey| Some(cx.book.get(key)?.release.protocol);
         (self.envoy.findings(section, senses.map))
             .chain(self.leavers.finding(cx))
             .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
             .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
             .chain(senses.custody.refusers().map(Finding::Refuses))
-            .chain(upgrades::findings(section, |key| Some(cx.book.get(key)?.release.protocol)))
+            .chain(upgrades::findings(section, cx.notices.root().least_protocol, protocol_of))
             .take(Report::MAX_FINDINGS)
             .collect()
     }

@@ -15,14 +15,17 @@ use crate::history::{Finding, Section};
 const FIFTHS: usize = 4;
 
 /// What an elder finds, given the protocol that each member says it runs, if that is known.
+/// If the root's `least` protocol is the next or later, it does not wait for four fifths. So those who
+/// never upgrade, or only say that they have not, cannot hold a section back for good.
 pub fn findings(
     section: &Section,
+    least: u32,
     protocol_of: impl Fn(&PublicKey) -> Option<u32>,
 ) -> Vec<Finding> {
     let next = section.protocol.saturating_add(1);
     let adults = Vec::from_iter(section.adults().map(|(a, member)| (a, protocol_of(&member.key))));
     let ready = adults.iter().filter(|(_, protocol)| *protocol >= Some(next)).count();
-    let is_due = 5 * ready >= FIFTHS * adults.len();
+    let is_due = least >= next || 5 * ready >= FIFTHS * adults.len();
     if is_due && section.authority.seats.iter().all(|seat| protocol_of(&seat.key) >= Some(next)) {
         return vec![Finding::Upgraded(next)];
     }
@@ -33,4 +36,27 @@ pub fn findings(
     old.filter(|(address, _)| !section.unfit.contains_key(address))
         .map(|(address, _)| Finding::Unfit(*address))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Params;
+    use crate::testing::Cast;
+
+    #[test]
+    fn the_root_can_have_a_section_stop_waiting_for_its_adults_but_not_for_its_elders() {
+        let mut cast = Cast::new(Params { elders: 4, ..Params::default() });
+        let grown = cast.grow(&Section::genesis(&cast.network), 1..10).1;
+        let section = cast.decide(&grown, cast.succession(&grown).unwrap()).1.remove(0);
+        let (now, next, seats) = (section.protocol, section.protocol + 1, &section.authority.seats);
+        let find = |least, upgraded: usize| {
+            let is_upgraded = |key: &PublicKey| seats[..upgraded].iter().any(|it| it.key == *key);
+            findings(&section, least, |key| Some(if is_upgraded(key) { next } else { now }))
+        };
+        assert_eq!(find(now, 4), []);
+        assert_eq!(find(next, 4), [Finding::Upgraded(next)]);
+        let passed_over = find(next, 3);
+        assert!(passed_over.len() == 7 && passed_over.contains(&Finding::Unfit(seats[3].address)));
+    }
 }

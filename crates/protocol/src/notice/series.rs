@@ -46,6 +46,8 @@ pub struct RootNotice {
     /// Entries that have truly ended a term. In a map that has such an entry, a rival by that term's
     /// elders is no alarm. A map on the other branch keeps its alarm.
     pub cleared: Vec<Hash>,
+    /// Programs of an older protocol ask to be upgraded, and sections stop waiting for them.
+    pub least_protocol: u32,
 }
 
 impl RootNotice {
