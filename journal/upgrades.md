@@ -1,0 +1,42 @@
+# Upgrades
+
+Two programs use the newest protocol that both speak, and a release speaks its own and the one before. A node's folder is converted in one
+transaction when a newer release first opens it. A section starts on new rules at an entry of its own history, once all of its elders and four
+fifths of its adults know them.
+
+In 0.2.0 a new protocol number meant a new network and a new upload. Volunteers upgrade over months, or never, so two releases must share a
+network for long. [docs/upgrades.md](../docs/upgrades.md) says what staff and developers do. The options below were reasoned, and only the chosen
+ones were built and run.
+
+| question | option | verdict |
+|---|---|---|
+| Messages | Self-describing, with optional fields. | Larger, and two encodings of one value would have different hashes and signatures. |
+| | **Translate at the connection.** | Chosen. The state machines see one form, and the old one is deleted a release later. |
+| Folders | Convert a copy, and keep the old one to go back to. | A node that went back would have forgotten its votes, and could vote twice. |
+| | **One transaction, and no way back.** | Chosen. The price is that a bad release must be mended by a later one. |
+| Rules | A date. | Validity must be pure, and clocks differ. |
+| | An order of the root key alone. | It could stop each section that lacks a quorum of upgraded elders. So the root can only end the wait for adults. |
+| | When a quorum of elders knows them. | One crash or one liar in that quorum would then stop the section. |
+| | **When all elders and four fifths of the adults do.** | Chosen. An ordinary handover unseats the others first. With a lower share, the seats would be that much cheaper to capture. |
+
+## The run
+
+`upgrade/run` is scenario 50, with a second build that differs in a message, a stored format and a rule. One run, on a busy machine:
+
+| | |
+|---|---|
+| Converting an elder's folder | cut short at each of its 16 syncs, and its votes were kept each time |
+| Nodes upgraded after each of three storms | 25 of 50, 45 of 50, 51 of 51 |
+| The sections' rules then | all old, all new, all new |
+| Faults | 57 kills, 6 pauses, 6 leaves, 2 rounds of joins |
+| Entries meanwhile | 18 handovers, 6 splits, 6 merges |
+| Writes saved; reads with the right bytes | 921; 2,729 |
+| Reads answered "unavailable" | 211. The load also asks for chunks that were never saved. |
+| Violations | 0 |
+
+## What is not shown
+
+- The next release is made up, and small. Nothing has changed the encoding of an entry, which takes two releases.
+- `upgrade/run` needs a second build, so `.ci/run` leaves it out, and `next.patch` can go stale unnoticed until it is run. The simulator's
+  scenarios in `upgrades.rs` and the conversion's own tests do run there.
+- What a node runs is its own word. A liar can claim a release that it lacks, and is then a silent elder like any other liar.
