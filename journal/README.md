@@ -26,7 +26,8 @@ that is named with it, and not of today's code. Reasoning that was never measure
 |---|---|
 | [history.md](history.md) | One log for each section, and what an entry holds. |
 | [agreement.md](agreement.md) | Deciding one entry with Malachite, and its traps. |
-| [elders.md](elders.md) | Why thirteen, who they are, and replacing the dead in time. |
+| [elders.md](elders.md) | Why not seven, who they are, and replacing the dead in time. |
+| [nineteen-elders.md](nineteen-elders.md) | The odds of a captured section in a year, and what better odds cost. |
 | [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
 | [merges.md](merges.md) | Merging without rollback. |

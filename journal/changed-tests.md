@@ -405,3 +405,12 @@ A ticket no longer names a checkpoint, and a checkpoint no longer moves a map th
 | `a_checkpoint_replaces_a_rival_of_its_own_generation…` | Removed with that rule: a thief's checkpoint could have moved any map. `map::tests::checkpoints` demands the opposite. |
 | Three tests in `map::tests::proofs` and `refusals` | They skip by the new call. A checkpoint that would take one half back now moves neither. |
 | `a_network_is_founded_joined_and_outlives_its_founder`, `a_map_from_an_old_disk…` | They run `checkpoint --once --key` in the place of `checkpoint --grant`. |
+
+## Nineteen elders by default: not yet checked
+
+The default changed on purpose ([nineteen-elders.md](nineteen-elders.md)). No test's network, limits or seed did.
+
+| test | change |
+|---|---|
+| The simulator's storms, the forgers' run of the sweep, and scenario 26 on real processes | They took the default, and now name the 13 that they had. |
+| `a_young_network_has_1_4_7_…`, `parameters_that_cannot_work_are_refused` | They spell out the default, and follow it. |

@@ -14,7 +14,7 @@ random share of all nodes is.
 | 19 | 0.000% | 0.002% | 0.9% | 49% |
 
 Seven, the usual choice, fails one time in ten at a mere 2%. Messages grow with the square, and each further elder is
-one more home machine whose loss needs a handover. Thirteen is the default, and the limit is stated in the README.
+one more home machine whose loss needs a handover. Thirteen was the default, until we worked out [the odds for a year](nineteen-elders.md).
 
 Splitting when both halves have 45 adults gave 381 sections of 45 to 110 at 25,000 nodes (32: 515 sections; 40: 470;
 48: 335).

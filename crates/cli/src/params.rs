@@ -8,7 +8,7 @@ use sectionstore_protocol::network::HOLDERS;
 #[derive(Clone, Copy, Default, clap::Args)]
 #[command(next_help_heading = "Parameters (fixed at founding; defaults shrink to fit those given)")]
 pub struct Chosen {
-    /// Elders in each section: 1, 4, 7, 10, 13 and so on [default: 13]
+    /// Elders in each section: 1, 4, 7, 10, 13 and so on [default: 19]
     #[arg(long, value_name = "E")]
     elders: Option<u8>,
     /// Split a section once each half has this many adults [default: 45]
@@ -34,7 +34,7 @@ impl Chosen {
         let spares =
             self.spares.unwrap_or(usual.spares.min(byte(smallest).saturating_sub(HOLDERS as u8)));
         // A section that has just split should be able to lose a quarter before it merges again.
-        let roomy = self.merge_at.unwrap_or(smallest - smallest / 4);
+        let roomy = self.merge_at.or(self.split_at.map(|at| at - at / 4)).unwrap_or(smallest);
         let elders = self.elders.unwrap_or(usual.elders.min(byte(roomy).max(1) - 1) / 3 * 3 + 1);
 
         let needed = u16::from(elders).max(HOLDERS as u16 + u16::from(spares));

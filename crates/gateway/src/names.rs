@@ -34,7 +34,7 @@ const CURRENT_FOR: Duration = Duration::from_secs(5);
 const CONFIRM_EVERY: Duration = Duration::from_secs(2);
 /// How soon a section is taken up once it is wanted.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// So many sections of 13 elders cost 400 calls a second. Names in others are never current.
+/// So many sections of 19 elders cost 600 calls a second. Names in others are never current.
 const MOST_SECTIONS: usize = 64;
 /// A network with no more is followed whole, so that even a name's absence is known at once.
 const FEW_SECTIONS: usize = 8;

@@ -31,7 +31,7 @@ pub struct Params {
 
 impl Default for Params {
     fn default() -> Self {
-        Self { elders: 13, split_at: 45, merge_at: 20, spares: 4, chunk_kib: 1024 }
+        Self { elders: 19, split_at: 45, merge_at: 20, spares: 4, chunk_kib: 1024 }
     }
 }
 
@@ -228,7 +228,7 @@ mod tests {
             (Params { elders: 14, ..sound }, Err(BadParams::Elders)),
             (Params { elders: 31, merge_at: 31, ..sound }, Ok(())),
             (Params { elders: 34, merge_at: 34, ..sound }, Err(BadParams::Elders)),
-            (Params { merge_at: 12, ..sound }, Err(BadParams::MergeAt(13))),
+            (Params { merge_at: 18, ..sound }, Err(BadParams::MergeAt(19))),
             (small, Ok(())),
             (Params { merge_at: 6, ..small }, Err(BadParams::MergeAt(7))),
             (Params { split_at: 19, ..sound }, Err(BadParams::SplitAt)),

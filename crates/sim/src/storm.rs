@@ -32,6 +32,9 @@ pub struct Storm {
     /// So many of them are keepers of one chunk. The rest are drawn at random.
     #[arg(long, default_value_t = 0)]
     pub together: usize,
+    /// Elders in a section.
+    #[arg(long, default_value_t = Params::default().elders)]
+    pub elders: u8,
     /// Spares for each chunk.
     #[arg(long, default_value_t = Params::default().spares)]
     pub spares: u8,
@@ -43,7 +46,8 @@ pub struct Storm {
 impl Storm {
     /// A calm network with all its chunks in place.
     pub fn world(&self, seed: u32, detail: Detail) -> (World, Vec<Address>) {
-        let params = Params { spares: self.spares, chunk_kib: 1, ..Params::default() };
+        let Self { elders, spares, .. } = *self;
+        let params = Params { elders, spares, chunk_kib: 1, ..Params::default() };
         let Bandwidth { up, down } = Bandwidth::HOME;
         let limits =
             Limits { capacity: None, upload: Some(up / WEIGHT), download: Some(down / WEIGHT) };
@@ -107,9 +111,9 @@ impl Storm {
 /// As options on the command line.
 impl std::fmt::Display for Storm {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { nodes, chunks_each, kills, together, spares, reads } = self;
+        let Self { nodes, chunks_each, kills, together, elders, spares, reads } = self;
         write!(f, "--nodes {nodes} --chunks-each {chunks_each} --kills {kills} ")?;
-        write!(f, "--together {together} --spares {spares} --reads {reads}")
+        write!(f, "--together {together} --elders {elders} --spares {spares} --reads {reads}")
     }
 }
 

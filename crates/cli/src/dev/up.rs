@@ -20,7 +20,7 @@ use crate::signals::{self, Interrupts};
 use crate::steward::{Founder, Steward};
 use crate::{params, secret};
 
-/// Enough for a full set of elders, and for every copy after a few have been killed.
+/// Enough for a quorum, and for every copy, after a few have been killed.
 const USUAL_NODES: usize = 16;
 /// Other commands hold the lock for a moment to see whether the network runs.
 const LOCK_WAIT: Duration = Duration::from_secs(1);

@@ -72,6 +72,20 @@ fn s10_elders_that_die_one_by_one_are_each_replaced() {
     assert_whole(&network, load);
 }
 
+#[test]
+fn the_default_section_has_19_elders_and_outlives_six_of_them_dying_at_once() -> Result<()> {
+    let network = start("--nodes 25 --spares 4");
+    let (load, elders) = (load(&network), network.settle()?.elders());
+    assert_eq!(elders.len(), 19);
+    // Neighbours keep the same chunks, and this is not about losing those.
+    for elder in elders.iter().step_by(3).take(6) {
+        network.kill(&network.node(elder)?)?;
+    }
+    assert_eq!(network.settle()?.elders(), network.addresses()?);
+    assert_whole(&network, load);
+    Ok(())
+}
+
 /// Killing a process drops nothing that it has written, so only the simulator tests the fsyncs.
 #[test]
 fn s12_a_section_that_dies_all_at_once_comes_back_with_every_saved_chunk() {

@@ -46,7 +46,7 @@ fn thirty_victims(map: &Map, chunks: &BTreeSet<Address>) -> BTreeSet<Address> {
 
 #[test]
 fn s26_thirty_loaded_nodes_drop_and_repair_evicts_nobody() {
-    let network = start("--nodes 80 --split-at 80 --spares 0 --upload-limit 65536");
+    let network = start("--nodes 80 --elders 13 --split-at 80 --spares 0 --upload-limit 65536");
     let (saved, chunks) = network.fill(1000, 16 * 1024, HOLDERS).unwrap();
     let map = network.settle().unwrap();
     let victims = thirty_victims(&map, &chunks);

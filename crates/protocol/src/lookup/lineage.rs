@@ -12,7 +12,7 @@ use crate::map::{Correction, Map};
 use crate::wire::MAX_CONTROL_BYTES;
 use crate::{Address, Contact, Hash, Prefix, codec};
 
-/// About 200 KiB with 13 elders, and within one message with the most that are allowed.
+/// About 210 KiB with 19 elders, and within one message with the most that are allowed.
 pub(super) const STEPS_PER_CORRECTION: usize = 96;
 
 /// Verified steps, by the authority that each one installed.

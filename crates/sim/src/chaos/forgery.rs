@@ -4,8 +4,8 @@
 //! merges, and its faults are those that make nodes fall behind, fetch and delete.
 
 use fastrand::Rng;
+use sectionstore_protocol::Prefix;
 use sectionstore_protocol::crypto::Scheme;
-use sectionstore_protocol::{Params, Prefix};
 
 use super::{Chaos, Fault, draw_setup};
 use crate::liar::Forger;
@@ -20,9 +20,9 @@ pub fn run_with_forgers(seed: u32, detail: Detail) -> Tally {
 pub fn run_with_forgers_and(scheme: &'static dyn Scheme, seed: u32, detail: Detail) -> Tally {
     let mut dice = Rng::with_seed(u64::from(seed) << 32);
     let mut setup = Setup { seed, detail, scheme, ..draw_setup(&mut dice) };
-    // A wrong formula for the quorum can be right for all smaller numbers than the default.
+    // A wrong formula for the quorum can be right for all numbers below 13.
     if dice.u8(..8) == 0 {
-        setup = setup.sections(Params::default().elders, 14, 13);
+        setup = setup.sections(13, 14, 13);
     }
     let split_at = usize::from(setup.params.split_at);
     let world = World::grown(setup, 2 * split_at - 2);

@@ -7,6 +7,7 @@
 mod capacity;
 mod checkers;
 mod client;
+mod defaults;
 mod deleting;
 mod detection;
 mod disks;

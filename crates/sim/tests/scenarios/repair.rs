@@ -11,8 +11,15 @@ use sectionstore_sim::{Detail, Envelope, Fate, HostId, Kind, Setup, Storm, World
 
 use crate::words::*;
 
-const STORM: Storm =
-    Storm { nodes: 300, chunks_each: 150, kills: 30, together: 0, spares: 2, reads: 10 };
+const STORM: Storm = Storm {
+    nodes: 300,
+    chunks_each: 150,
+    kills: 30,
+    together: 0,
+    elders: 13,
+    spares: 2,
+    reads: 10,
+};
 
 /// Whether each chunk is on its holders and spares.
 fn is_placed(world: &World, chunks: &[Address]) -> bool {

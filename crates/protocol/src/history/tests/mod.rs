@@ -60,12 +60,12 @@ fn absorb(cast: &Cast, section: &Section, sealed: &Section) -> Change {
 }
 
 #[test]
-fn a_young_network_has_1_4_7_10_or_13_elders() {
+fn a_young_network_has_1_4_7_and_so_on_up_to_19_elders() {
     let mut cast = Cast::new(Params::default());
     let mut section = Section::genesis(&cast.network);
-    for adults in 2..=16 {
+    for adults in 2..=22 {
         section = cast.grow(&section, [adults - 1]).1;
-        let expected = [13, 10, 7, 4, 1].into_iter().find(|elders| *elders <= adults).unwrap();
+        let expected = [19, 16, 13, 10, 7, 4, 1].into_iter().find(|n| *n <= adults).unwrap();
         assert_eq!(section.preferred(&Params::default(), Prefix::ROOT).len(), expected as usize);
     }
 }
