@@ -1,10 +1,11 @@
-//! Figures of networks without data.
+//! Figures of networks that nobody reads from.
 
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use sectionstore_protocol::Params;
 use serde_json::{Value, json};
 
 use super::{each, seconds, spread};
@@ -71,24 +72,40 @@ pub struct Idle {
     /// For how long to measure
     #[arg(long, default_value_t = 120)]
     seconds: u64,
+    /// Save so many chunks of 1 KiB first. At full size a section of 49 has 117,000
+    #[arg(long, default_value_t = 0)]
+    chunks: usize,
 }
 
 impl Idle {
     pub fn measure(&self, network: &Network) -> Result<Value> {
         let elders = network.settle()?.elders();
+        if self.chunks > 0 {
+            network.fill(self.chunks, 1024, Params::default().copies())?;
+        }
         sleep(CALM_DOWN);
-        let before = each(network, |node| Ok((node.clone(), node.process().cpu()?)))?;
+        let before = each(network, |node| Ok((node.clone(), node.process().cpu()?, moved(node)?)))?;
         sleep(Duration::from_secs(self.seconds));
-        let figures = |elder: bool| -> Result<Value> {
-            let usage = |(node, cpu): &(Node, Duration)| {
-                let percent =
-                    (node.process().cpu()? - *cpu).as_secs_f64() / self.seconds as f64 * 100.0;
-                Ok((node.process().rss_mib()?, percent))
-            };
-            let group = before.iter().filter(|(node, _)| elders.contains(&node.address) == elder);
-            let (rss, cpu) = group.map(usage).collect::<Result<_>>()?;
-            Ok(json!({ "rss_mib": spread(rss), "percent_of_a_core": spread(cpu) }))
+        let mut usage = Vec::new();
+        for (node, cpu, [bytes, since]) in before {
+            let share = (node.process().cpu()? - cpu).as_secs_f64() / self.seconds as f64;
+            let [all, until] = moved(&node)?;
+            let figures =
+                [node.process().rss_mib()?, 100.0 * share, (all - bytes) / (until - since)];
+            usage.push((elders.contains(&node.address), figures));
+        }
+        let figures = |elder: bool| {
+            let group = usage.iter().filter(|(is_elder, _)| *is_elder == elder);
+            let of = |at: usize| spread(group.clone().map(|(_, figures)| figures[at]).collect());
+            json!({ "rss_mib": of(0), "percent_of_a_core": of(1), "bytes_a_second": of(2) })
         };
-        Ok(json!({ "elders": figures(true)?, "other_adults": figures(false)? }))
+        Ok(json!({ "elders": figures(true), "other_adults": figures(false) }))
     }
+}
+
+/// The bytes that the node has sent and received, and in how many seconds.
+fn moved(node: &Node) -> Result<[f64; 2]> {
+    let status = node.status()?;
+    let number = |path| status.pointer(path).and_then(Value::as_f64).context(path);
+    Ok([number("/net/bytes_sent")? + number("/net/bytes_received")?, number("/seconds_up")?])
 }
