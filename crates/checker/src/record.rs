@@ -1,5 +1,7 @@
 //! What happened in a run: a file of [`Event`]s that only grows, and holds no verdict.
 
+pub mod names;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
@@ -81,6 +83,8 @@ pub enum Event {
     /// The storms are over. What follows is judged too, but does not make up for idle storms.
     Trials(Millis),
     Holdings(Holdings),
+    Changed(names::Changed),
+    Fetched(names::Fetched),
 }
 
 /// How the names of a running node's chunk files have changed since the last look, a second ago.
@@ -122,7 +126,7 @@ pub struct Written {
 pub enum Acknowledgment {
     /// From the library.
     Proof(Box<Proof>),
-    /// From the gateway, which shows no proof.
+    /// From the gateway or from `put`, which show no proof.
     Link,
     /// From the library, in a bulk load that keeps only a sample of its proofs.
     Bulk,

@@ -31,6 +31,7 @@ use crate::fleet::{Fleet, Site, free_port};
 use crate::gateway::GatewayProcess;
 use crate::kit::{self, Kit};
 use crate::load::files::{CACHE_MIB, Files};
+use crate::load::names::Names;
 use crate::load::recorded::{CLIENTS, RecordedLoad};
 use crate::observer::Observer;
 use crate::recorder::Recorder;
@@ -44,6 +45,7 @@ const WAVE: usize = 32;
 const WAVE_MS: Millis = 360_000;
 /// A fault lasts from less than it takes to notice it, to well beyond a removal.
 const FAULT_MS: std::ops::Range<Millis> = 1000..45_000;
+const NAMES_AHEAD_MS: Millis = 8000;
 const TRIALS: [Kind; 2] = [Kind::StalledDisk, Kind::LostQuorum];
 /// Time for a new node to find its elders, and for them to get past f+1 dead proposers.
 const TRIAL: Duration = Duration::from_secs(20);
@@ -85,6 +87,9 @@ pub struct Options {
     /// Further operations each second, on files of several full chunks
     #[arg(long, default_value_t = 0)]
     pub file_rate: u32,
+    /// Further commands each second, or pairs of them, that change and fetch named collections
+    #[arg(long, default_value_t = 0)]
+    pub name_rate: u32,
     /// A node that has finished leaving takes its disk with it, and a new one joins
     #[arg(long)]
     pub leavers_stay_away: bool,
@@ -134,6 +139,7 @@ struct Run<'a> {
     faults: Faults,
     load: Arc<RecordedLoad>,
     files: Option<Arc<Files>>,
+    names: Option<Arc<Names>>,
     observer: Observer,
     recorder: Recorder,
 }
@@ -205,7 +211,21 @@ impl<'a> Run<'a> {
             GatewayProcess::with_cache(binary, out, "files-map", &ticket, &kit.grant, CACHE_MIB)
         });
         let files = caching.transpose()?.map(|it| Files::new(it, load.clone(), recorder.clone()));
-        Ok(Self { options, kinds, deck: Vec::new(), rng, faults, load, files, observer, recorder })
+        let names = (options.name_rate > 0)
+            .then(|| Names::new(binary, &kit, load.clone(), observer.clone(), recorder.clone()));
+        let names = names.transpose()?;
+        Ok(Self {
+            options,
+            kinds,
+            deck: Vec::new(),
+            rng,
+            faults,
+            load,
+            files,
+            names,
+            observer,
+            recorder,
+        })
     }
 
     fn rounds(mut self) -> Result<()> {
@@ -214,12 +234,20 @@ impl<'a> Run<'a> {
             let count = options.liar_count.unwrap_or(options.nodes / 10);
             self.faults.plant_liars(&options.liar_binary, &options.liars, count)?;
         }
+        // So that the first storm meets names that have versions.
+        if let Some(names) = self.names.clone() {
+            runtime.block_on(names.run(options.name_rate, now() + NAMES_AHEAD_MS, self.rng.fork()));
+        }
         for round in 1..=options.rounds {
             let is_last = round == options.rounds;
             self.load.start(options.rate, self.observer.clone());
             let filing = self.files.clone().map(|files| {
                 let until = now() + options.storm * 1000;
                 runtime.spawn(files.run(options.file_rate, until, self.rng.fork()))
+            });
+            let naming = self.names.clone().map(|names| {
+                let until = now() + options.storm * 1000;
+                runtime.spawn(names.run(options.name_rate, until, self.rng.fork()))
             });
             self.storm(round)?;
             self.load.stop();
@@ -232,6 +260,10 @@ impl<'a> Run<'a> {
             self.calm(round)?;
             runtime.block_on(self.load.drain());
             filing.map(|filing| runtime.block_on(filing)).transpose()?;
+            naming.map(|naming| runtime.block_on(naming)).transpose()?;
+            if let Some(names) = self.names.as_ref().filter(|_| is_last) {
+                runtime.block_on(names.sweep(&mut self.rng));
+            }
             runtime.block_on(self.load.sweep(is_last));
             self.files.iter().for_each(|files| runtime.block_on(files.sweep()));
             if !lasts {

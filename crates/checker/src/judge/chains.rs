@@ -263,6 +263,7 @@ fn check_evidence(
 pub fn kind(change: &Change) -> &'static str {
     match change {
         Change::Batch(batch) if batch.changes() == 0 => "empty",
+        Change::Batch(batch) if batch.changes() == batch.versions.len() => "versions",
         Change::Batch(_) => "members",
         Change::Handover { .. } => "handover",
         Change::Split { .. } => "split",

@@ -21,6 +21,13 @@ const RESHAPING: [&str; 3] = [
     "entries under faults: merge",
     "entries under faults: handover",
 ];
+/// And a run with names, these.
+const NAMES: [&str; 4] = [
+    "names: changes: published",
+    "names: races lost",
+    "names: reads by get: bytes",
+    "names: reads by the gateway: bytes",
+];
 
 /// It must come after the other checks, whose figures it needs.
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
@@ -35,6 +42,9 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         }
     }
     needed.extend((!facts.liars.is_empty()).then_some("liars"));
+    if facts.events.iter().any(|event| matches!(event, Event::Changed(_))) {
+        needed.extend(NAMES);
+    }
     for need in needed {
         if !verdict.figures.iter().any(|(figure, number)| figure.starts_with(need) && *number > 0) {
             verdict.violate(Check::Vacuity, format!("there are no {need:?}"));

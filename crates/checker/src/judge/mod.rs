@@ -6,6 +6,7 @@ mod deletions;
 mod facts;
 mod figures;
 mod measures;
+mod names;
 mod operations;
 mod outages;
 mod repair;
@@ -55,6 +56,8 @@ pub enum Check {
     Authority,
     /// Promise 5: each chunk is on its five holders within three minutes.
     Placement,
+    /// A name's versions form one chain, which has every one that was announced, as it was asked for.
+    Versions,
     /// After the faults, every node is a member and every section takes writes.
     Recovery,
     /// No node ends by itself, and no honest one is banned.
@@ -109,6 +112,7 @@ pub fn judge(events: &[Event], skew: Millis) -> Result<Verdict> {
         deletions::check(&facts, &chains, census, &mut verdict);
     }
     operations::check(&facts, &chains, &mut verdict);
+    names::check(&facts, &mut verdict);
     shares::check(&facts, &mut verdict);
     figures::check(&facts, &mut verdict);
     Ok(verdict)

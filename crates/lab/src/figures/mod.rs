@@ -4,6 +4,7 @@
 
 mod crowded;
 mod flood;
+mod large;
 mod loopback;
 mod membership;
 mod slow;
@@ -30,6 +31,8 @@ pub enum Figure {
     Idle(membership::Idle),
     /// Times the start of a node with many chunks, and measures its memory in a storm
     Crowded(crowded::Crowded),
+    /// Times adding a folder to a collection of 10 million files, and saving it alone
+    Large(large::Large),
     /// Floods one elder and the gateway from strangers, and times honest reads meanwhile
     Flood(Flood),
     /// Lets thousands download slowly through one gateway, and times other reads beside them
@@ -46,6 +49,7 @@ impl Figure {
             Self::Removal(removal) => on(binary, &removal.dev, |n| removal.measure(n)),
             Self::Idle(idle) => on(binary, &idle.dev, |n| idle.measure(n)),
             Self::Crowded(crowded) => on(binary, crowded::Crowded::DEV, |n| crowded.measure(n)),
+            Self::Large(large) => large.measure(binary),
             Self::Flood(flood) => on(binary, &flood.dev, |n| flood.measure(n)),
             Self::SlowReaders(slow) => on(binary, &slow.dev, |n| slow.measure(n)),
             Self::Loopback(loopback) => loopback.measure(binary),

@@ -12,6 +12,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::StatusCode;
+use hyper::header::{CONTENT_LOCATION, LOCATION};
 use sectionstore_checker::content;
 use sectionstore_checker::record::Answer;
 use sectionstore_client::testing::Memory;
@@ -70,6 +71,15 @@ impl GatewayProcess {
     pub async fn metrics(&self) -> Result<String> {
         let response = self.http.send(self.http.request("/metrics"), Bytes::new());
         Ok(text(timeout(PATIENCE, response).await??).await?)
+    }
+
+    /// The status of `path`, the numbered version's URL that comes with it, and the whole body.
+    pub async fn fetch(&self, path: &str) -> Result<(u16, Option<String>, Bytes)> {
+        let response = self.http.send(self.http.request(path), Bytes::new());
+        let (head, body) = timeout(PATIENCE, response).await??.into_parts();
+        let location = [LOCATION, CONTENT_LOCATION].iter().find_map(|name| head.headers.get(name));
+        let location = location.map(|url| url.to_str().map(str::to_owned)).transpose()?;
+        Ok((head.status.as_u16(), location, timeout(PATIENCE, body.collect()).await??.to_bytes()))
     }
 
     pub async fn write(&self, bytes: Bytes) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The load generator. It measures; the loads of `recorded` and `files` are for the checker to judge.
+//! The load generator. It measures; the loads of `recorded`, `files` and `names` are for the checker to judge.
 //!
 //! Requests arrive on a seeded schedule that does not wait for answers, and each is timed from
 //! when it was due to its last byte. So a store that stalls for a second is charged for every
@@ -7,6 +7,7 @@
 
 mod collection;
 pub(crate) mod files;
+pub(crate) mod names;
 pub(crate) mod recorded;
 mod report;
 #[cfg(test)]

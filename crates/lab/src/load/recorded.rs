@@ -83,7 +83,7 @@ impl RecordedLoad {
     }
 
     /// A seed whose chunk is not too long for the network.
-    fn new_seed(&self, rng: &mut fastrand::Rng) -> u64 {
+    pub fn new_seed(&self, rng: &mut fastrand::Rng) -> u64 {
         let longest = self.clients[0].chunk_bytes();
         let mut seeds = std::iter::repeat_with(|| rng.u64(..));
         seeds.find(|seed| content::bytes(*seed).len() <= longest).expect("most are short")
