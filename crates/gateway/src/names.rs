@@ -66,10 +66,24 @@ pub(crate) struct Names {
 
 #[derive(Default)]
 struct State {
-    /// The last version that was seen, and at which generation.
-    seen: HashMap<Name, (Version, Generation)>,
+    seen: HashMap<Name, Seen>,
     confirmed: HashMap<Prefix, Confirmed>,
     asked: BTreeMap<Address, Instant>,
+}
+
+/// The last version that was seen of a name, at which generation, and when.
+struct Seen {
+    version: Version,
+    generation: Generation,
+    at: Instant,
+}
+
+impl Seen {
+    /// Whether a state that the client has given since `asked` may be from before this one. The client's map
+    /// itself goes back only when it finds that it was misled, and then this must go too.
+    fn may_be_after(&self, generation: Generation, asked: Instant) -> bool {
+        self.generation >= generation && self.at >= asked
+    }
 }
 
 /// A section's names, which were its newest at some moment after `began`.
@@ -129,11 +143,13 @@ impl Names {
             prefix.covers(&address)
                 && confirmed.began.elapsed() < CURRENT_FOR
                 && (confirmed.heads.get(name).map(|head| head.record)
-                    == seen.map(|(version, _)| version.address())
-                    || seen.is_some_and(|(_, generation)| *generation > confirmed.generation))
+                    == seen.map(|seen| seen.version.address())
+                    || seen.is_some_and(|seen| {
+                        seen.may_be_after(confirmed.generation.saturating_add(1), confirmed.began)
+                    }))
         };
         let is_current = state.confirmed.iter().any(confirms);
-        Latest { version: seen.map(|(version, _)| version.clone()), is_current }
+        Latest { version: seen.map(|seen| seen.version.clone()), is_current }
     }
 
     /// Finds the link that `asked` starts at. It may wait for records, and for one node's map.
@@ -166,9 +182,10 @@ impl Names {
         if !reaches(&latest)
             && let Ok(_turn) = self.lookups.try_acquire()
         {
+            let asked = Instant::now();
             let locate = self.client.locate(name.address(self.client.network()));
             if let Ok(Ok(section)) = timeout(FETCH_WITHIN, locate).await {
-                self.take(&section).await;
+                self.take(&section, asked).await;
             }
             latest = self.latest(name);
         }
@@ -246,7 +263,7 @@ impl Names {
         let began = Instant::now();
         let (section, is_confirmed) = self.client.confirmed(address).await?;
         // First, or each new version would make its name unconfirmed for a moment.
-        self.take(&section).await;
+        self.take(&section, began).await;
         if is_confirmed {
             self.note_confirmed(section.prefix(), section.generation, section.names.clone(), began);
         }
@@ -254,24 +271,24 @@ impl Names {
     }
 
     /// Reads the records of the section's newest versions. One that cannot be read is tried next time.
-    async fn take(&self, section: &Section) {
+    async fn take(&self, section: &Section, asked: Instant) {
         let (reader, network) = (&self.client.reader(), self.client.network());
         let moved = {
             let mut state = self.state();
-            state.seen.retain(|name, (_, generation)| {
+            state.seen.retain(|name, seen| {
                 section.names.contains_key(name)
-                    || *generation >= section.generation
+                    || seen.may_be_after(section.generation, asked)
                     || !section.prefix().covers(&name.address(network))
             });
             let is_seen = |name, head: &Head| {
-                state.seen.get(name).is_some_and(|(seen, _)| seen.address() == head.record)
+                state.seen.get(name).is_some_and(|seen| seen.version.address() == head.record)
             };
             let moved = section.names.iter().filter(|(name, head)| !is_seen(*name, head));
             Vec::from_iter(moved.map(|(_, head)| head.record))
         };
         let all = stream::iter(moved).for_each_concurrent(RECORDS_AT_ONCE, |record| async move {
             match reader.version(record).await {
-                Ok(version) => self.note(version, section.generation),
+                Ok(version) => self.note(version, section.generation, asked),
                 Err(cause) => warn!("cannot read the newest version of a name: {cause}"),
             }
         });
@@ -279,11 +296,11 @@ impl Names {
     }
 
     /// Takes the version that a certified state of this generation has, unless a later one has been seen.
-    pub fn note(&self, version: Version, generation: Generation) {
+    pub fn note(&self, version: Version, generation: Generation, asked: Instant) {
         let (mut state, name) = (self.state(), version.name().clone());
         match state.seen.get(&name) {
-            Some((_, seen_at)) if *seen_at >= generation => return,
-            Some((seen, _)) if seen.number() >= version.number() => warn!(
+            Some(seen) if seen.version == version || seen.may_be_after(generation, asked) => return,
+            Some(Seen { version: seen, .. }) if seen.number() >= version.number() => warn!(
                 "a re-founding has undone {}: `sectionstore bring-back {}` brings it back",
                 seen.root(),
                 seen.address()
@@ -293,7 +310,7 @@ impl Names {
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
         // Before any reader gets the new link, as the deny list's paths must hold in it.
         link.iter().for_each(|link| self.deny.set_collection(link.clone()));
-        state.seen.insert(name, (version, generation));
+        state.seen.insert(name, Seen { version, generation, at: Instant::now() });
         self.moved.send_modify(|collection| *collection = link.or(collection.take()));
     }
 

@@ -50,6 +50,8 @@ enum Run {
     Sweep,
     /// A small network splits and merges, while elders forge, swap and replay all that is signed.
     Forgery,
+    /// The faults and liars of a sweep, while two publishers race for a few names.
+    Names,
     /// Neighbourhoods leave, die and restart while copies are held back. Every chunk must return.
     Exodus,
     /// 25,000 nodes grow from one, and churn under load. `RAYON_NUM_THREADS` limits its threads.
@@ -71,6 +73,7 @@ impl Run {
                 tally
             }
             Self::Forgery => chaos::run_with_forgers(seed, detail),
+            Self::Names => chaos::run_with_names(seed, detail),
             Self::Exodus => exodus::run(seed, detail),
             Self::Scale(scale) => scale.run(seed, detail),
             Self::Storm(storm) => storm.run(seed, detail),
@@ -84,6 +87,7 @@ impl Run {
         match self {
             Self::Sweep => "sweep".into(),
             Self::Forgery => "forgery".into(),
+            Self::Names => "names".into(),
             Self::Exodus => "exodus".into(),
             Self::Scale(scale) => format!("scale {scale}"),
             Self::Storm(storm) => format!("storm {storm}"),
@@ -94,7 +98,7 @@ impl Run {
 
     /// A seed of the sweep takes about a second. The others take as long as their sizes ask for.
     fn patience(self) -> Duration {
-        if matches!(self, Self::Sweep | Self::Forgery | Self::Exodus) {
+        if matches!(self, Self::Sweep | Self::Forgery | Self::Names | Self::Exodus) {
             secs(300)
         } else {
             Duration::MAX

@@ -93,7 +93,7 @@ impl Site {
         *generation += 1;
         newest.insert(version.name().clone(), version.clone());
         let heads = newest.iter().map(|(name, version)| (name.clone(), version.head())).collect();
-        self.shared.names.note(version.clone(), *generation);
+        self.shared.names.note(version.clone(), *generation, Instant::now());
         self.shared.names.note_confirmed(Prefix::ROOT, *generation, heads, Instant::now());
         version
     }

@@ -55,7 +55,7 @@ async fn without_a_quorum_nothing_is_passed_off_as_the_newest_or_as_absent() {
     let first = site.publish("maps", &folder(&site, &[("a", "one")]).await);
     site.publish("maps", &folder(&site, &[("a", "two")]).await);
     // A lookup that was slow comes back with an earlier generation.
-    site.shared.names.note(first, 1);
+    site.shared.names.note(first, 1, Instant::now() - Duration::from_secs(1));
     assert_eq!(text(site.get("/c/maps/a", &[]).await).await, "two");
 
     sleep(Duration::from_secs(5)).await;
@@ -84,6 +84,17 @@ async fn after_a_re_founding_a_number_leads_to_the_version_that_the_history_has(
         site.publish("maps", &folder(&site, &[("a", text)]).await);
     }
     assert_eq!(text(site.get("/c/maps@2/a", &[]).await).await, "two");
+}
+
+/// A stolen service key can mislead a client that has no map, until the root replaces that key.
+#[tokio::test(start_paused = true)]
+async fn a_version_from_a_false_map_goes_when_the_client_drops_that_map() {
+    let site = Site::new(64, 64).await;
+    let forged = site.memory.save_version("maps", None, &folder(&site, &[("a", "false")]).await);
+    site.shared.names.note(forged, 1_000_000, Instant::now());
+    sleep(Duration::from_secs(1)).await;
+    site.publish("maps", &folder(&site, &[("a", "true")]).await);
+    assert_eq!(text(site.get("/c/maps/a", &[]).await).await, "true");
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@
 
 mod fault;
 mod forgery;
+mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use fault::{Fault, Undo, pick};
 pub use forgery::{run_with_forgers, run_with_forgers_and};
+use names::Publishers;
 use sectionstore_protocol::consensus::Logged;
 use sectionstore_protocol::history::{Change, Section, Vote, VoteKind};
 use sectionstore_protocol::network::HOLDERS;
@@ -39,6 +41,22 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
 
 /// The same, with something done to the calm network first.
 pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) -> Tally {
+    run_with(seed, detail, |world| {
+        prepare(world);
+        None
+    })
+}
+
+/// The same, while publishers race for a few names.
+pub fn run_with_names(seed: u32, detail: Detail) -> Tally {
+    run_with(seed, detail, |world| Some(Publishers::new(world)))
+}
+
+fn run_with(
+    seed: u32,
+    detail: Detail,
+    prepare: impl FnOnce(&mut World) -> Option<Publishers>,
+) -> Tally {
     let mut dice = Rng::with_seed(!u64::from(seed));
     let harsh = seed >= HARSH_FROM;
     let mut setup = draw_setup(&mut dice);
@@ -49,10 +67,11 @@ pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) ->
     let split_at = usize::from(setup.params.split_at);
     let mut world = World::grown(setup, dice.usize(split_at..=4 * split_at));
     world.tell(format_args!("{setup:?}"));
-    prepare(&mut world);
+    let publishers = prepare(&mut world);
     let mix = Fault::VARIANTS.iter().copied().filter(|_| dice.bool()).chain([Fault::Crash]);
     let mix = mix.collect();
     let mut chaos = Chaos::new(world, mix, 0.01 + dice.f64() * 0.06);
+    chaos.publishers = publishers;
     if harsh {
         chaos.fault_chance = 0.04 + dice.f64() * 0.05;
     }
@@ -87,6 +106,7 @@ fn is_too_mild(setup: &Setup, dice: &mut Rng) -> bool {
 struct Chaos {
     world: World,
     load: Load,
+    publishers: Option<Publishers>,
     mix: Vec<Fault>,
     /// For each tick.
     fault_chance: f64,
@@ -103,7 +123,18 @@ impl Chaos {
     fn new(mut world: World, mix: Vec<Fault>, fault_chance: f64) -> Self {
         let load = Load::new(&mut world, 2);
         let (undo, backups, spent, leaving, tally) = Default::default();
-        Self { world, load, mix, fault_chance, undo, backups, spent, leaving, tally }
+        Self {
+            world,
+            load,
+            publishers: None,
+            mix,
+            fault_chance,
+            undo,
+            backups,
+            spent,
+            leaving,
+            tally,
+        }
     }
 
     /// For a while, one part of the address space grows or shrinks.
@@ -129,6 +160,7 @@ impl Chaos {
             if self.world.dice.u8(..5) == 0 {
                 self.load.begin_one(&mut self.world);
             }
+            self.publishers.iter_mut().for_each(|publishers| publishers.tick(&mut self.world));
             self.tick();
         }
     }
@@ -298,6 +330,9 @@ impl Chaos {
         self.count_wait("repair", repaired.unwrap_or(self.world.now() - start));
         self.world.await_repair();
         self.load.demand_service(&mut self.world);
+        if let Some(publishers) = self.publishers {
+            publishers.finish(&mut self.world, &mut self.tally);
+        }
         self.tally.add_world(&self.world);
         self.tally
     }

@@ -5,7 +5,9 @@ use sectionstore_protocol::history::{Change, Invalid};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
 use sectionstore_protocol::wire::{Refusal, Request, Response};
 use sectionstore_protocol::{Name, Prefix, Time};
-use sectionstore_sim::{Direction, HostId, Kind, Op, Setup, World, millis, secs};
+use sectionstore_sim::{
+    Batch, Detail, Direction, HostId, Kind, Op, Setup, World, chaos, millis, secs,
+};
 
 use crate::refounding::{behead, deliver, order};
 use crate::words::*;
@@ -88,6 +90,16 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() {
         read_all(&mut world, reader, &Vec::from_iter(chain.iter().map(Version::address)));
     }
     assert!(crossed == 8 && wins.iter().all(|wins| *wins > 8), "{crossed} crossed, wins {wins:?}");
+}
+
+#[test]
+fn races_under_random_faults_and_liars_lose_no_version() {
+    let batch = Batch { arguments: "names".into(), jobs: None, patience: secs(1800) };
+    let tally = batch.run(0..12, |seed| chaos::run_with_names(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+    for path in ["race: won", "race: lost", "entry: split", "entry: absorb"] {
+        assert!(tally.get(path) > 0, "no run reached {path}");
+    }
 }
 
 #[test]
