@@ -56,6 +56,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [store.md](store.md) | One file for each chunk, the journal, and a full disk. |
 | [bad-copies.md](bad-copies.md) | A copy that fails a read is set aside and tried again; the capacity counts whole blocks. |
 | [files.md](files.md) | Links, manifests, folders and resuming. |
+| [names.md](names.md) | Names and their versions, editing a folder that is only in the network, and how a gateway follows them. |
 | [ingest.md](ingest.md) | What limits writing. |
 | [write-path.md](write-path.md) | A write asks for room first, looks again if it was slow, and goes round what it cannot reach; `put` waits. |
 

@@ -12,6 +12,7 @@ mod mirrors;
 mod nat;
 mod reading;
 mod readme;
+mod second_year;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]
 mod shell;

@@ -54,6 +54,7 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     office.run(&guide.take("sha256sum"))?;
     guide.fill("LINK", office.run("cat link")?);
     serve_behind_https(&mut guide, &office, &internet.server()?)?;
+    crate::second_year::follow(&mut guide, &office)?;
 
     assert!(office.run(&guide.take("--version"))?.contains("protocol"));
     let Host { job, machine } = nodes.pop().unwrap();
@@ -107,7 +108,9 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     );
 
     let list = guide.take("curl");
-    assert!(wait_for("the listing", || office.run(&list))?.contains(">private<"));
+    wait_until("the listing", || {
+        Ok(office.run(&list).is_ok_and(|page| page.contains(">private<")))
+    })?;
     office.run(&format!("{list}page | cmp - scans/page"))?;
     office.run(&format!("{list}private"))?;
 
