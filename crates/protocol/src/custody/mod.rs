@@ -61,8 +61,6 @@ use crate::{Address, PublicKey, Radius, Time};
 
 /// Nobody waits for the answer to a complaint. It is repeated for as long as it matters.
 const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A chunk that is being stored is on disk by then. If not, the next entry has it handed over.
-const KEPT_WITHIN: Duration = Duration::from_secs(4);
 
 /// What a node's owner allows it to use. None is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -294,7 +292,6 @@ impl Custody {
     pub fn keep(&mut self, cx: &mut Context, address: Address, chunk: Chunk) {
         if !self.shelf.expects(&address) && self.shelf.fits(&address, &chunk) {
             self.shelf.submit(cx, address, Work::Store(chunk), Purpose::Nobody);
-            self.handoff.hurry(cx.now + KEPT_WITHIN);
             self.drive(cx);
         }
     }
@@ -344,6 +341,10 @@ impl Custody {
                 self.handoff.loaded(cx, &self.peers, job.address, Some(chunk));
             }
             (Purpose::HandOver, _) => self.handoff.loaded(cx, &self.peers, job.address, None),
+            // It comes from `keep`, and no reader finds it until its holders have it.
+            (Purpose::Nobody, Ok(_)) if matches!(job.work, Work::Store(_)) => {
+                self.handoff.hurry(cx.now);
+            }
             _ => {}
         }
         self.drive(cx);

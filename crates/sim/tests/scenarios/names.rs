@@ -181,6 +181,20 @@ fn a_record_that_its_publisher_has_not_saved_gets_to_its_holders_in_another_sect
     assert_eq!(world.read(client, record), Ok(stamped.version.encode()));
 }
 
+/// The elders used to wait four seconds, in which the newest version could not be read.
+#[test]
+fn a_record_that_its_publisher_has_not_saved_is_handed_over_at_once() {
+    let mut world = sides(Setup::new(7).sections(4, 8, 7), [9, 9]);
+    world.run_for(secs(10));
+    let (client, name) = (world.add_client(), name_under(&world, prefix("0")));
+    let mut versions = (0..).map(|n| world.cast().version(&name, None, &n.to_string()));
+    let stamped = versions.find(|v| prefix("1").covers(&v.version.address())).unwrap();
+    let op = world.begin_publish(client, stamped.clone());
+    let record = end(&mut world, op).unwrap().record;
+    world.run_for(secs(1));
+    assert_eq!(world.read(client, record), Ok(stamped.version.encode()));
+}
+
 #[test]
 fn a_publisher_whose_answers_are_lost_finds_its_own_version() {
     let mut world = one_section(5, 4, 8);
