@@ -1,8 +1,6 @@
 //! A short run of the checker with named collections in its load. Its record is then doctored in one way
 //! for each check on names, to show that each can fail.
 
-#![allow(clippy::unwrap_used)]
-
 use std::sync::Arc;
 
 use clap::Parser;
