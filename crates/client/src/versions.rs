@@ -54,7 +54,7 @@ impl Version {
 
     /// Seconds since 1970, by the publisher's clock. Nobody has checked it.
     pub fn time(&self) -> u64 {
-        self.record.time
+        Duration::from_nanos(self.record.time).as_secs()
     }
 
     /// The key of the publisher's grant.
@@ -177,7 +177,7 @@ impl Client {
     ) -> Result<Version, Error> {
         let (previous, link) =
             (previous.map(|version| &*version.record), codec::encode(edit.link()));
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
         let stamped = grant.version(self.network(), previous, link.into(), time);
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
         publisher.put_chunks(edit.unsaved().into_iter().chain([stamped.version.encode()])).await?;

@@ -117,7 +117,8 @@ pub struct Version {
     pub earlier: Vec<Address>,
     /// The collection's link, encoded. Nodes never look into it.
     pub link: Bytes,
-    /// Seconds since 1970, by the publisher's clock. It is only ever shown.
+    /// Nanoseconds since 1970, by the publisher's clock. Nothing is ordered by it. It is so fine because
+    /// two who make the same change with one grant must not sign the same record, or both would win.
     pub time: u64,
     /// The key of the publisher's grant.
     pub publisher: PublicKey,

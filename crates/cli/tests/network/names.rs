@@ -199,3 +199,19 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() -> Result<()> {
     }
     shell.run("get sample -o copy").map(drop)
 }
+
+/// Signatures are deterministic, so with the time in whole seconds both signed the same record, and both won.
+#[test]
+fn of_two_who_make_the_same_change_with_one_grant_only_one_publishes_it() -> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let shell = Shell::of(&network);
+    for round in 0..5 {
+        let copy = format!("cp sample/Maps sample/copy-{round}");
+        let said = std::thread::scope(|scope| {
+            [(); 2].map(|()| scope.spawn(|| says(&shell, &copy))).map(|it| it.join().unwrap())
+        });
+        let winners = said.iter().filter(|(said, _)| said.contains("Published")).count();
+        assert!(winners == 1 && said.iter().all(|(_, is_done)| *is_done), "{said:?}");
+    }
+    Ok(())
+}
