@@ -1,14 +1,16 @@
 //! The publisher's and the reader's commands.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::TryStreamExt;
 use indicatif::HumanDuration;
-use sectionstore_client::{Client, Link, Progress, Publisher, Reference, Resolved, Root, Version};
+use sectionstore_client::{
+    Client, Error, Link, Progress, Publisher, Reference, Resolved, Root, Version,
+};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
@@ -126,7 +128,7 @@ impl Get {
                 return print(client, &found.link).await.map(|()| None);
             }
             limit.check(&found.link)?;
-            client.reader().get(&found.link, &output, show("fetching")).await?;
+            fetch(client, &found.link, &output).await?;
             Ok(Some(found))
         };
         let Some(Resolved { link, version }) = access.run(get).await? else { return Ok(()) };
@@ -137,6 +139,18 @@ impl Get {
             json!({ "path": path, "bytes": bytes, "link": link.to_string(), "version": version });
         console.report(&json, text)
     }
+}
+
+/// The list of takedowns may be long, so it is asked for only once a read has failed.
+async fn fetch(client: &Client, link: &Link, output: &Path) -> Result<(), Error> {
+    let result = client.reader().get(link, output, show("fetching")).await;
+    let Err(Error::Unavailable(missing)) = result else { return result };
+    let takedowns = client.fresh_takedowns().await?;
+    if takedowns.of(&missing).is_none() {
+        return result;
+    }
+    let refuse = move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+    client.reader().with_filter(refuse).get(link, output, show("fetching")).await
 }
 
 /// Follows `what`, and says which version a name has led to. A URL's gateway is never asked.

@@ -22,7 +22,12 @@ pub enum Error {
     Unavailable(Address),
     #[error("chunk {0} belongs to a record that has been taken down")]
     TakenDown(Address),
-    #[error("not found: there is no {0:?} under this link; check the path")]
+    #[error(
+        "all is fetched and verified but for what has been taken down: {first:?}{}",
+        if *others == 0 { String::new() } else { format!(" and {others} more") }
+    )]
+    PartlyTakenDown { first: PathBuf, others: usize },
+    #[error("not found: there is no {0:?} in it; check the path")]
     NoSuchPath(String),
     #[error("not found: no collection is named {0}; check the name and the ticket")]
     NoSuchName(Name),

@@ -4,6 +4,7 @@
 //! synced. There is no record of progress to trust: a later run hashes what it finds, under either
 //! name, and fetches the rest.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -33,6 +34,9 @@ impl Reader {
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
     /// takes two of the names for one, as those do that ignore case.
     ///
+    /// It goes on past what the reader's [filter](Self::with_filter) refuses as taken down, and then
+    /// fails with [`Error::PartlyTakenDown`].
+    ///
     /// A few chunks can stand for millions of files, so look at [`Link::entries`] before fetching a
     /// stranger's link. No more are written than that says.
     pub async fn get(
@@ -47,6 +51,7 @@ impl Reader {
             window: self.window(),
             meter: Meter::new(link.bytes(), &progress),
             names: Mutex::new(Names::new(target)),
+            left_out: Mutex::default(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -54,9 +59,12 @@ impl Reader {
         }
         let (root, target) = (link.clone(), target.to_owned());
         let job = blocking(move || first_job(root, &target)).await?;
-        walk(vec![job], |job| get.work(job)).await?;
+        walk(vec![job], |job| get.work_or_leave_out(job)).await?;
         let names = get.names.into_inner().expect("nothing panics under this lock");
-        blocking(|| names.check()).await
+        let left_out = get.left_out.into_inner().expect("nothing panics under this lock");
+        let mut left_out = blocking(|| names.check(&left_out).map(|()| left_out)).await?;
+        let first = left_out.pop_first();
+        first.map_or(Ok(()), |first| Err(Error::PartlyTakenDown { first, others: left_out.len() }))
     }
 }
 
@@ -95,9 +103,23 @@ struct Get<'a> {
     window: Window,
     meter: Meter<'a>,
     names: Mutex<Names>,
+    left_out: Mutex<BTreeSet<PathBuf>>,
 }
 
 impl Get<'_> {
+    /// An old version can never be changed, so one record that is taken down must not cost all the others.
+    async fn work_or_leave_out(&self, job: Job) -> Result<Vec<Job>, Error> {
+        let (Job::Entry(path, ..) | Job::Run(path, ..)) = &job;
+        let path = path.clone();
+        match self.work(job).await {
+            Err(Error::TakenDown(_)) if matches!(self.root, Link::Folder(_)) => {
+                self.left_out.lock().expect("nothing panics under this lock").insert(path);
+                Ok(Vec::new())
+            }
+            result => result,
+        }
+    }
+
     async fn work(&self, job: Job) -> Result<Vec<Job>, Error> {
         match job {
             Job::Entry(path, Link::File(file), _) => self.file(path, file).await.map(|()| vec![]),

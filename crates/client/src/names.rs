@@ -40,10 +40,14 @@ impl Names {
         self.paths.write_all(&paths).map_err(Error::at(&self.target))
     }
 
-    /// Fails unless each folder lists all of its names.
-    pub fn check(mut self) -> Result<(), Error> {
+    /// Fails unless each folder lists all of its names, but for those that were `left_out`.
+    pub fn check(mut self, left_out: &BTreeSet<PathBuf>) -> Result<(), Error> {
         self.paths.rewind().map_err(Error::at(&self.target))?;
-        let mut paths = BufReader::new(self.paths).split(0).peekable();
+        let paths = BufReader::new(self.paths).split(0);
+        let paths = paths.map(|path| path.map(|path| PathBuf::from(OsString::from_vec(path))));
+        let mut paths = paths
+            .filter(|path| !path.as_ref().is_ok_and(|path| left_out.contains(path)))
+            .peekable();
         while paths.peek().is_some() {
             let batch = by_folder(paths.by_ref().take(CHECKED_AT_ONCE));
             let batch = batch.map_err(Error::at(&self.target))?;
@@ -54,11 +58,11 @@ impl Names {
 }
 
 fn by_folder(
-    paths: impl Iterator<Item = io::Result<Vec<u8>>>,
+    paths: impl Iterator<Item = io::Result<PathBuf>>,
 ) -> io::Result<BTreeMap<PathBuf, BTreeSet<OsString>>> {
     let mut folders = BTreeMap::<_, BTreeSet<_>>::new();
     for path in paths {
-        let mut folder = PathBuf::from(OsString::from_vec(path?));
+        let mut folder = path?;
         let name = folder.file_name().expect("each path ends in a name").to_owned();
         folder.pop();
         folders.entry(folder).or_default().insert(name);

@@ -73,6 +73,9 @@ fn a_withdrawn_bag_is_refused_to_all_repaired_meanwhile_and_comes_back_whole() -
     archive.gives("451", &scan)?;
     archive.gives("200", &["/c/letters/box-18/bagit.txt", "/c/letters/box-18/scan"])?;
     archive.is_refused("letters/box-17/scan")?;
+    let said = archive.shell.script("! sectionstore get letters -o rest 2>&1")?;
+    assert!(said.contains("taken down") && said.ends_with("rest/box-17\""), "{said}");
+    archive.shell.script("diff -r box-18 rest/box-18 && test ! -e rest/box-17/scan")?;
     assert!(archive.shell.refuses("put box-17", "taken down").contains("box-17/scan"));
     assert!(archive.shell.run("audit letters")?.contains("TAKEN DOWN \"box-17/\""));
 

@@ -182,3 +182,20 @@ async fn nothing_is_written_through_a_symbolic_link_in_the_target() {
         assert_eq!(contents(outside.path()), before);
     }
 }
+
+#[tokio::test]
+async fn what_is_taken_down_is_left_out_and_named_and_all_else_is_fetched() {
+    let (memory, from, to) = (Memory::new(KIB), tempdir().unwrap(), tempdir().unwrap());
+    for number in 0..200 {
+        fs::write(from.path().join(format!("{number:03}")), format!("{}", number % 100)).unwrap();
+    }
+    let link = memory.publisher().put(from.path(), |_| {}).await.unwrap();
+    let reader = memory.reader().with_filter(|chunk| match chunk == Address::of_chunk(b"7") {
+        true => Err(Error::TakenDown(chunk)),
+        false => Ok(()),
+    });
+    let said = reader.get(&link, to.path(), |_| {}).await.unwrap_err().to_string();
+    assert!(said.ends_with("/007\" and 1 more"), "{said}");
+    ["007", "107"].iter().for_each(|name| fs::remove_file(from.path().join(name)).unwrap());
+    assert!(contents(to.path()) == contents(from.path()));
+}
