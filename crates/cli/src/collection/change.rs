@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use sectionstore_client::{Client, Edit, Error, Grant, Link, Name, Publisher, Version};
+use sectionstore_client::{
+    Client, Edit, Error, Grant, Link, Name, Publisher, Reference, Root, Version,
+};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -171,6 +173,13 @@ impl Publishing {
         note(&summary);
         if self.yes || matches!(change, Change::Move { .. }) || !summary.removes_much_of(old) {
             return Ok(summary);
+        }
+        if let Change::Put { link: Link::Folder(_), to, own_name } = change {
+            let inside = format!("{}/{}", to.path, own_name.as_deref().unwrap_or("FOLDER"));
+            note(format_args!(
+                "A folder takes the place of what is there. To put it inside, give its whole path: {}",
+                Reference::new(Root::Name(to.name.clone(), None), &inside)
+            ));
         }
         let question = format!("this removes {}", summary.removed);
         ensure!(

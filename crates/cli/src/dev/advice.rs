@@ -28,6 +28,10 @@ pub fn what_next(home: &Home, roster: &Roster, saved: Option<String>, detached: 
         format!("  {program} get $LINK -o copy.txt"),
     ]);
     lines.extend(url.map(|url| format!("  curl {url}/a/$LINK")));
+    if let Some(name) = saved {
+        lines.push(format!("  {program} put note.txt --into {name}/Letters"));
+        lines.push(format!("  {program} log {name}"));
+    }
     lines.extend([format!("  {program} status"), format!("  {program} audit")]);
     if let Some(last) = roster.nodes.last() {
         lines.extend([
