@@ -24,12 +24,15 @@ pub(super) struct Publish {
     stamped: StampedVersion,
     /// The elders that find it invalid, and at which generation.
     refusals: BTreeMap<PublicKey, (Mark, Invalid)>,
+    /// The generation that a quorum has said to be current since this began.
+    confirmed: Option<Mark>,
+    is_confirming: bool,
     tries: u32,
 }
 
 impl Publish {
     pub fn new(stamped: StampedVersion) -> Self {
-        Self { stamped, refusals: BTreeMap::new(), tries: 0 }
+        Self { stamped, refusals: BTreeMap::new(), confirmed: None, is_confirming: false, tries: 0 }
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Head, PublishError>> {
@@ -41,6 +44,10 @@ impl Publish {
                 {
                     self.refusals.insert(from, (mark, why));
                 }
+            }
+            Input::Confirmed(confirmed) => {
+                self.confirmed = confirmed.map(|confirmed| confirmed.section.mark());
+                self.is_confirming = false;
             }
             _ if cx.age() >= MAX_TIME => {
                 return self.end(cx).or(Some(Err(PublishError::Undecided(WriteError::NoQuorum))));
@@ -56,7 +63,8 @@ impl Publish {
 
     /// An elder that restarts or is newly seated has never heard of it, so all are asked each time.
     fn ask(&mut self, cx: &mut Cx) {
-        let section = cx.map().section(&cx.op.address).filter(|_| self.end(cx).is_none());
+        let is_open = self.end(cx).is_none();
+        let section = cx.map().section(&cx.op.address).filter(|_| is_open);
         let seats = section.map(|section| section.authority.seats.clone()).unwrap_or_default();
         for seat in seats {
             if cx.op.calls.values().all(|sent| sent.to != seat.key) {
@@ -68,7 +76,7 @@ impl Publish {
         self.tries += 1;
     }
 
-    fn end(&self, cx: &Cx) -> Option<Result<Head, PublishError>> {
+    fn end(&mut self, cx: &mut Cx) -> Option<Result<Head, PublishError>> {
         if cx.map().is_forked(&cx.op.address) {
             return Some(Err(PublishError::Undecided(WriteError::Fork)));
         }
@@ -84,6 +92,13 @@ impl Publish {
         };
         let mut reasons = self.refusals.values().map(|(_, why)| *why);
         let why = reasons.find(|why| refusers(*why) > section.authority.tolerated())?;
-        Some(Err(PublishError::Refused(why)))
+        // They and the map may all be one entry behind, while another elder has taken the version.
+        if self.confirmed == Some(section.mark()) {
+            return Some(Err(PublishError::Refused(why)));
+        } else if !std::mem::replace(&mut self.is_confirming, true) {
+            let nonce = cx.shared.nonces.draw();
+            cx.confirm(nonce);
+        }
+        None
     }
 }

@@ -4,9 +4,9 @@ use sectionstore_protocol::client::{Outcome, PublishError};
 use sectionstore_protocol::history::{Change, Invalid};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
 use sectionstore_protocol::wire::{Refusal, Request, Response};
-use sectionstore_protocol::{Name, Prefix, Time};
+use sectionstore_protocol::{Address, Name, Prefix, Time};
 use sectionstore_sim::{
-    Batch, Detail, Direction, HostId, Kind, Op, Setup, World, chaos, millis, secs,
+    Batch, Detail, Direction, Fate, HostId, Kind, Op, Setup, World, chaos, millis, secs,
 };
 
 use crate::refounding::{behead, deliver, order};
@@ -185,14 +185,20 @@ fn a_record_that_its_publisher_has_not_saved_gets_to_its_holders_in_another_sect
 #[test]
 fn a_record_that_its_publisher_has_not_saved_is_handed_over_at_once() {
     let mut world = sides(Setup::new(7).sections(4, 8, 7), [9, 9]);
-    world.run_for(secs(10));
     let (client, name) = (world.add_client(), name_under(&world, prefix("0")));
-    let mut versions = (0..).map(|n| world.cast().version(&name, None, &n.to_string()));
-    let stamped = versions.find(|v| prefix("1").covers(&v.version.address())).unwrap();
-    let op = world.begin_publish(client, stamped.clone());
-    let record = end(&mut world, op).unwrap().record;
-    world.run_for(secs(1));
-    assert_eq!(world.read(client, record), Ok(stamped.version.encode()));
+    let mut previous = None;
+    // The first makes the elders look the other section up, which hurries them anyway.
+    for _ in 0..3 {
+        world.run_for(secs(10));
+        let mut versions =
+            (0..).map(|n| world.cast().version(&name, previous.as_ref(), &n.to_string()));
+        let stamped = versions.find(|v| prefix("1").covers(&v.version.address())).unwrap();
+        let op = world.begin_publish(client, stamped.clone());
+        let record = end(&mut world, op).unwrap().record;
+        world.run_for(secs(1));
+        assert_eq!(world.read(client, record), Ok(stamped.version.encode()));
+        previous = Some(stamped.version);
+    }
 }
 
 #[test]
@@ -201,6 +207,28 @@ fn a_publisher_whose_answers_are_lost_finds_its_own_version() {
     let client = world.add_client();
     world.drop_messages(move |e| e.to == client && e.kind == Kind::Petition);
     publish(&mut world, client, "maps", &mut Vec::new());
+}
+
+/// All elders but one have missed the entry with version 1, and refuse version 2 as not the next.
+#[test]
+fn a_refusal_by_elders_that_are_behind_does_not_count() {
+    for seed in 0..4 {
+        let mut world = one_section(seed, 7, 9);
+        let (first, second) = (world.add_client(), world.add_client());
+        world.locate(second, Address([0; 32])).unwrap();
+        let (nodes, early) = (world.nodes(), elders(&world)[0]);
+        world.filter(move |e| {
+            let is_late = nodes.contains(&e.from) && nodes.contains(&e.to) && e.to != early;
+            let is_late = is_late || (e.from, e.to) == (early, second);
+            if is_late { Fate::Delay(millis(400)) } else { Fate::Deliver }
+        });
+        let one = world.cast().version("maps", None, "one");
+        let two = world.cast().version("maps", Some(&one.version), "two");
+        world.begin_publish(first, one);
+        world.run_until("version 1", secs(60), |world| !decided(world, "maps").is_empty());
+        let op = world.begin_publish(second, two.clone());
+        assert_eq!(end(&mut world, op), Ok(two.version.head()));
+    }
 }
 
 #[test]

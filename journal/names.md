@@ -1,0 +1,62 @@
+# Names and versions
+
+A name lives in the state of the section that owns its address, and points to the newest of a chain of signed versions. An edit rewrites only the manifests
+on the way to what changes, so it needs nothing else on the disk. A gateway has its names confirmed in the background, so no reader waits for a quorum.
+
+## The problem
+
+A link means the same bytes for ever. So adding one batch read the whole archive again and changed every URL, a citation never led to a corrected scan,
+and a lost link was a lost collection. An unmounted subfolder silently dropped 20,000 files from the new link.
+
+## Decisions
+
+Only the chosen option of each was built, so the others have reasons and no numbers.
+
+**The section's history decides a race.** A signed pointer with the highest number, as in IPNS, needs no quorum. But two publishers can then both sign number 8, and one's
+work is gone without a word. The price is that a section without a quorum takes no versions, as it takes no writes.
+
+**The state keeps only the head,** and 1,000 heads take 110 KB. The versions are chunks, linked as a skip list, so a cited one is found in log n reads.
+
+**The elders store the record too.** A publisher that announces a record and never saves it would cut the name off from all its earlier versions.
+
+**An edit gives the link that `put` would.** Pages are packed again from before the change until one ends where an old one did. So a rescan of the whole archive can be
+compared with a version by its link, and `diff` passes over whatever two folders share.
+
+**The loser of a race goes on by itself,** from the winner's version, unless that has changed the same path. Asking each time would stop scripts that fill different boxes.
+
+**A folder takes the place of what is at its path, and is never merged into it.** With merging, a corrected bag would keep files that its manifest lacks. So each
+change prints what it removes, and a large removal must be confirmed.
+
+**A gateway confirms every 2 s, and calls a version the newest for 5 s.** After that it redirects to the last version that it saw. With two of four elders frozen, reads by
+name took 1 to 15 ms throughout, and were redirected from the fifth second on. A gateway that started meanwhile redirected too.
+
+## Adding 1,000 files to 10 million
+
+The aim was at most 5 s more than saving them alone, in under 200 MiB. `lab large`, and with `--per-folder 10000000`: files of 4 KiB, five nodes on loopback with their
+folders in memory, a debug build, and the machine overloaded about four times over. Each `put` starts with only the ticket. The collection is manifests alone.
+
+| the collection | alone, s | `--into`, s | alone, MiB | `--into`, MiB |
+|---|---|---|---|---|
+| 10,000 folders of 1,000 | 1.64, 1.40, 1.66 | 1.57, 1.80, 1.65 | 60 to 71 | 61 to 67 |
+| one folder of 10 million | 0.90, 1.15, 1.04 | 1.31, 1.26, 0.94 | 57 to 63 | 57 to 69 |
+
+So it takes at most 0.41 s more. It was not measured on home links, where its dozen or so round trips would cost more.
+
+## What failed
+
+**A decided version's record could not be read** (`SIM_SEED=102` and 107, in `s49` at f74e87c). That scenario's publishers do not save their records, which the commands always do. The elders
+had the record, but waited 4 s before they handed it to its holders in the other half of the split. They now do so at once. Test: `a_record_that_its_publisher_has_not_saved_is_handed_over_at_once`.
+Of seeds 100 to 130, five still fail that scenario's last line, which only demands that each side wins often: `SIM_SEED` makes its eight runs the same.
+
+**Two publishers both won.** The checker found two `restore`s, with one grant and in the same second, that both printed "Published maps@10". They had signed the very same record, so nothing was lost.
+The time in a record is now in nanoseconds. Test: `of_two_who_make_the_same_change`.
+
+**A version was refused, and then decided** (`sim names --seed 549`). It was sent 67 ms after the one before it was decided. The elders that refused it were one entry behind, and so was the client's map.
+A refusal now counts only once a quorum has confirmed its generation. Test: `a_refusal_by_elders_that_are_behind`.
+
+**A gateway ordered what it had seen by generation alone** (by reading). After a false map it would have served the false version for good. Test: `a_version_from_a_false_map_goes`.
+
+## Limits
+
+- Nodes never look into a version's link. That all of it is saved first is the publisher's doing, and `cp` of a link reads only 16 of its chunks.
+- `ls` gives a folder in the order of its names' bytes, as it streams. Only the readers' pages are in natural order.
