@@ -414,3 +414,10 @@ The default changed on purpose ([nineteen-elders.md](nineteen-elders.md)). No te
 |---|---|
 | The simulator's storms, the forgers' run of the sweep, and scenario 26 on real processes | They took the default, and now name the 13 that they had. |
 | `a_young_network_has_1_4_7_…`, `parameters_that_cannot_work_are_refused` | They spell out the default, and follow it. |
+
+## Two tests that read old output: not yet checked
+
+| test | change |
+|---|---|
+| `a_gateway_reports_a_lost_quorum_and_missing_copies` | It keeps `/network` open. `/` has become the collection's page, which does not hurry the count of members. |
+| `a_volunteer_follows_the_guide` | It still waits until the node stores megabytes. That line of `node status` now goes on with the default capacity. |

@@ -21,7 +21,8 @@ fn a_gateway_reports_a_lost_quorum_and_missing_copies() -> Result<()> {
     let (shell, url) = (Shell::of(&network), &network.dev()?.gateways[0].url);
     shell.script("head -c 1000000 /dev/urandom > scan; sectionstore put scan")?;
     // An open page keeps the figures fresh.
-    let metrics = || shell.script(&format!("curl -sf -o /dev/null {url}/; curl -sf {url}/metrics"));
+    let metrics =
+        || shell.script(&format!("curl -sf -o /dev/null {url}/network; curl -sf {url}/metrics"));
     let shows = |line: &str| wait_until(line, || Ok(metrics()?.lines().any(|found| found == line)));
     shows("sectionstore_sections{condition=\"sound\"} 1")?;
     shows("sectionstore_short_copies 0")?;

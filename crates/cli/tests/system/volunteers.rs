@@ -33,7 +33,7 @@ fn a_volunteer_follows_the_guide() -> Result<()> {
         "sectionstore steward grant > grant; head -c 20M /dev/urandom > scans
          sectionstore put scans --ticket ticket --grant grant",
     )?;
-    await_status(&machine, &status, 0, " MB\nServed:")?;
+    await_status(&machine, &status, 0, " MB of the ")?;
     assert!(node.end(Signal::TERM)?.success());
     await_status(&machine, &status, 1, "Start it with: sectionstore node --dir node")?;
 
