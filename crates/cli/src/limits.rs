@@ -2,6 +2,8 @@
 
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
+use sectionstore_node::{Limit, UNLIMITED};
+use sectionstore_protocol::allowance;
 use serde::{Deserialize, Serialize};
 
 /// What a node may use, in bytes and in bytes each second, and how long it waits for its elders.
@@ -12,10 +14,14 @@ pub struct Limits {
     /// or half of what is free]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub capacity: Option<u64>,
-    /// The most to send each second, such as 2MB or 20Mbit
+    /// The most to send and receive in a month, such as 500GB [default: the last one given, or else
+    /// unlimited]
+    #[arg(long, value_name = "SIZE", value_parser = monthly)]
+    pub monthly_traffic: Option<u64>,
+    /// The most to send each second, such as 2MB or 20Mbit [default: likewise]
     #[arg(long, value_name = "RATE", value_parser = rate)]
     pub upload_limit: Option<u64>,
-    /// The most to receive each second, such as 10MB or 100Mbit
+    /// The most to receive each second, such as 10MB or 100Mbit [default: likewise]
     #[arg(long, value_name = "RATE", value_parser = rate)]
     pub download_limit: Option<u64>,
     /// Consent to `steward refound` only after this long without a quorum. With 0, consent even if
@@ -32,6 +38,7 @@ impl Limits {
     pub fn or(self, other: Self) -> Self {
         Self {
             capacity: self.capacity.or(other.capacity),
+            monthly_traffic: self.monthly_traffic.or(other.monthly_traffic),
             upload_limit: self.upload_limit.or(other.upload_limit),
             download_limit: self.download_limit.or(other.download_limit),
             refound_after: self.refound_after.or(other.refound_after),
@@ -43,6 +50,7 @@ impl Limits {
     pub fn flags(self) -> impl Iterator<Item = String> {
         let named = [
             ("capacity", self.capacity),
+            ("monthly-traffic", self.monthly_traffic),
             ("upload-limit", self.upload_limit),
             ("download-limit", self.download_limit),
             ("refound-after", self.refound_after),
@@ -52,20 +60,42 @@ impl Limits {
     }
 }
 
+/// The value of `limit`, as its flag takes it.
+pub fn parse(limit: Limit, text: &str) -> Result<u64> {
+    match limit {
+        Limit::Capacity => size(text),
+        Limit::MonthlyTraffic => monthly(text),
+        Limit::Upload | Limit::Download => rate(text),
+    }
+}
+
 pub fn size(text: &str) -> Result<u64> {
     let size: ByteSize =
         text.parse().map_err(|_| anyhow!("give a number and a unit, as in 5MB"))?;
     Ok(size.as_u64())
 }
 
+/// A month's traffic.
+pub fn monthly(text: &str) -> Result<u64> {
+    let bytes = if text == "unlimited" { UNLIMITED } else { size(text)? };
+    ensure!(
+        bytes >= allowance::LEAST_BYTES,
+        "a node cannot work with so little: give something like 500GB, or `unlimited`"
+    );
+    Ok(bytes)
+}
+
 /// Links are sold in bits and files are measured in bytes, so both are taken.
 pub fn rate(text: &str) -> Result<u64> {
+    if text == "unlimited" {
+        return Ok(UNLIMITED);
+    }
     let amount = text.trim_end_matches("/s");
     let bytes = match ["bit", "bps", "b"].iter().find_map(|bits| amount.strip_suffix(bits)) {
         Some(bits) => size(bits)? / 8,
         None => size(amount)?,
     };
-    ensure!(bytes > 0, "a node cannot work without traffic: leave the flag out for no limit");
+    ensure!(bytes > 0, "a node cannot work without traffic: say `unlimited` for no limit");
     Ok(bytes)
 }
 

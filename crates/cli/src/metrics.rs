@@ -73,11 +73,16 @@ impl Args {
                 .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
         };
         let routes = axum::Router::new().route("/metrics", get(answer));
-        let listener = Arc::new(listener);
-        for _ in 0..CONNECTIONS {
-            tokio::spawn(serve_in_turn(listener.clone(), routes.clone()));
-        }
+        serve_in_turns(listener, &routes, CONNECTIONS);
         Ok(())
+    }
+}
+
+/// Serves `routes` in the background, on so many `connections` at a time.
+pub fn serve_in_turns(listener: TcpListener, routes: &axum::Router, connections: usize) {
+    let listener = Arc::new(listener);
+    for _ in 0..connections {
+        tokio::spawn(serve_in_turn(listener.clone(), routes.clone()));
     }
 }
 
@@ -87,7 +92,7 @@ async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
         let stream = match listener.accept().await {
             Ok((stream, _)) => TokioIo::new(stream),
             Err(error) => {
-                warn!("cannot accept a connection for metrics: {error}");
+                warn!("cannot accept an HTTP connection: {error}");
                 sleep(LONGEST_VISIT).await;
                 continue;
             }
@@ -95,6 +100,6 @@ async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
         let service = TowerToHyperService::new(routes.clone());
         let visit = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
         let ended = timeout(LONGEST_VISIT, visit).await;
-        debug!("a request for metrics has ended: {ended:?}");
+        debug!("an HTTP request has ended: {ended:?}");
     }
 }

@@ -4,6 +4,8 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use sectionstore_protocol::{Network, Notices, Peer, Release, SecretKey};
 
+use crate::meter::Meter;
+
 /// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
 const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
 
@@ -39,6 +41,8 @@ pub struct Config {
     pub upload: Option<u64>,
     /// Bytes received each second, or no limit.
     pub download: Option<u64>,
+    /// Counts the month's traffic, and may limit it.
+    pub meter: Meter,
     /// After accepting this many, we pause for about a second to forget the keys that we have seen.
     pub handshakes: usize,
 }
@@ -58,6 +62,7 @@ impl Config {
             map_port: false,
             upload: None,
             download: None,
+            meter: Meter::default(),
             handshakes,
         }
     }

@@ -9,6 +9,7 @@ use tokio_util::task::TaskTracker;
 use crate::config::Config;
 use crate::pacer::Pacer;
 use crate::peers::dialler::Dialler;
+use crate::peers::line::Line;
 use crate::peers::{Peers, Queues};
 use crate::quic::endpoint::BindError;
 use crate::quic::gauge::Gauge;
@@ -55,7 +56,7 @@ impl Hub {
         let socket = Socket::bind(config.clone(), relays.clone(), gauge.clone()).await?;
         let max_message_bytes = wire::max_message_bytes(config.network.params());
         let (peers, queues) = Peers::new(max_message_bytes);
-        let upload = Pacer::new(config.upload);
+        let upload = Pacer::new(config.upload).metered(&config.meter);
         let hub = Self {
             key: config.key.public(),
             max_message_bytes,
@@ -65,7 +66,7 @@ impl Hub {
             uplink: upload.clone().yielding(gauge.clone()),
             gauge,
             upload,
-            download: Pacer::new(config.download),
+            download: Pacer::new(config.download).metered(&config.meter),
             lookout: Lookout::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
@@ -77,6 +78,21 @@ impl Hub {
             config,
         };
         Ok((hub.into(), queues))
+    }
+
+    /// Brings the meter up to date.
+    pub fn read_meter(&self) {
+        self.peers.lines().iter().for_each(|line| self.meter_line(line));
+        self.config.meter.end_reading();
+    }
+
+    /// Counts what `line` has moved since the last time, and closes it if its source has had too much.
+    pub fn meter_line(&self, line: &Line) {
+        let stranger = (!self.peers.is_member(&line.origin.key)).then(|| line.origin.source());
+        self.config.meter.count(stranger, line.take_wire_bytes());
+        if stranger.is_some_and(|source| self.config.meter.shuts_out(source)) {
+            line.close("your address has had its share of this hour");
+        }
     }
 
     pub fn stats(&self) -> Stats {

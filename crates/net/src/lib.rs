@@ -13,6 +13,7 @@
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
 //!   answered with `Refusal::Busy`, and never reaches the machine.
 //! - Strangers share their part by source address, so a flood mostly crowds out itself.
+//! - A stranger for whom the month's allowance has no chunk is answered with `Refusal::Busy` too.
 //! - Packets go only to peers: to the sockets in their `Reach`, to those that they name while
 //!   punching a hole, and to the relays that the network names. No public service is contacted.
 //! - A client has a home punch a hole before it dials. A connection that begins at a relay even so
@@ -29,6 +30,7 @@
 //! | `hub` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
 //! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
+//! | `meter` | The month's traffic, against its owner's allowance. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
 //! | `thread` | Where a client's tasks run. |
@@ -42,6 +44,7 @@ mod config;
 mod fault;
 mod frame;
 mod hub;
+mod meter;
 mod pacer;
 mod parity;
 mod peers;
@@ -57,6 +60,7 @@ mod transport;
 mod turns;
 
 pub use config::{Config, Role, listen_near};
+pub use meter::{Books, Meter};
 pub use quic::endpoint::BindError;
 pub use stats::{Stats, Tally};
 pub use transport::{Incoming, Transport};

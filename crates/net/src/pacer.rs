@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::frame::SMALL_BYTES;
+use crate::meter::Meter;
 use crate::quic::gauge::Gauge;
 use crate::stats::Tally;
 use crate::sync::lock;
@@ -103,6 +104,7 @@ impl Rate {
 #[derive(Clone)]
 pub struct Pacer {
     limits: Vec<Limit>,
+    meter: Meter,
     tally: Arc<Mutex<Tally>>,
 }
 
@@ -132,7 +134,12 @@ impl Pacer {
     /// Keeps to `rate` bytes a second.
     pub fn new(rate: Option<u64>) -> Self {
         let limits = Vec::from_iter(rate.map(|rate| Limit::new(Rate::Set(rate))));
-        Self { limits, tally: Arc::default() }
+        Self { limits, meter: Meter::default(), tally: Arc::default() }
+    }
+
+    /// Also keeps to the credit of `meter`.
+    pub fn metered(self, meter: &Meter) -> Self {
+        Self { meter: meter.clone(), ..self }
     }
 
     /// Also keeps repair to what `gauge` shows, less what readers take.
@@ -178,6 +185,9 @@ impl Transfer<'_> {
             } else if limit.rate.counts(bytes) {
                 limit.asks.send(Ask::Gone(bytes)).ok();
             }
+        }
+        if priority != Priority::Agreement {
+            pacer.meter.pass(bytes).await;
         }
         lock(&pacer.tally).add(priority, bytes);
         bytes

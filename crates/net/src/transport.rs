@@ -207,12 +207,18 @@ impl Transport {
         self.hub.stats()
     }
 
+    /// Brings the [`Meter`](crate::Meter) up to date. A node's driver does so every few seconds.
+    pub fn read_meter(&self) {
+        self.hub.read_meter();
+    }
+
     /// Lets the last notes out, and tells every peer that we have gone.
     pub async fn close(self) {
         self.hub.notes.close();
         if timeout(CLOSE_TIMEOUT, self.hub.notes.wait()).await.is_err() {
             debug!("not every last note has arrived");
         }
+        self.read_meter();
         if let Some(endpoint) = self.hub.socket.endpoint()
             && timeout(CLOSE_TIMEOUT, endpoint.close()).await.is_err()
         {

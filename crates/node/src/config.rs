@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use sectionstore_protocol::{Invite, custody};
 
+use crate::Limit;
+
 /// How to run a node.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -22,10 +24,25 @@ pub struct Config {
     pub advertise: Vec<SocketAddr>,
     /// Whether it asks the home's router to forward its port.
     pub map_port: bool,
-    /// What it may use. A capacity is remembered, and none means the last one, or else the default.
+    /// What it may use. Each [`Limit`] is remembered, and none means the last one, or else the default.
     pub limits: custody::Limits,
+    /// The same for the bytes that it may send and receive in a month.
+    pub monthly_traffic: Option<u64>,
     /// For how long it must fail to reach a quorum before it consents to a re-founding, if not an hour.
     pub refound_after: Option<Duration>,
     /// How many entries of its section's history it keeps, if not about a month's.
     pub keep_entries: Option<u32>,
+}
+
+impl Config {
+    /// The limits that it names.
+    pub fn given_limits(&self) -> impl Iterator<Item = (Limit, u64)> + use<> {
+        let all = [
+            (Limit::Capacity, self.limits.capacity),
+            (Limit::MonthlyTraffic, self.monthly_traffic),
+            (Limit::Upload, self.limits.upload),
+            (Limit::Download, self.limits.download),
+        ];
+        all.into_iter().filter_map(|(limit, given)| Some((limit, given?)))
+    }
 }

@@ -205,3 +205,8 @@ impl Scribe {
         }
     }
 }
+
+/// Does `work` on a thread that may wait for the disk.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(work).await.expect("work on the disk does not panic")
+}

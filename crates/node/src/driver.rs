@@ -1,10 +1,12 @@
 //! The loop between the state machine and the world.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use sectionstore_net::{BindError, Incoming, Transport};
+use sectionstore_net::{Incoming, Meter, Transport};
+use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Section;
@@ -13,17 +15,15 @@ use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::{Address, Notices, Release, Time};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use tracing::{error, info, warn};
 
-use crate::Config;
-use crate::capacity::{self, Space};
-use crate::disk::Disk;
-use crate::memory;
+use crate::disk::{Disk, blocking};
+use crate::orders::Orders;
 use crate::sockets::{bind, reach};
-use crate::status::{self, Status};
-use crate::tap::{Honest, Tap};
+use crate::status::{self, Rest, Status, Traffic};
+use crate::tap::Tap;
+use crate::{Config, Error, memory};
 
 /// How often the counters and the interfaces are looked at.
 const REFRESH: Duration = Duration::from_secs(2);
@@ -33,58 +33,16 @@ const TICKS_PER_SWEEP: u64 = 5;
 /// A new node that has heard nothing for this long tells its owner.
 const FIRST_ANSWER: Duration = Duration::from_secs(10);
 
-/// Why a node cannot run.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum Error {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Bind(#[from] BindError),
-    #[error("cannot read or write the file `capacity` in the node's folder: {0}; give --capacity")]
-    Capacity(std::io::Error),
-    #[error("this node's address is banned for voting both ways: ask the steward for a new invite")]
-    Banned,
-    #[error(
-        "this node had followed a false checkpoint, whose key has now been replaced: start it again"
-    )]
-    Misled,
+/// How a time on the network, or off it, has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// The process goes on.
+    ForNow,
+    /// The node has been stopped, or has left at its owner's wish.
+    ForGood,
 }
 
-/// Runs a node until `stop` ends, or until it has left its section after `leave` has ended.
-///
-/// A node that is only stopped stays a member for a while, and can come back as it was.
-pub async fn run(
-    config: Config,
-    leave: impl Future<Output = ()>,
-    stop: impl Future<Output = ()>,
-) -> Result<(), Error> {
-    run_tapped(config, |_| Honest, leave, stop).await
-}
-
-/// Like [`run`], with the node's traffic passing through what `tap` makes.
-pub async fn run_tapped<T: Tap>(
-    config: Config,
-    tap: impl FnOnce(&Boot) -> T,
-    leave: impl Future<Output = ()>,
-    stop: impl Future<Output = ()>,
-) -> Result<(), Error> {
-    memory::use_one_arena();
-    memory::keep_some_free();
-    let mut driver = Driver::start(&config, tap).await?;
-    let publisher = tokio::spawn(status::publish(config.dir, driver.status.subscribe()));
-    let outcome = driver.drive(leave, stop).await;
-    driver.report(|_| {});
-    let Driver { transport, disk, status, .. } = driver;
-    drop(status);
-    let (published, ()) = tokio::join!(publisher, transport.close());
-    published.expect("the status is written without a panic");
-    disk.close().await;
-    info!("stopped");
-    outcome
-}
-
-struct Driver<T> {
+pub struct Driver<T> {
     node: Node,
     address: Address,
     tap: T,
@@ -92,27 +50,34 @@ struct Driver<T> {
     notices: watch::Receiver<Notices>,
     disk: Disk,
     status: watch::Sender<Status>,
-    space: watch::Receiver<Space>,
+    orders: watch::Receiver<Orders>,
+    meter: Meter,
+    /// Whether the state machine has been told to leave, for whichever reason.
+    is_leaving: bool,
     advertise: Vec<SocketAddr>,
     /// The zero of the machine's clock.
     epoch: Instant,
 }
 
 impl<T: Tap> Driver<T> {
-    async fn start(config: &Config, tap: impl FnOnce(&Boot) -> T) -> Result<Self, Error> {
-        let (dir, invite) = (config.dir.clone(), config.invite.clone());
+    pub async fn start(
+        config: &Config,
+        mut store: Store,
+        orders: watch::Receiver<Orders>,
+        meter: Meter,
+        tap: impl FnOnce(&Boot) -> T,
+    ) -> Result<Self, Error> {
         let (store, port, journal, chunks, set_aside) = blocking(move || {
-            let mut store = Store::open(&dir, invite.as_ref())?;
             let (port, journal, chunks) =
                 (store.port()?, store.journal.load()?, store.chunks.list()?);
             let set_aside = store.chunks.list_set_aside()?;
-            Ok((store, port, journal, chunks, set_aside))
+            Ok::<_, StoreError>((store, port, journal, chunks, set_aside))
         })
         .await?;
-        let space = find_space(config).await?;
+        let Orders { space, rates: rates @ [upload, download], .. } = *orders.borrow();
         let used = chunks.iter().chain(&set_aside).map(|(_, len)| footprint(*len)).sum();
-        let limits = Limits { capacity: Some(space.borrow().capacity(used)), ..config.limits };
-        let transport = bind(config, &store, port, &journal.notices).await?;
+        let limits = Limits { capacity: Some(space.capacity(used)), upload, download };
+        let transport = bind(config, &store, port, &journal.notices, (rates, &meter)).await?;
         let (mut store, port) = (store, transport.port());
         let store = blocking(move || store.remember_port(port).map(|()| store)).await?;
 
@@ -129,7 +94,9 @@ impl<T: Tap> Driver<T> {
             key: identity.key.public().to_string(),
             sockets: reach.sockets.clone(),
             relay: reach.relay,
-            capacity: space.borrow().allowed(),
+            capacity: space.allowed(),
+            rates,
+            traffic: Traffic::of(&meter),
             net: transport.stats(),
             ..Status::default()
         };
@@ -146,7 +113,9 @@ impl<T: Tap> Driver<T> {
             transport,
             disk: Disk::new(store.journal, store.chunks),
             status: watch::Sender::new(status),
-            space,
+            orders,
+            meter,
+            is_leaving: false,
             advertise: config.advertise.clone(),
             epoch: Instant::now(),
         };
@@ -163,12 +132,23 @@ impl<T: Tap> Driver<T> {
         Ok(driver)
     }
 
-    async fn drive(
-        &mut self,
-        leave: impl Future<Output = ()>,
-        stop: impl Future<Output = ()>,
-    ) -> Result<(), Error> {
-        let (mut leave, mut stop, mut leaving) = (pin!(leave), pin!(stop), false);
+    /// Keeps the node on the network for as long as it may be there. Also gives its last status.
+    pub async fn run(mut self, dir: PathBuf) -> Result<(End, Status), Error> {
+        let publisher = tokio::spawn(status::publish(dir, self.status.subscribe()));
+        let outcome = self.drive().await;
+        self.transport.read_meter();
+        self.report(|_| {});
+        let Self { transport, disk, status, .. } = self;
+        let last = status.borrow().clone();
+        drop(status);
+        let (published, ()) = tokio::join!(publisher, transport.close());
+        published.expect("the status is written without a panic");
+        disk.close().await;
+        Ok((outcome?, last))
+    }
+
+    async fn drive(&mut self) -> Result<End, Error> {
+        self.orders.mark_changed();
         let mut timer = pin!(sleep_until(self.epoch));
         let mut refresh = interval(REFRESH);
         refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -176,7 +156,8 @@ impl<T: Tap> Driver<T> {
         loop {
             self.drain()?;
             match self.node.standing() {
-                Standing::Left => return Ok(()),
+                Standing::Left if self.orders.borrow().leave => return Ok(End::ForGood),
+                Standing::Left => return Ok(End::ForNow),
                 Standing::Banned => return Err(Error::Banned),
                 _ => {}
             }
@@ -196,15 +177,36 @@ impl<T: Tap> Driver<T> {
                     self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
                     ticks += 1;
                 }
-                () = &mut leave, if !leaving => {
-                    info!("asking to leave");
-                    leaving = true;
-                    self.node.leave(self.now());
-                    self.report(|status| status.leaving = true);
+                Ok(()) = self.orders.changed() => {
+                    if let Some(end) = self.obey() {
+                        return Ok(end);
+                    }
                 }
-                () = &mut stop => return Ok(()),
             }
         }
+    }
+
+    /// Does what the owner and the allowance ask. Says so if that takes the node off the network.
+    fn obey(&mut self) -> Option<End> {
+        let (orders, level) = (*self.orders.borrow(), Traffic::of(&self.meter).level);
+        let must_leave = orders.leave || level >= Level::SteppingAside;
+        if orders.stop {
+            return Some(End::ForGood);
+        }
+        // Only a fresh start takes back a wish to leave, or changes a transport's rates.
+        let starts_afresh =
+            self.is_leaving && !must_leave || orders.rates != self.status.borrow().rates;
+        if starts_afresh || Rest::due(&orders, level, false).is_some() {
+            return Some(End::ForNow);
+        }
+        if must_leave && !std::mem::replace(&mut self.is_leaving, true) {
+            info!(for_good = orders.leave, "asking to leave");
+            self.node.leave(self.now());
+        }
+        if orders.leave != self.status.borrow().leaving {
+            self.report(|status| status.leaving = orders.leave);
+        }
+        None
     }
 
     fn now(&self) -> Time {
@@ -311,10 +313,11 @@ impl<T: Tap> Driver<T> {
         self.follow_stall();
         self.follow_release();
         self.follow_space();
+        self.follow_traffic();
         if sweep {
             memory::give_back();
         }
-        let differs = |s: &Status| s.leaving || s.custody != self.node.custody();
+        let differs = |s: &Status| self.is_leaving || s.custody != self.node.custody();
         if sweep || differs(&self.status.borrow()) {
             self.report(|_| {});
         }
@@ -347,7 +350,7 @@ impl<T: Tap> Driver<T> {
     }
 
     fn follow_space(&mut self) {
-        let (space, stats) = (*self.space.borrow(), self.node.custody());
+        let (space, stats) = (self.orders.borrow().space, self.node.custody());
         let (capacity, before) = (space.capacity(stats.bytes), stats.capacity.unwrap_or(0));
         let is_news = space.allowed() != self.status.borrow().capacity;
         // The disk's free space changes all the time.
@@ -357,6 +360,16 @@ impl<T: Tap> Driver<T> {
         if is_news {
             info!(capacity, "the node has another capacity");
             self.report(|status| status.capacity = space.allowed());
+        }
+    }
+
+    fn follow_traffic(&mut self) {
+        self.transport.read_meter();
+        let (Traffic { limit, level, month }, before) =
+            (Traffic::of(&self.meter), self.status.borrow().traffic);
+        if (limit, level) != (before.limit, before.level) {
+            info!(?level, limit, used = month.used, "the month's allowance has changed");
+            self.report(|_| {});
         }
     }
 
@@ -377,29 +390,9 @@ impl<T: Tap> Driver<T> {
             let notices = self.node.notices();
             (status.owed, status.notices) = (self.node.owed(), notices.versions());
             status.relays = notices.steward().relays.iter().map(|relay| relay.socket).collect();
+            status.traffic = Traffic::of(&self.meter);
             status.seconds_up = self.epoch.elapsed().as_secs();
             change(status);
         });
     }
-}
-
-/// Remembers the capacity that the node is started with, and follows it from then on.
-async fn find_space(config: &Config) -> Result<watch::Receiver<Space>, Error> {
-    let (dir, given) = (config.dir.clone(), config.limits.capacity);
-    let found = spawn_blocking(move || {
-        // A full disk must not keep a node from starting with the limit that it had.
-        let is_new = |bytes: &u64| !Space::read(&dir).is_ok_and(|space| space.is_set_to(*bytes));
-        given.filter(is_new).map_or(Ok(()), |bytes| capacity::set_capacity(&dir, bytes))?;
-        Space::read(&dir)
-    });
-    let space = found.await.expect("reading a file does not panic").map_err(Error::Capacity)?;
-    let (sender, receiver) = watch::channel(space);
-    tokio::spawn(capacity::follow(config.dir.clone(), sender));
-    Ok(receiver)
-}
-
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
-) -> Result<T, StoreError> {
-    spawn_blocking(work).await.expect("the store does not panic")
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use sectionstore_net::{self as net, BindError, Transport, listen_near};
+use sectionstore_net::{self as net, BindError, Meter, Transport, listen_near};
 use sectionstore_protocol::{Notices, Reach};
 use sectionstore_store::Store;
 use tracing::warn;
@@ -18,6 +18,7 @@ pub async fn bind(
     store: &Store,
     remembered: Option<u16>,
     stored: &Notices,
+    ([upload, download], meter): ([Option<u64>; 2], &Meter),
 ) -> Result<Transport, BindError> {
     let Store { network, identity, .. } = store;
     let listen = config.listen.unwrap_or_else(|| listen_near(&identity.invite.ticket.peers));
@@ -28,8 +29,9 @@ pub async fn bind(
         Transport::bind(net::Config {
             notices: notices.clone(),
             map_port: config.map_port,
-            upload: config.limits.upload,
-            download: config.limits.download,
+            upload,
+            download,
+            meter: meter.clone(),
             ..net::Config::node(network.clone(), identity.key.clone(), listen)
         })
     };

@@ -6,7 +6,8 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use sectionstore_net::Stats;
+use sectionstore_net::{Meter, Stats};
+use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Health, Stall, Standing};
 use sectionstore_protocol::notice::Versions;
 use sectionstore_protocol::release::Outdated;
@@ -15,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::warn;
+
+use crate::Month;
 
 const FILE: &str = "status.json";
 
@@ -41,6 +44,12 @@ pub struct Status {
     pub seconds_up: u64,
     /// The most bytes of chunks that its owner allows. `custody` says if the disk has less.
     pub capacity: u64,
+    /// The bytes that it may send each second, and receive. None is no limit.
+    pub rates: [Option<u64>; 2],
+    /// This month's traffic.
+    pub traffic: Traffic,
+    /// Why it keeps off the network, if it does. All that concerns the network is then as it last was.
+    pub rest: Option<Rest>,
     /// Whether it hears from those that it needs.
     pub health: Health,
     /// While it has a seat: why it does not vote, or why its votes decide nothing.
@@ -73,6 +82,38 @@ pub struct Status {
     pub custody: custody::Stats,
     /// Its traffic, as of the last change in anything else, and at most ten seconds ago.
     pub net: Stats,
+}
+
+/// A month's traffic against its limit, at most ten seconds ago.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// What its owner allows. None is no limit.
+    pub limit: Option<u64>,
+    /// What that leaves the node able to do.
+    pub level: Level,
+    /// What it has used.
+    #[serde(flatten)]
+    pub month: Month,
+}
+
+impl Traffic {
+    pub(crate) fn of(meter: &Meter) -> Self {
+        meter.look(|books| Self {
+            limit: books.allowance.limit,
+            level: books.allowance.level(),
+            month: Month::of(books),
+        })
+    }
+}
+
+/// Why a node that runs keeps off the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Rest {
+    #[error("its owner has paused it")]
+    Paused,
+    #[error("this month's traffic is used up")]
+    NoTraffic,
 }
 
 impl Status {

@@ -9,6 +9,7 @@
 
 pub mod address;
 pub mod admission;
+pub mod allowance;
 pub mod chunk;
 pub mod client;
 pub mod codec;

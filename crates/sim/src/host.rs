@@ -6,6 +6,7 @@ use std::iter::from_fn;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use sectionstore_protocol::allowance::Allowance;
 use sectionstore_protocol::client::{Client, OpId, Outcome};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
@@ -66,6 +67,7 @@ pub struct Volunteer {
     pub address: Address,
     pub disk: Disk,
     pub limits: Limits,
+    pub allowance: Option<Allowance>,
     /// The longest that the disk takes over one piece of work.
     pub disk_delay: Duration,
     /// It has lied, or its disk has been put back in time, so it counts among the f.

@@ -110,7 +110,7 @@ impl Folder {
             fs::create_dir_all(self.dir.join("chunks"))?;
             fs::create_dir_all(self.dir.join("damaged"))?;
             fs::create_dir_all(&tmp)?;
-            fs::read_dir(&tmp)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+            fs::read_dir(&tmp)?.try_for_each(|entry| files::remove(&entry?.path()).map(drop))?;
             if self.format != Some(own) {
                 own.write(&self.dir)?;
                 files::sync_parent(&self.dir)?;

@@ -1,9 +1,8 @@
-//! `node leave`: sends the node SIGUSR1, and shows how far it has got.
+//! `node leave`: asks the node to leave, and shows how far it has got.
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Signal;
 use sectionstore_node::Status;
 use sectionstore_protocol::node::Standing;
 use tokio::time::{Duration, Instant, sleep};
@@ -23,7 +22,7 @@ pub async fn leave(dir: &Path) -> Result<()> {
     let status = Status::read(dir).ok().filter(runs).with_context(|| {
         format!("no node runs in {}: check --dir, or start it with `{start}`", dir.display())
     })?;
-    signals::send(status.pid, Signal::USR1)?;
+    sectionstore_node::ask_to_leave(dir).context("cannot write in the node's folder")?;
     note(format_args!("Leaving: the node has {}", count(status.custody.chunks, "chunk")));
 
     let (mut shown, mut since) = (String::new(), Instant::now());
@@ -33,6 +32,11 @@ pub async fn leave(dir: &Path) -> Result<()> {
             (shown, since) = (step(&latest), Instant::now());
             note(format_args!("Leaving: {shown}"));
         }
+        ensure!(
+            !latest.leaving || latest.rest.is_none() || latest.standing == Standing::Left,
+            "the node has no traffic left to hand its chunks over with: it leaves once it has, \
+             next month or after `node limit monthly-traffic SIZE`"
+        );
         ensure!(
             latest.owed.is_some() || since.elapsed() < LAST_STEP,
             "the section does not answer: the node keeps asking, and stops once it has left"

@@ -42,6 +42,10 @@ pub fn describe(status: &Status, page: &mut Page) {
     page.counter("received_bytes", "All that it has received", net.bytes_received);
     page.counter("requests", "Requests taken", net.requests);
     page.counter("refused", "Messages for which it had no room", net.refused);
+    page.gauge("month_bytes", "Sent and received in this month", status.traffic.month.used);
+    let limit = status.traffic.limit.unwrap_or(0);
+    page.gauge("month_limit_bytes", "The most that it may, or 0 for no limit", limit);
+    page.gauge("resting", "Whether it is paused or out of traffic", status.rest.is_some());
     page.counter("fetched_bytes", "Fetched by repair", custody.fetched_bytes);
     page.counter("damaged_chunks", "Copies found damaged or gone", custody.damaged);
 }

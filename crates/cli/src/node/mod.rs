@@ -1,10 +1,11 @@
 //! The volunteer's commands.
 //!
 //! Ctrl-C and SIGTERM only stop a node, as a reboot is no reason to give up its place. Leaving is
-//! asked for with `node leave`, which sends the node SIGUSR1.
+//! asked for with `node leave`, or with SIGUSR1.
 
 mod leave;
 mod metrics;
+mod page;
 mod status;
 
 use std::net::SocketAddr;
@@ -13,7 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use sectionstore_node::{Config, Status};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use sectionstore_node::{Config, Limit, Status};
 use sectionstore_protocol::custody;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -42,6 +44,9 @@ pub struct Args {
     /// Ask the router to forward the port (UPnP, PCP or NAT-PMP), for more direct connections
     #[arg(long)]
     map_port: bool,
+    /// Do not serve the page that `node page` opens
+    #[arg(long)]
+    no_page: bool,
     #[command(flatten)]
     metrics: crate::metrics::Args,
     #[command(flatten)]
@@ -52,6 +57,12 @@ pub struct Args {
 enum Command {
     /// Say whether the node is healthy, what it stores and has served, and what to do if it is not
     Status(Folder),
+    /// Open the node's page, which shows how it is and changes its limits
+    Page(Folder),
+    /// Take the node off the network, also after a restart, until `node resume`
+    Pause(Folder),
+    /// End a pause
+    Resume(Folder),
     /// Have a running node hand its chunks over, give up its place, and stop
     Leave(Folder),
     /// Change how much disk a node may use. One that runs makes room at once, and loses no chunk by it
@@ -62,6 +73,21 @@ enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Change any of a node's limits. One that runs takes it up within seconds
+    Limit {
+        #[arg(value_parser = limit_names())]
+        which: Limit,
+        /// As for the flag of that name, such as 500GB, 10Mbit or unlimited
+        value: String,
+        #[command(flatten)]
+        folder: Folder,
+    },
+}
+
+fn limit_names() -> impl TypedValueParser<Value = Limit> {
+    let find = |name: String| Limit::ALL.into_iter().find(|limit| limit.name() == name);
+    PossibleValuesParser::new(Limit::ALL.map(Limit::name))
+        .map(move |name| find(name).expect("clap has checked it"))
 }
 
 #[derive(clap::Args)]
@@ -77,6 +103,12 @@ impl Args {
             Some(Command::Status(Folder { dir })) => return status::show(dir, console),
             Some(Command::Leave(Folder { dir })) => return leave::leave(dir).await,
             Some(Command::Capacity { size, folder }) => return set_capacity(&folder.dir, *size),
+            Some(Command::Limit { which, value, folder }) => {
+                return set_limit(&folder.dir, *which, value);
+            }
+            Some(Command::Page(Folder { dir })) => return page::show(dir, console),
+            Some(Command::Pause(Folder { dir })) => return set_paused(dir, true),
+            Some(Command::Resume(Folder { dir })) => return set_paused(dir, false),
             None => {}
         }
         let Limits { capacity, upload_limit: upload, download_limit: download, .. } = self.limits;
@@ -87,9 +119,11 @@ impl Args {
             advertise: self.advertise,
             map_port: self.map_port,
             limits: custody::Limits { capacity, upload, download },
+            monthly_traffic: self.limits.monthly_traffic,
             refound_after: self.limits.refound_after.map(Duration::from_secs),
             keep_entries: self.limits.keep_entries,
         };
+        page::serve(&config, !self.no_page);
         let dir = config.dir.clone();
         self.metrics.serve("node", move || Status::read(&dir), metrics::describe).await?;
         let (mut leaves, mut stops) = (signal(SignalKind::user_defined1())?, Interrupts::catch()?);
@@ -104,6 +138,25 @@ fn set_capacity(dir: &Path, bytes: u64) -> Result<()> {
     })?;
     let size = ByteSize(bytes).display().si();
     note(format_args!("The node may use {size}, until it is started with another --capacity."));
+    Ok(())
+}
+
+fn set_limit(dir: &Path, limit: Limit, text: &str) -> Result<()> {
+    let name = limit.name();
+    let bytes =
+        crate::limits::parse(limit, text).with_context(|| format!("`{text}` is no {name}"))?;
+    limit.set(dir, bytes).with_context(|| {
+        format!("cannot set a limit in {}: check that --dir is a node's folder", dir.display())
+    })?;
+    note(format_args!("The node's {name} is {text}, until it is started with another --{name}."));
+    Ok(())
+}
+
+fn set_paused(dir: &Path, is_paused: bool) -> Result<()> {
+    Status::read(dir).and_then(|_| sectionstore_node::set_paused(dir, is_paused)).with_context(
+        || format!("cannot reach a node in {}: check that --dir is its folder", dir.display()),
+    )?;
+    note(if is_paused { "The node pauses until `node resume`." } else { "The node resumes." });
     Ok(())
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::HumanDuration;
-use sectionstore_node::Status;
+use sectionstore_node::{Rest, Status, Traffic};
+use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Stall, Standing};
 use serde::Serialize;
 
@@ -21,22 +22,24 @@ const STALE: Duration = Duration::from_secs(60);
 const SETTLED_SECONDS: u64 = 30;
 /// With less free than this, the largest chunks and the history no longer fit.
 const FULL_BYTES: u64 = 16 << 20;
+const MORE_TRAFFIC: &str = "It keeps what it has, and comes back by itself next month. To have it back \
+                            sooner, allow it more on its page, or with `node limit monthly-traffic`.";
 
 /// What is known of a node from outside its process.
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     healthy: bool,
     running: bool,
     reachable: bool,
-    problems: Vec<Problem>,
+    pub problems: Vec<Problem>,
     #[serde(flatten)]
-    status: Status,
+    pub status: Status,
 }
 
 #[derive(Serialize)]
-struct Problem {
-    what: String,
-    advice: String,
+pub struct Problem {
+    pub what: String,
+    pub advice: String,
 }
 
 fn problem(what: impl Into<String>, advice: impl Into<String>) -> Problem {
@@ -48,32 +51,53 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
         format!("no node has run in {}: check --dir, or start one with an invite", dir.display())
     })?;
     let running = signals::runs_on(status.pid, dir);
-    let problems = if !running {
-        vec![stopped(&status, dir)]
+    let report = Report::new(dir, status, running)?;
+    console.report(&report, report.text()?)?;
+    ensure!(report.healthy, "the node needs attention");
+    Ok(())
+}
+
+fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<Problem>> {
+    Ok(if !running {
+        vec![stopped(status, dir)]
+    } else if let Some(rest) = status.rest {
+        [Some(resting(rest)), of_release(status)].into_iter().flatten().collect()
     } else if Status::age(dir).is_ok_and(|age| age > STALE) {
         let what = "The node has not reported for a minute, so these figures are old.";
         vec![problem(what, "Check that its disk works and has room, and restart it.")]
     } else {
         let disk = rustix::fs::statvfs(dir).context("cannot look at the disk")?;
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let seat = of_seat(&status);
+        let seat = of_seat(status);
         [
-            of_history(&status),
-            of_release(&status),
-            of_place(&status),
+            of_history(status),
+            of_release(status),
+            of_place(status),
             seat,
-            of_reach(&status),
-            of_disk(&status, free),
+            of_traffic(status),
+            of_reach(status),
+            of_disk(status, free),
         ]
         .into_iter()
         .flatten()
         .collect()
-    };
-    let reachable = running && is_reachable(&status) && !status.health.is_cut_off;
-    let report = Report { healthy: problems.is_empty(), running, reachable, problems, status };
-    console.report(&report, report.text()?)?;
-    ensure!(report.healthy, "the node needs attention");
-    Ok(())
+    })
+}
+
+fn resting(rest: Rest) -> Problem {
+    match rest {
+        Rest::Paused => {
+            problem("The node is paused.", "Resume it on its page, or with `node resume`.")
+        }
+        Rest::NoTraffic => {
+            problem("The node has used this month's traffic, and rests.", MORE_TRAFFIC)
+        }
+    }
+}
+
+fn of_traffic(status: &Status) -> Option<Problem> {
+    let what = "This month's traffic is nearly used up, so the node hands its chunks over.";
+    (status.traffic.level >= Level::SteppingAside).then(|| problem(what, MORE_TRAFFIC))
 }
 
 fn stopped(status: &Status, dir: &Path) -> Problem {
@@ -174,6 +198,13 @@ fn of_disk(status: &Status, free: u64) -> Option<Problem> {
 }
 
 impl Report {
+    pub fn new(dir: &Path, status: Status, running: bool) -> Result<Self> {
+        let problems = problems(dir, &status, running)?;
+        let is_cut_off = !running || status.rest.is_some() || status.health.is_cut_off;
+        let reachable = !is_cut_off && is_reachable(&status);
+        Ok(Self { healthy: problems.is_empty(), running, reachable, problems, status })
+    }
+
     fn text(&self) -> Result<String> {
         let Status { custody, net, .. } = &self.status;
         let size = |bytes| ByteSize(bytes).display().si();
@@ -195,12 +226,16 @@ impl Report {
         writeln!(text, "Served:     {served} to readers, in the {up} since it started")?;
         let (sent, received) = (size(net.bytes_sent), size(net.bytes_received));
         writeln!(text, "Traffic:    {sent} sent and {received} received in all")?;
+        let Traffic { limit, month, .. } = self.status.traffic;
+        let most = limit.map_or("no limit".into(), |most| format!("{} allowed", size(most)));
+        writeln!(text, "This month: {} of traffic, with {most}", size(month.used))?;
         Ok(text)
     }
 
-    fn role(&self) -> String {
+    pub fn role(&self) -> String {
         let Status { standing, custody, leaving, stall, .. } = &self.status;
         match standing {
+            _ if let Some(rest) = self.status.rest => format!("resting, as {rest}"),
             _ if *leaving => format!("leaving: {}", super::leave::step(&self.status)),
             Standing::Starting => "starting, and catching up with its section".into(),
             Standing::Joining => "asking to be admitted".into(),
@@ -214,7 +249,7 @@ impl Report {
         }
     }
 
-    fn reach(&self) -> String {
+    pub fn reach(&self) -> String {
         let Status { relay, net, .. } = &self.status;
         let how = match relay {
             _ if !self.reachable => return "not at the moment".into(),

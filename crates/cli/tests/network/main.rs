@@ -4,6 +4,9 @@
 
 #![allow(clippy::unwrap_used)]
 
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+mod allowance;
 mod audit;
 mod bad_input;
 mod by_hand;
@@ -18,6 +21,8 @@ mod history;
 mod keeping;
 mod names;
 mod old_disk;
+#[cfg(target_os = "linux")]
+mod page;
 mod refound;
 mod repair;
 mod repetitive;

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ const CROSSING: Duration = Duration::from_secs(2);
 const MAX_FAILED_CALLS: usize = 2048;
 /// What other connections lose counts as much as this many packets of its own.
 const USUAL_PACKETS: f64 = 1000.0;
+/// What a packet costs beyond its payload: the headers of IPv6 and UDP; and through a relay those of
+/// TCP, TLS and the relay, with TCP's acknowledgments.
+const HEADER_BYTES: (u64, u64) = (48, 160);
 
 /// Held by the one message of a key, or of a source, that waits for the machine's queue.
 pub type Turn = tokio::sync::Mutex<()>;
@@ -50,6 +53,8 @@ pub struct Line {
     retired: CancellationToken,
     wide: AtomicBool,
     failed_calls: AtomicUsize,
+    /// The bytes and the packets that the meter has been told of.
+    metered: [AtomicU64; 2],
     /// Of a peer's lines, the one with the latest rank is used.
     pub rank: Instant,
     /// The exchanges on it now, and when the last one ended.
@@ -96,6 +101,7 @@ impl Line {
             retired,
             wide,
             failed_calls: 0.into(),
+            metered: Default::default(),
             rank,
             usage,
         }
@@ -112,6 +118,16 @@ impl Line {
         if self.failed_calls.fetch_add(1, Relaxed) == MAX_FAILED_CALLS {
             self.close("worn out");
         }
+    }
+
+    /// What it has moved both ways since this was last asked, with the packets' headers.
+    pub fn take_wire_bytes(&self) -> u64 {
+        let stats = self.connection.stats();
+        let new =
+            |at: usize, all: u64| all.saturating_sub(self.metered[at].fetch_max(all, Relaxed));
+        let header = if self.is_relayed() { HEADER_BYTES.1 } else { HEADER_BYTES.0 };
+        new(0, stats.udp_tx.bytes + stats.udp_rx.bytes)
+            + new(1, stats.udp_tx.datagrams + stats.udp_rx.datagrams) * header
     }
 
     pub fn is_wide(&self) -> bool {

@@ -20,6 +20,7 @@ use tracing::debug;
 use super::{gossip, serve};
 use crate::config::Role;
 use crate::hub::Hub;
+use crate::meter::HANDSHAKE_BYTES;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
 use crate::quic::socket::Bound;
@@ -126,11 +127,12 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
             }
         });
         let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
-        return match outcome {
-            Some(Ok(connection)) => adopt(hub, key, connection, retired),
+        match outcome {
+            Some(Ok(connection)) => return adopt(hub, key, connection, retired),
             Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
             None => debug!(peer = ?key, "a dial got no answer"),
-        };
+        }
+        return hub.config.meter.count(None, HANDSHAKE_BYTES);
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::RecvStream;
+use sectionstore_protocol::allowance::read_bytes;
 use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -169,11 +170,15 @@ impl Caller {
             _ => {}
         }
         let answer = self.deliver(room, |room| Delivery::request(origin, call, room));
-        Ok(Frame::new(
-            self.line.protocol,
-            header.priority,
-            answer.await?.await.map_err(|_| Fault::Abandoned)?,
-        ))
+        let reply = answer.await?.await.map_err(|_| Fault::Abandoned)?;
+        // Only now is its length known. And "not here" is of more use to a reader than "busy".
+        if let Some(bytes) = read_bytes(&reply.response)
+            && !self.hub.peers.is_member(&origin.key)
+            && !self.hub.config.meter.give(origin.source(), bytes)
+        {
+            return Err(Fault::Busy);
+        }
+        Ok(Frame::new(self.line.protocol, header.priority, reply))
     }
 
     /// Makes room for the message that `header` announces, and reads it.

@@ -1,6 +1,6 @@
 //! Others' dials: who is calling, and whether their handshake may begin.
 
-use std::net::{IpAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use tracing::debug;
 use super::serve;
 use crate::config::Role;
 use crate::hub::Hub;
+use crate::meter::HANDSHAKE_BYTES;
 use crate::peers::door::{Door, Verdict};
 use crate::quic::punch;
 use crate::quic::socket::Bound;
@@ -23,6 +24,8 @@ use crate::relays;
 const MAX_HANDSHAKES: usize = 128;
 /// Those under way get this long to finish before the endpoint is replaced.
 const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
+/// Who pays for the handshakes of unproved addresses, or anyone could have another shut out.
+const UNPROVED: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 
 /// Takes others' dials until the transport is closed.
 pub async fn listen(hub: Arc<Hub>) {
@@ -64,6 +67,7 @@ async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
                 && let Some(socket) = punch::requested(&incoming)
             {
                 incoming.refuse();
+                caller.charge(hub);
                 // From loopback, only loopback is dialled.
                 if socket.ip().is_loopback() == hub.config.listen.ip().is_loopback() {
                     let punched = punch::punch(bound.endpoint.clone(), endpoint_id, socket);
@@ -76,8 +80,10 @@ async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
                 let handshake = timeout(host.dialler.patience(), incoming);
                 match tokio::join!(handshake, caller.relayed_from(&host)) {
                     (Ok(Ok(connection)), from) => serve::adopt(&host, connection, retired, from),
-                    (Ok(Err(error)), _) => debug!("a peer's handshake failed: {error:#}"),
-                    (Err(_), _) => debug!("a peer's handshake stalled"),
+                    (outcome, _) => {
+                        debug!("a peer's handshake failed or stalled: {outcome:?}");
+                        caller.charge(&host);
+                    }
                 }
                 drop(permit);
             }));
@@ -112,20 +118,34 @@ impl Caller {
         }
     }
 
-    fn knock(self, hub: &Hub, door: &mut Door, is_crowded: bool) -> Verdict {
-        let (ip, is_proved) = match self {
-            Self::Direct { ip, is_proved } => (ip, is_proved),
-            Self::RelayedMember => return Verdict::Admit,
+    /// Its address, and whether that is proved. None for one that is known to be a member.
+    fn address(self, hub: &Hub) -> Option<(Option<IpAddr>, bool)> {
+        match self {
+            Self::Direct { ip, is_proved } => Some((ip, is_proved)),
+            Self::RelayedMember => None,
             Self::RelayedStranger { key, .. } => {
                 let ip = hub.sources.known(&key);
-                (ip, ip.is_some())
+                Some((ip, ip.is_some()))
             }
-        };
-        if !is_proved && is_crowded {
+        }
+    }
+
+    /// Counts a handshake that has come to no connection.
+    fn charge(self, hub: &Hub) {
+        let payer = |(ip, is_proved)| Source::of(if is_proved { ip } else { UNPROVED });
+        hub.config.meter.count(self.address(hub).map(payer), HANDSHAKE_BYTES);
+    }
+
+    fn knock(self, hub: &Hub, door: &mut Door, is_crowded: bool) -> Verdict {
+        let Some((ip, is_proved)) = self.address(hub) else { return Verdict::Admit };
+        let is_shut_out = |ip| hub.config.meter.shuts_out(Source::of(ip));
+        if !is_proved && (is_crowded || is_shut_out(UNPROVED)) {
             Verdict::Retry
         } else if ip == Some(hub.config.listen.ip()) {
             // A local network's nodes all have this one address.
             Verdict::Admit
+        } else if is_shut_out(ip) {
+            Verdict::Ignore
         } else {
             door.knock(Source::of(ip), is_proved)
         }

@@ -26,7 +26,15 @@ pub fn start(hub: &Arc<Hub>) {
     hub.scope.spawn(listen::listen(hub.clone()));
     hub.scope.spawn(home::keep(hub.clone()));
     hub.scope.spawn(gossip::spread(hub.clone()));
+    hub.scope.spawn(read_meter(hub.clone()));
     if hub.config.fetches_lists {
         hub.scope.spawn(gossip::fetch_lists(hub.clone()));
+    }
+}
+
+async fn read_meter(hub: Arc<Hub>) {
+    loop {
+        hub.config.meter.reading_due().await;
+        hub.read_meter();
     }
 }

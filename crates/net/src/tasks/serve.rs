@@ -53,6 +53,9 @@ pub fn adopt(
         lock(&hub.counted).accepted += 1;
         hub.peers.make_way();
     }
+    if is_node {
+        hub.meter_line(&line);
+    }
     link.add(line.clone());
     hub.scope.spawn(serve(hub.clone(), link, line));
 }
@@ -78,6 +81,7 @@ async fn serve(hub: Arc<Hub>, link: Arc<Link>, line: Arc<Line>) {
         never = line.tail.follow(&line.connection) => match never {},
     }
     link.remove(&line);
+    hub.meter_line(&line);
     let mut counted = lock(&hub.counted);
     counted.add_traffic(&line.connection);
     counted.newer_peers += u64::from(alpn::was_too_old(&line.connection));

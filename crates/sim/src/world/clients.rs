@@ -42,6 +42,13 @@ impl World {
         self.add_client_with(&ticket, None)
     }
 
+    /// The same at an address in `zone`. Other clients are all one source.
+    pub fn add_client_in(&mut self, zone: u16) -> HostId {
+        let client = self.add_client();
+        self.host_mut(client).zone = Some(zone);
+        client
+    }
+
     /// Starts a client from a ticket, and what an earlier one had saved.
     pub fn add_client_with(&mut self, ticket: &Ticket, saved: Option<Saved>) -> HostId {
         let (network, seed) = (self.network().clone(), self.secret());

@@ -3,6 +3,7 @@
 //! Time passes only in `run_for`, `run_until` and what is built on them. Everything else that a
 //! scenario does happens in an instant.
 
+mod allowance;
 mod beat;
 mod clients;
 mod drive;
@@ -83,6 +84,8 @@ enum Event {
     /// An overloaded host gets the processor.
     Burst(HostId, u32),
     Beat,
+    /// A node that has an allowance looks at it.
+    Meter(HostId),
     Disk(HostId, u32, DiskId),
     /// A call fails for want of anywhere to dial.
     Undialled(HostId, u32, CallId),
@@ -234,6 +237,7 @@ impl World {
             Event::Send(envelope) => self.send(envelope),
             Event::Arrive(envelope) => self.arrive(*envelope),
             Event::Beat => self.beat(),
+            Event::Meter(node) => self.follow_allowance(node),
             Event::Carried(host) => self.finish_transfers(host),
             Event::Wake(host, life) if self.is_alive(host, life) => self.wake(host),
             Event::Burst(host, life) if self.is_alive(host, life) => self.burst(host),

@@ -134,8 +134,9 @@ impl World {
         }
     }
 
-    fn answer(&mut self, from: HostId, id: RequestId, reply: Reply) {
+    fn answer(&mut self, from: HostId, id: RequestId, mut reply: Reply) {
         let asked = self.process(from).asked.remove(&id).expect("a request is answered only once");
+        self.ration(from, asked.by, &mut reply);
         let (reply, delay) = match self.host(from).liar {
             Some(_) => self.lie(from, |liar, cx| liar.reply(cx, &asked.request, reply)),
             None => (Some(reply), Duration::ZERO),
@@ -226,6 +227,9 @@ impl World {
             && matches!(message, Message::Reply(_))
             && self.pending(&envelope).is_none_or(|pending| pending.cancelled)
         {
+            return;
+        }
+        if !self.count_traffic(from, to, weight) {
             return;
         }
         self.trace.mix([from.0.into(), to.0.into(), kind as u64, bytes]);

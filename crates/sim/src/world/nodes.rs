@@ -70,6 +70,7 @@ impl World {
             address,
             disk: Disk::new(identity),
             limits: self.setup.limits,
+            allowance: None,
             disk_delay: Volunteer::DISK_DELAY,
             faulty: false,
             release: Release::OWN,

@@ -4,6 +4,7 @@
 //! it: its outcome, and that the situation which it is about really arose.
 #![allow(clippy::unwrap_used)]
 
+mod allowances;
 mod capacity;
 mod checkers;
 mod client;

@@ -1,0 +1,188 @@
+//! What the page says. It has no scripts, and loads nothing.
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use sectionstore_node::{Limit, Month, Status, Traffic, is_paused};
+use sectionstore_protocol::Release;
+use sectionstore_protocol::allowance::Level;
+
+use super::Site;
+use crate::console::count;
+use crate::node::status::Report;
+
+/// A node takes up an order within two seconds.
+const REFRESH: &str = "3; url=./";
+
+/// A limit on the form.
+pub struct Field {
+    pub limit: Limit,
+    pub label: &'static str,
+    pub example: &'static str,
+}
+
+pub const FIELDS: [Field; 4] = [
+    Field { limit: Limit::Capacity, label: "Disk", example: "200 GB" },
+    Field { limit: Limit::MonthlyTraffic, label: "Traffic in a month", example: "500 GB" },
+    Field { limit: Limit::Upload, label: "Upload speed", example: "10 Mbit" },
+    Field { limit: Limit::Download, label: "Download speed", example: "50 Mbit" },
+];
+
+fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+fn frame(title: &str, refreshes: bool, body: &Markup) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            meta charset="utf-8";
+            meta name="viewport" content="width=device-width, initial-scale=1";
+            @if refreshes { meta http-equiv="refresh" content=(REFRESH); }
+            title { (title) " · Sectionstore" }
+            style { (PreEscaped(include_str!("style.css"))) }
+            main { h1 { (title) } (body) }
+            footer { "Sectionstore " (Release::OWN) ". Only you can open this page, on this machine." }
+        }
+    }
+}
+
+pub fn front(site: &Site) -> Result<Markup> {
+    let status =
+        Status::read(&site.dir).context("Cannot read the node's folder. Is its disk there?")?;
+    let report = Report::new(&site.dir, status, true)?;
+    let (status, paused) = (&report.status, is_paused(&site.dir));
+    let body = html! {
+        @if report.problems.is_empty() {
+            p.well role="status" { strong { "All is well." } " There is nothing that you need to do." }
+        }
+        @for problem in &report.problems {
+            p role="alert" { strong { (problem.what) } " " (problem.advice) }
+        }
+        (figures(status))
+        nav {
+            a.button href="limits" { "Change limits" }
+            @if paused {
+                form method="post" action="resume" { button { "Resume" } }
+            } @else if !status.leaving {
+                form method="post" action="pause" { button { "Pause" } }
+            }
+            @if !status.leaving { a.button href="leave" { "Leave…" } }
+        }
+        table {
+            tr { th { "Role" } td { (report.role()) } }
+            tr { th { "Reachable" } td { (report.reach()) } }
+            tr { th { "Folder" } td { (std::path::absolute(&site.dir)?.display()) } }
+        }
+        (earlier_months(site))
+    };
+    Ok(frame("Your node", true, &body))
+}
+
+fn figures(status: &Status) -> Markup {
+    let Status { custody, capacity, traffic: Traffic { limit, level, month }, .. } = status;
+    let room = custody.capacity.filter(|_| status.rest.is_none()).unwrap_or(*capacity);
+    html! {
+        section {
+            div {
+                h2 { "Disk" }
+                strong { (size(custody.bytes)) } " of " (size(room))
+                meter aria-label="Disk" value=(custody.bytes) max=(room) {}
+                small { (count(custody.chunks, "chunk")) " of the archive." }
+            }
+            div {
+                h2 { "Traffic this month" }
+                strong { (size(month.used)) }
+                @if let Some(limit) = limit {
+                    " of " (size(*limit))
+                    meter aria-label="Traffic" value=(month.used) max=(limit) {}
+                } @else { " with no limit" }
+                small {
+                    "Sent and received."
+                    @if *level == Level::Low { " The rest is kept for repair, so readers go elsewhere." }
+                }
+            }
+            div {
+                h2 { "Served this month" }
+                strong { (size(month.served)) }
+                small { "To the archive's readers. Thank you." }
+            }
+        }
+    }
+}
+
+fn earlier_months(site: &Site) -> Markup {
+    let (all, now) = (Month::all(&site.dir).unwrap_or_default(), Month::now());
+    let months = Vec::from_iter(all.range(..now).rev().take(12));
+    html! {
+        @if !months.is_empty() {
+            table {
+                tr { th { "Month" } th { "Traffic" } th { "Served" } }
+                @for (name, month) in months {
+                    tr { td { (name) } td { (size(month.used)) } td { (size(month.served)) } }
+                }
+            }
+        }
+    }
+}
+
+pub fn limits(site: &Site) -> Result<Markup> {
+    // A file that cannot be read must not keep its owner from the form that mends it.
+    let now = |limit: Limit| match (limit, limit.get(&site.dir)) {
+        (_, Err(_)) => "unreadable".into(),
+        (Limit::Capacity, Ok(None)) => "100 GB, or half of what is free".into(),
+        (_, Ok(None)) => "unlimited".into(),
+        (Limit::Capacity | Limit::MonthlyTraffic, Ok(Some(bytes))) => size(bytes),
+        (_, Ok(Some(bytes))) => format!("{} Mbit each second", bytes as f64 / 125_000.0),
+    };
+    let body = html! {
+        p { "Fill in what you want to change. It takes effect within seconds, and no chunk is lost by it." }
+        form method="post" action="limits" {
+            @for Field { limit, label, example } in &FIELDS {
+                label {
+                    strong { (label) } " is now " (now(*limit))
+                    input name=(limit.name()) autocomplete="off";
+                    small {
+                        "Such as " (example) @if *limit != Limit::Capacity { ", or “unlimited”" } "."
+                        @if site.given.contains(limit) {
+                            " The node is started with " code { (limit.name()) }
+                            ", so change it there too, or the next start undoes this."
+                        }
+                    }
+                }
+            }
+            nav { button { "Save" } a.button href="./" { "Back" } }
+        }
+    };
+    Ok(frame("Limits", false, &body))
+}
+
+pub fn leave(_: &Site) -> Result<Markup> {
+    let body = html! {
+        p {
+            "The node hands its chunks over to others, gives up its place and stops. That takes "
+            "minutes or hours, so keep the machine on. For a short break, pause it instead."
+        }
+        nav {
+            form method="post" action="leave" { button { "Leave the network" } }
+            a.button href="./" { "Stay" }
+        }
+    };
+    Ok(frame("Leave?", false, &body))
+}
+
+pub fn leaving() -> Markup {
+    let body = html! {
+        p { a href="./" { "Your node's page" } " shows how far it has got. Once the node has left, that no longer opens." }
+        p { "Then you can delete its folder. If it starts with the machine, undo that too, or it will join again." }
+    };
+    frame("The node is leaving", false, &body)
+}
+
+pub fn failure(error: &anyhow::Error) -> Markup {
+    let body = html! {
+        p role="alert" { (format!("{error:#}")) }
+        nav { a.button href="limits" { "Change limits" } a.button href="./" { "Your node" } }
+    };
+    frame("That did not work", false, &body)
+}

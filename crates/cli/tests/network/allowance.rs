@@ -1,0 +1,223 @@
+//! A node's monthly allowance of traffic, on real processes.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use sectionstore_lab::{Network, Node, wait_for, wait_until};
+use sectionstore_net::{Config, Incoming, Transport};
+use sectionstore_node::{Month, Rest, Status};
+use sectionstore_protocol::allowance::{Allowance, Level};
+use sectionstore_protocol::io::{CallId, NetOp};
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::custody::{self, Need};
+use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
+use sectionstore_protocol::{Address, Hash, Peer, Reach, Ticket};
+
+use crate::start;
+
+const MIB: u64 = 1 << 20;
+
+pub fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Result<Status> {
+    wait_for(what, || {
+        let status = Status::read(&node.dir)?;
+        ensure!(status.pid == node.pid as u32 && holds(&status), "{status:?}");
+        Ok(status)
+    })
+}
+
+pub fn is_adult(status: &Status) -> bool {
+    status.rest.is_none() && matches!(status.standing, Standing::Adult | Standing::Elder)
+}
+
+fn limit(network: &Network, node: &Node, bytes: u64) -> Result<Status> {
+    let (value, dir) = (bytes.to_string(), node.dir.to_str().unwrap());
+    network.run(&["node", "limit", "monthly-traffic", &value, "--dir", dir])?;
+    await_status(node, "the limit", |status| status.traffic.limit == Some(bytes))
+}
+
+/// The least limit at which a node that has `used` so much is above `level`.
+fn just_above(level: Level, used: u64) -> u64 {
+    let is_above = |limit: &u64| Allowance::new(Some(*limit), used, 1).level() < level;
+    (1..).map(|mib| mib * MIB).find(is_above).unwrap()
+}
+
+/// The month's hours, counting this one. These tests wait out the last minutes of an hour.
+fn hours_left() -> u64 {
+    let now = || TimeZone::UTC.to_datetime(Timestamp::now());
+    while now().minute() == 59 {
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let now = now();
+    (now.days_in_month() - now.day() + 1) as u64 * 24 - now.hour() as u64
+}
+
+/// Kills the node, and starts it again after `meanwhile`.
+fn crash(network: &Network, node: &Node, meanwhile: impl FnOnce() -> Result<()>) -> Result<Node> {
+    network.kill(node)?;
+    meanwhile()?;
+    network.restart(std::slice::from_ref(node))?;
+    network.node(&node.address)
+}
+
+fn bytes_on_disk(node: &Node) -> Result<u64> {
+    Ok(fs::read_dir(node.dir.join("chunks"))?.count() as u64 * MIB)
+}
+
+#[test]
+fn an_allowance_is_never_passed_though_the_node_crashes_and_its_share_is_larger() -> Result<()> {
+    const LIMIT: u64 = 100_000_000;
+    let network = start("--nodes 5 --elders 4");
+    let (_, chunks) = network.fill(110, MIB, 5)?;
+    hours_left();
+    // With --detach this would wait for an adult, which it never becomes.
+    let dir = tempfile::tempdir()?;
+    let steward = network.dir().join("steward");
+    let invite = network.run(&["steward", "invite", "--dir", steward.to_str().unwrap()])?;
+    let shell = crate::shell::Shell::new();
+    shell.write("invite", invite);
+    let line = format!("node --dir {} --invite invite", dir.path().display());
+    let first = shell.spawn(&format!("{line} --monthly-traffic {LIMIT}"), "log");
+    let fetched =
+        || Ok::<_, anyhow::Error>(fs::read_dir(dir.path().join("chunks"))?.count() as u64 * MIB);
+    wait_until("some chunks", || Ok(fetched()? >= 8 * MIB))?;
+    drop(first);
+    let written = || Ok::<_, anyhow::Error>(Month::all(dir.path())?[&Month::now()].used);
+    assert!(written()? >= fetched()?, "a crash has made it forget");
+
+    // The limit is remembered too.
+    let rests = || Ok(Status::read(dir.path())?.rest == Some(Rest::NoTraffic));
+    let second = shell.spawn(&line, "log");
+    wait_until("its rest", rests)?;
+    let (used, had) = (Status::read(dir.path())?.traffic.month.used, fetched()?);
+    assert!(had <= used && used <= LIMIT && had < chunks.len() as u64 * MIB, "{had} {used}");
+    assert!(second.end(rustix::process::Signal::TERM)?.success());
+    assert_eq!(written()?, used);
+
+    let third = shell.spawn(&line, "log");
+    third.says("this month's traffic is used up")?;
+    assert_eq!((Status::read(dir.path())?.traffic.month.used, fetched()?), (used, had));
+    shell.run(&format!("node limit monthly-traffic unlimited --dir {}", dir.path().display()))?;
+    wait_until("its promotion", || Ok(is_adult(&Status::read(dir.path())?)))
+}
+
+#[test]
+fn a_node_that_runs_low_refuses_readers_then_steps_aside_and_comes_back() -> Result<()> {
+    const USED: u64 = 1_000_000_000;
+    let network = start("--nodes 7 --elders 4");
+    let (_, chunks) = network.fill(2, 1 << 20, 7)?;
+    let chunk = chunks.first().context("no chunk")?.to_string().parse()?;
+    let node = network.nodes()?.remove(3);
+    hours_left();
+    let node = crash(&network, &node, || {
+        let months = serde_json::json!({ Month::now(): Month { used: USED, served: 0 } });
+        Ok(fs::write(node.dir.join("traffic.json"), months.to_string())?)
+    })?;
+    await_status(&node, "its return", is_adult)?;
+    let stranger = |number| Stranger::new(&network, &node, number);
+    assert!(matches!(stranger(2)?.read(chunk), Some(Response::Whole(_))));
+
+    let status = limit(&network, &node, just_above(Level::SteppingAside, USED + 50 * MIB))?;
+    assert_eq!(status.traffic.level, Level::Low);
+    assert_eq!(stranger(3)?.read(chunk), Some(Response::Refused(Refusal::Busy)));
+    // It still does its part.
+    let (_, later) = network.fill(3, 500_000, 7)?;
+    let had = bytes_on_disk(&node)?;
+
+    limit(&network, &node, just_above(Level::Spent, USED + 50 * MIB))?;
+    let status = await_status(&node, "its rest", |status| status.rest == Some(Rest::NoTraffic))?;
+    assert_eq!((status.standing, status.traffic.level), (Standing::Left, Level::SteppingAside));
+    assert_eq!(bytes_on_disk(&node)?, had);
+    network.await_copies(&later, 6)?;
+
+    // It has stepped aside once, and need not join to do so again.
+    let node = crash(&network, &node, || Ok(()))?;
+    let again = await_status(&node, "its rest", |status| status.rest.is_some())?;
+    assert_eq!(again.generation, status.generation);
+    limit(&network, &node, 1000 * USED)?;
+    await_status(&node, "its return", is_adult)?;
+    assert!(matches!(stranger(4)?.read(chunk), Some(Response::Whole(_))));
+    Ok(())
+}
+
+#[test]
+fn one_source_gets_half_of_the_hour_and_is_shut_out_if_it_goes_on() -> Result<()> {
+    const HOUR: u64 = 100 * MIB;
+    let network = start("--nodes 5 --elders 4");
+    let (_, chunks) = network.fill(1, 1 << 20, 5)?;
+    let chunk = chunks.first().context("no chunk")?.to_string().parse()?;
+    let node = network.nodes()?.remove(0);
+    let status = limit(&network, &node, just_above(Level::Low, HOUR * hours_left()))?;
+    // The gateway has read the sample.
+    let before = status.traffic.month.served;
+
+    // A new key is no new source.
+    let mut read = 0;
+    for _ in 0..3 {
+        let mut greedy = Stranger::new(&network, &node, 2)?;
+        while greedy.read(chunk) != Some(Response::Refused(Refusal::Busy)) {
+            read += MIB;
+            assert!(read <= HOUR / 2 + MIB);
+        }
+    }
+    assert!(read > HOUR / 3, "{read}");
+    await_status(&node, "its count", |status| status.traffic.month.served == before + read)?;
+
+    let mut greedy = Stranger::new(&network, &node, 2)?;
+    let Some(Response::Custody(copy)) = Stranger::new(&network, &node, 3)?.fetch(chunk) else {
+        panic!("another source is refused");
+    };
+    let custody::Response::Chunk(copy) = copy else { panic!() };
+    let upload = Request::Write { address: chunk, nonce: Hash([0; 32]), chunk: Some(*copy) };
+    let uploads = (0..HOUR / MIB).take_while(|_| greedy.ask(upload.clone()).is_some()).count();
+    assert!(read + uploads as u64 * MIB < HOUR * 4 / 5, "{read} and {uploads}");
+    assert!(matches!(Stranger::new(&network, &node, 4)?.read(chunk), Some(Response::Whole(_))));
+    Ok(())
+}
+
+/// One who calls a node from an address of its own, with a new key.
+struct Stranger {
+    transport: Transport,
+    runtime: tokio::runtime::Runtime,
+    node: Peer,
+}
+
+impl Stranger {
+    fn new(network: &Network, node: &Node, number: u8) -> Result<Self> {
+        let Status { key, sockets, .. } = Status::read(&node.dir)?;
+        let node = Peer { key: key.parse()?, reach: Reach { sockets, relay: None }.into() };
+        let genesis = network.dev()?.ticket.parse::<Ticket>()?.genesis;
+        let mut key = [0; 32];
+        getrandom::fill(&mut key).unwrap();
+        let config = Config::client(sectionstore_protocol::Network::new(genesis)?, key.into(), &[]);
+        let config = Config { listen: (Ipv4Addr::new(127, 0, 0, number), 0).into(), ..config };
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok(Self { transport: runtime.block_on(Transport::bind(config))?, runtime, node })
+    }
+
+    /// None if the node does not answer.
+    fn ask(&mut self, request: Request) -> Option<Response> {
+        let (to, call) = (self.node.clone(), Call { known: Default::default(), request });
+        self.runtime.block_on(async {
+            let timeout = Duration::from_secs(10);
+            self.transport.execute(NetOp::Call { id: CallId(0), to, call, timeout });
+            loop {
+                if let Incoming::Result(_, result) = self.transport.next().await {
+                    return result.ok().map(|reply| reply.response);
+                }
+            }
+        })
+    }
+
+    fn read(&mut self, address: Address) -> Option<Response> {
+        self.ask(Request::Read { address, range: None })
+    }
+
+    fn fetch(&mut self, address: Address) -> Option<Response> {
+        self.ask(custody::Request::Fetch { address, need: Need::Spare }.into())
+    }
+}

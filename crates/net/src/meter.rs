@@ -1,0 +1,99 @@
+//! Counts a node's traffic against its monthly [`Allowance`], and lets no more through than its
+//! driver has given *credit* for.
+//!
+//! The count is QUIC's own, so it includes handshakes, acknowledgments and whatever a peer sends
+//! unasked. It is read from the connections now and then, and under a limit also after every
+//! [`READ_EVERY`] bytes of messages, which wait for that. So no burst can outrun it.
+
+use sectionstore_protocol::allowance::Allowance;
+use sectionstore_protocol::io::Source;
+use tokio::sync::watch;
+
+const READ_EVERY: u64 = 1 << 20;
+/// What a handshake that comes to no connection is taken to cost, with its repeated packets.
+pub(crate) const HANDSHAKE_BYTES: u64 = 10_000;
+
+/// Clones share the count, and it outlasts a transport. The default has no limit.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(watch::Sender<Books>);
+
+/// What a [`Meter`] knows.
+#[derive(Clone, Debug, Default)]
+pub struct Books {
+    /// The month's count, and its limit.
+    pub allowance: Allowance,
+    /// Under a limit, messages wait once the count has reached this. Votes and probes do not.
+    pub credit: u64,
+    /// The month's bytes of chunks for strangers.
+    pub served: u64,
+    /// Bytes of messages since the connections were last read.
+    unread: u64,
+}
+
+impl Books {
+    fn is_open(&self) -> bool {
+        self.allowance.limit.is_none()
+            || self.unread < READ_EVERY && self.allowance.used() < self.credit
+    }
+}
+
+impl Meter {
+    /// Looks at the books.
+    pub fn look<T>(&self, look: impl FnOnce(&Books) -> T) -> T {
+        look(&self.0.borrow())
+    }
+
+    /// Changes the books.
+    pub fn update(&self, change: impl FnOnce(&mut Books)) {
+        self.0.send_modify(change);
+    }
+
+    /// Waits until `condition` holds.
+    pub async fn until(&self, condition: impl FnMut(&Books) -> bool) {
+        self.0.subscribe().wait_for(condition).await.expect("we hold the sender");
+    }
+
+    /// Waits until so many `bytes` of a message may move.
+    pub(crate) async fn pass(&self, bytes: usize) {
+        while !self.look(Books::is_open) {
+            self.until(Books::is_open).await;
+        }
+        self.0.send_if_modified(|books| {
+            books.unread += if books.allowance.limit.is_some() { bytes as u64 } else { 0 };
+            books.unread >= READ_EVERY
+        });
+    }
+
+    /// Waits until messages wait for a reading.
+    pub(crate) async fn reading_due(&self) {
+        self.until(|books| books.unread >= READ_EVERY).await;
+    }
+
+    /// All connections have been read.
+    pub(crate) fn end_reading(&self) {
+        self.update(|books| books.unread = 0);
+    }
+
+    /// Those who wait hear of it at the end of the next reading.
+    pub(crate) fn count(&self, stranger: Option<Source>, bytes: u64) {
+        self.0.send_if_modified(|books| {
+            books.allowance.count(stranger, bytes);
+            false
+        });
+    }
+
+    /// Whether a stranger may be sent so many `bytes` of a chunk.
+    pub(crate) fn give(&self, source: Source, bytes: u64) -> bool {
+        let mut is_given = false;
+        self.0.send_if_modified(|books| {
+            is_given = books.allowance.give(source, bytes);
+            books.served += if is_given { bytes } else { 0 };
+            false
+        });
+        is_given
+    }
+
+    pub(crate) fn shuts_out(&self, source: Source) -> bool {
+        self.look(|books| books.allowance.shuts_out(source))
+    }
+}

@@ -1,0 +1,202 @@
+//! `traffic.json`: each month's traffic, so that an allowance survives restarts.
+//!
+//! Under a limit the file is a write-ahead log. It is made to say that a little more has been used
+//! than has, and only then does the transport get credit for that *lease*. So a crash can cost the
+//! network some traffic, but not the owner. A clean stop writes the true count.
+//!
+//! Months are those of UTC. Each has its own entry, so a clock that is wrong for a while erases nothing.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use sectionstore_net::{Books, Meter};
+use sectionstore_protocol::allowance::Allowance;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{oneshot, watch};
+use tracing::warn;
+
+use crate::disk::blocking;
+use crate::orders::Orders;
+
+const FILE: &str = "traffic.json";
+/// A lease grows from the least to the most with what this run has used, so a node that crashes at
+/// every start loses little. The most takes a home link some seconds, and a sync far less.
+const LEASE_BYTES: (u64, u64) = (4_000_000, 64_000_000);
+
+/// One month's traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Month {
+    /// Bytes sent and received, with their packets' headers.
+    pub used: u64,
+    /// Those of them that were chunks for readers.
+    pub served: u64,
+}
+
+impl Month {
+    /// What the node in `dir` has written down, under names such as `2027-01`.
+    pub fn all(dir: &Path) -> io::Result<BTreeMap<String, Self>> {
+        match fs::read(dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+            bytes => Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+
+    /// The name of the present one.
+    pub fn now() -> String {
+        calendar(Timestamp::now()).0
+    }
+
+    pub(crate) fn of(books: &Books) -> Self {
+        Self { used: books.allowance.used(), served: books.served }
+    }
+}
+
+/// The month's name, and how many of its hours are left, counting this one.
+fn calendar(now: Timestamp) -> (String, u32) {
+    let now = TimeZone::UTC.to_datetime(now);
+    let days = u32::from((now.days_in_month() - now.day() + 1).unsigned_abs());
+    let name = format!("{:04}-{:02}", now.year(), now.month());
+    (name, days * 24 - u32::from(now.hour().unsigned_abs()))
+}
+
+pub(crate) struct Ledger {
+    pub meter: Meter,
+    dir: PathBuf,
+    months: BTreeMap<String, Month>,
+    /// The one that the meter counts, and its count when the meter began to.
+    month: Option<(String, u64)>,
+    /// The count at which the file is next written.
+    write_at: u64,
+    is_failing: bool,
+}
+
+impl Ledger {
+    pub async fn open(dir: PathBuf, limit: Option<u64>) -> io::Result<Self> {
+        let path = dir.clone();
+        let months = match blocking(move || Month::all(&path)).await {
+            Err(error) if limit.is_none() => {
+                warn!("cannot read {FILE}, and counts from nothing: {error}");
+                BTreeMap::new()
+            }
+            months => months?,
+        };
+        let meter = Meter::default();
+        let mut ledger = Self { meter, dir, months, month: None, write_at: 0, is_failing: false };
+        ledger.follow(Timestamp::now(), limit).await;
+        Ok(ledger)
+    }
+
+    /// Keeps the file ahead of the meter until `done` ends.
+    pub async fn keep(
+        mut self,
+        mut orders: watch::Receiver<Orders>,
+        mut done: oneshot::Receiver<()>,
+    ) {
+        loop {
+            tokio::select! {
+                _ = &mut done => break,
+                Ok(()) = orders.changed() => {}
+                () = self.meter.until(|books| books.allowance.used() >= self.write_at) => {}
+            }
+            let limit = orders.borrow().monthly_traffic;
+            self.follow(Timestamp::now(), limit).await;
+        }
+        self.write(0).await;
+    }
+
+    async fn follow(&mut self, now: Timestamp, limit: Option<u64>) {
+        let (name, hours_left) = calendar(now);
+        let Self { meter, months, month, write_at, .. } = self;
+        meter.update(|books| {
+            if month.as_ref().is_none_or(|(counted, _)| *counted != name) {
+                let Month { used, served } = months.get(&name).copied().unwrap_or_default();
+                let ended = month.replace((name, used));
+                months.extend(ended.map(|(name, _)| (name, Month::of(books))));
+                (books.allowance, books.served) = (Allowance::new(None, used, hours_left), served);
+                (books.credit, *write_at) = (0, used + LEASE_BYTES.0);
+            }
+            if std::mem::replace(&mut books.allowance.limit, limit) != limit {
+                (books.credit, *write_at) = (0, 0);
+            }
+            books.allowance.set_hours_left(hours_left);
+        });
+        let used = self.meter.look(|books| books.allowance.used());
+        if used >= self.write_at {
+            let this_run = used - self.month.as_ref().map_or(0, |(_, before)| *before);
+            let lease = this_run.clamp(LEASE_BYTES.0, LEASE_BYTES.1);
+            self.write(if limit.is_some() { lease } else { 0 }).await;
+            self.write_at = used + lease / 2;
+            // Also if the disk has failed: the limit then holds for as long as the process lives.
+            self.meter.update(|books| books.credit = books.allowance.usable().min(used + lease));
+        }
+    }
+
+    async fn write(&mut self, lease: u64) {
+        let month = self.meter.look(Month::of);
+        let month = Month { used: month.used + lease, ..month };
+        self.months.extend(self.month.clone().map(|(name, _)| (name, month)));
+        let json = serde_json::to_vec_pretty(&self.months).expect("its keys are strings");
+        let path = self.dir.join(FILE);
+        // Not by way of `tmp`, which is emptied whenever the node goes back on the network.
+        let write =
+            move || sectionstore_store::replace(&path.with_extension("new"), &path, &[&json]);
+        let error = blocking(write).await.err();
+        if let Some(error) = error.as_ref().filter(|_| !self.is_failing) {
+            warn!("cannot write {FILE}, so a restart would forget some traffic: {error}");
+        }
+        self.is_failing = error.is_some();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::allowance::Level;
+
+    use super::*;
+
+    const LIMIT: Option<u64> = Some(1_000_000_000);
+
+    fn at(time: &str) -> Timestamp {
+        format!("{time}Z").parse().unwrap()
+    }
+
+    #[test]
+    fn the_hours_count_down_to_the_end_of_the_month() {
+        assert_eq!(calendar(at("2028-02-01T00:59")), ("2028-02".into(), 29 * 24));
+        assert_eq!(calendar(at("2027-12-31T23:00")), ("2027-12".into(), 1));
+    }
+
+    #[tokio::test]
+    async fn the_file_is_ahead_of_the_credit_and_a_crash_costs_a_lease() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut ledger, now) =
+            (Ledger::open(dir.path().into(), LIMIT).await.unwrap(), at("2001-01-09T12:00"));
+        for _ in 0..100 {
+            ledger.follow(now, LIMIT).await;
+            let (used, credit) = ledger.meter.look(|books| (books.allowance.used(), books.credit));
+            let written = Month::all(dir.path()).unwrap()["2001-01"].used;
+            assert!(credit <= written && written <= used + LEASE_BYTES.1, "{used} {written}");
+            ledger.meter.update(|books| books.allowance.count(None, credit - used));
+        }
+        assert_eq!(ledger.meter.look(|books| books.allowance.level()), Level::Spent);
+    }
+
+    #[tokio::test]
+    async fn a_new_month_begins_at_nothing_and_a_wrong_clock_erases_none() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut ledger = Ledger::open(dir.path().into(), LIMIT).await.unwrap();
+        let mut used_at = async |time, more| {
+            ledger.follow(at(time), LIMIT).await;
+            assert!(ledger.meter.look(|books| books.credit > books.allowance.used()));
+            ledger.meter.update(|books| books.allowance.count(None, more));
+            ledger.meter.look(Month::of).used
+        };
+        assert_eq!(used_at("2001-01-31T23:59", 700).await, 700);
+        assert_eq!(used_at("1970-01-01T00:00", 1).await, 1);
+        assert_eq!(used_at("2001-01-31T23:59", 20).await, 720);
+        assert_eq!(used_at("2001-02-01T00:00", 5).await, 5);
+    }
+}

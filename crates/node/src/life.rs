@@ -1,0 +1,174 @@
+//! A node's process: it is on the network or it rests, as its owner and its allowance say.
+//!
+//! To the network, a node that rests is one that has been switched off, and it comes back like one.
+//! So pausing needs no rule of its own, and neither does a change of rate, which is a very short rest.
+
+use std::future::pending;
+use std::io;
+use std::time::Duration;
+
+use sectionstore_net::{BindError, Meter};
+use sectionstore_protocol::allowance::Level;
+use sectionstore_protocol::node::{Boot, Standing};
+use sectionstore_store::{Store, StoreError};
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use crate::disk::blocking;
+use crate::driver::{Driver, End};
+use crate::ledger::Ledger;
+use crate::orders::{self, Orders};
+use crate::status::{self, Rest, Status, Traffic};
+use crate::tap::{Honest, Tap};
+use crate::{Config, memory};
+
+/// Time for the last transport's tasks to end, and so to free its port.
+const BETWEEN_RUNS: Duration = Duration::from_millis(500);
+
+/// Why a node cannot run.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("cannot read or write a limit in the node's folder ({0}): give it again as a flag")]
+    Limit(io::Error),
+    #[error("cannot read traffic.json in the node's folder ({0}): delete it to count from nothing")]
+    Ledger(io::Error),
+    #[error("this node's address is banned for voting both ways: ask the steward for a new invite")]
+    Banned,
+    #[error(
+        "this node had followed a false checkpoint, whose key has now been replaced: start it again"
+    )]
+    Misled,
+}
+
+/// Runs a node until `stop` ends, or until it has left its section after `leave` has ended or
+/// after [`ask_to_leave`](crate::ask_to_leave).
+///
+/// A node that is only stopped stays a member for a while, and can come back as it was.
+pub async fn run(
+    config: Config,
+    leave: impl Future<Output = ()>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    run_tapped(config, |_| Honest, leave, stop).await
+}
+
+/// Like [`run`], with the node's traffic passing through what `tap` makes.
+pub async fn run_tapped<T: Tap>(
+    config: Config,
+    tap: impl Fn(&Boot) -> T,
+    leave: impl Future<Output = ()>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    memory::use_one_arena();
+    memory::keep_some_free();
+    let (store, given) = (open(&config).await?, config.clone());
+    let first = blocking(move || Orders::at_start(&given)).await.map_err(Error::Limit)?;
+    let ledger = Ledger::open(config.dir.clone(), first.monthly_traffic);
+    let ledger = ledger.await.map_err(Error::Ledger)?;
+    let (orders, (finish, done)) = (watch::Sender::new(first), oneshot::channel());
+    let life = Life { config: &config, orders: orders.subscribe(), meter: ledger.meter.clone() };
+    let bookkeeper = tokio::spawn(ledger.keep(orders.subscribe(), done));
+    let outcome = tokio::select! {
+        outcome = life.live(store, tap) => outcome,
+        never = orders::follow(config.dir.clone(), &orders) => never,
+        never = order(leave, &orders, |orders| orders.leave = true) => never,
+        never = order(stop, &orders, |orders| orders.stop = true) => never,
+    };
+    drop(finish);
+    bookkeeper.await.expect("the ledger is kept without a panic");
+    info!("stopped");
+    outcome
+}
+
+async fn order(
+    when: impl Future<Output = ()>,
+    orders: &watch::Sender<Orders>,
+    change: fn(&mut Orders),
+) -> ! {
+    when.await;
+    orders.send_modify(change);
+    pending().await
+}
+
+async fn open(config: &Config) -> Result<Store, StoreError> {
+    let (dir, invite) = (config.dir.clone(), config.invite.clone());
+    blocking(move || Store::open(&dir, invite.as_ref())).await
+}
+
+struct Life<'a> {
+    config: &'a Config,
+    orders: watch::Receiver<Orders>,
+    meter: Meter,
+}
+
+impl Life<'_> {
+    /// The store is open throughout a rest, which keeps other processes out of the folder.
+    async fn live<T: Tap>(
+        mut self,
+        mut store: Store,
+        tap: impl Fn(&Boot) -> T,
+    ) -> Result<(), Error> {
+        let dir = self.config.dir.clone();
+        // If that has been lost, a node that had stepped aside joins and does so again.
+        let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
+        while self.rest(last).await == End::ForNow {
+            let (orders, meter) = (self.orders.clone(), self.meter.clone());
+            let driver = Driver::start(self.config, store, orders, meter, &tap).await?;
+            last = match driver.run(self.config.dir.clone()).await? {
+                (End::ForNow, status) => status,
+                (End::ForGood, _) => break,
+            };
+            store = open(self.config).await?;
+            sleep(BETWEEN_RUNS).await;
+        }
+        Ok(())
+    }
+
+    /// Waits for as long as the node must keep off the network.
+    async fn rest(&mut self, last: Status) -> End {
+        let has_left = last.standing == Standing::Left;
+        let (status, mut publisher) = (watch::Sender::new(last), None);
+        let end = loop {
+            let (orders, traffic) = (*self.orders.borrow_and_update(), Traffic::of(&self.meter));
+            let Some(rest) = Rest::due(&orders, traffic.level, has_left) else { break End::ForNow };
+            if status.borrow().rest != Some(rest) || publisher.is_none() {
+                warn!("the node keeps off the network: {rest}");
+            }
+            status.send_if_modified(|status| {
+                let before = status.clone();
+                (status.pid, status.rest) = (std::process::id(), Some(rest));
+                (status.capacity, status.traffic) = (orders.space.allowed(), traffic);
+                status.leaving = orders.leave;
+                *status != before
+            });
+            let publish = || status::publish(self.config.dir.clone(), status.subscribe());
+            publisher.get_or_insert_with(|| tokio::spawn(publish()));
+            if orders.stop || orders.leave && has_left {
+                break End::ForGood;
+            }
+            self.orders.changed().await.expect("the sender outlives us");
+        };
+        drop(status);
+        if let Some(publisher) = publisher {
+            publisher.await.expect("the status is written without a panic");
+        }
+        end
+    }
+}
+
+impl Rest {
+    /// Why a node must keep off the network, if it must. Handing over goes before a pause.
+    pub(crate) fn due(orders: &Orders, level: Level, has_left: bool) -> Option<Self> {
+        if level == Level::Spent || level == Level::SteppingAside && has_left {
+            Some(Self::NoTraffic)
+        } else {
+            (orders.paused && (!orders.leave || has_left)).then_some(Self::Paused)
+        }
+    }
+}

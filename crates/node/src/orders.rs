@@ -1,0 +1,159 @@
+//! What a node's owner asks of it, which may change while it runs.
+//!
+//! Each order is a small file in the node's folder. So a command, the local page and an installer all
+//! give orders in the same way on every system, and only those who can write there can give any.
+//!
+//! | file | |
+//! |---|---|
+//! | `capacity`, `monthly-traffic`, `upload-limit`, `download-limit` | A [`Limit`], as a number of bytes. |
+//! | `paused` | While it is there, the node keeps off the network. |
+//! | `leave` | The node removes it, and leaves. |
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use tokio::sync::watch;
+use tracing::warn;
+
+use crate::Config;
+use crate::capacity::Space;
+use crate::disk::blocking;
+
+const PAUSED: &str = "paused";
+const LEAVE: &str = "leave";
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// As a [`Limit`], this takes away the one that was set.
+pub const UNLIMITED: u64 = u64::MAX;
+
+/// A limit that a node remembers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// Bytes of chunks on disk.
+    Capacity,
+    /// Bytes sent and received in a calendar month.
+    MonthlyTraffic,
+    /// Bytes sent each second.
+    Upload,
+    /// Bytes received each second.
+    Download,
+}
+
+impl Limit {
+    /// Each of them.
+    pub const ALL: [Self; 4] = [Self::Capacity, Self::MonthlyTraffic, Self::Upload, Self::Download];
+
+    /// That of its file, and of its flag.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Capacity => "capacity",
+            Self::MonthlyTraffic => "monthly-traffic",
+            Self::Upload => "upload-limit",
+            Self::Download => "download-limit",
+        }
+    }
+
+    /// What was last set for the node in `dir`.
+    pub fn get(self, dir: &Path) -> io::Result<Option<u64>> {
+        let bytes = match fs::read_to_string(dir.join(self.name())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text.and_then(|text| text.trim().parse().map_err(io::Error::other)),
+        };
+        let named = |error| io::Error::other(format!("the file `{}`: {error}", self.name()));
+        bytes.map(|bytes| Some(bytes).filter(|bytes| *bytes != UNLIMITED)).map_err(named)
+    }
+
+    /// Sets it for the node in `dir`. One that runs takes it up within seconds.
+    pub fn set(self, dir: &Path, bytes: u64) -> io::Result<()> {
+        put(dir, self.name(), &format!("{bytes}\n"))
+    }
+}
+
+/// Sets [`Limit::Capacity`].
+pub fn set_capacity(dir: &Path, bytes: u64) -> io::Result<()> {
+    Limit::Capacity.set(dir, bytes)
+}
+
+/// Has the node in `dir` keep off the network, also after a restart, or come back.
+pub fn set_paused(dir: &Path, is_paused: bool) -> io::Result<()> {
+    if is_paused { put(dir, PAUSED, "") } else { remove(dir, PAUSED).map(drop) }
+}
+
+/// Whether the node in `dir` has been told to pause.
+pub fn is_paused(dir: &Path) -> bool {
+    dir.join(PAUSED).exists()
+}
+
+/// Has the node that runs in `dir` leave. A restart takes that back.
+pub fn ask_to_leave(dir: &Path) -> io::Result<()> {
+    put(dir, LEAVE, "")
+}
+
+fn put(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+    sectionstore_store::replace(&dir.join("tmp").join(name), &dir.join(name), &[text.as_bytes()])
+}
+
+/// Says whether it was there.
+fn remove(dir: &Path, name: &str) -> io::Result<bool> {
+    match fs::remove_file(dir.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        removed => removed.map(|()| true),
+    }
+}
+
+/// The orders in force.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Orders {
+    pub space: Space,
+    pub monthly_traffic: Option<u64>,
+    /// Up, then down.
+    pub rates: [Option<u64>; 2],
+    pub paused: bool,
+    pub leave: bool,
+    pub stop: bool,
+}
+
+impl Orders {
+    /// Remembers the limits that the node is started with.
+    pub fn at_start(config: &Config) -> io::Result<Self> {
+        let dir = &config.dir;
+        for (limit, given) in config.given_limits() {
+            // A full disk must not keep a node from starting with the limit that it had.
+            if !limit.get(dir).is_ok_and(|had| had.unwrap_or(UNLIMITED) == given) {
+                limit.set(dir, given)?;
+            }
+        }
+        remove(dir, LEAVE)?;
+        Self::read(dir)
+    }
+
+    fn read(dir: &Path) -> io::Result<Self> {
+        Ok(Self {
+            space: Space::new(dir, Limit::Capacity.get(dir)?),
+            monthly_traffic: Limit::MonthlyTraffic.get(dir)?,
+            rates: [Limit::Upload.get(dir)?, Limit::Download.get(dir)?],
+            paused: is_paused(dir),
+            leave: remove(dir, LEAVE)?,
+            stop: false,
+        })
+    }
+}
+
+/// Sends `orders` anew every two seconds, for ever. A file that cannot be read changes nothing.
+pub(crate) async fn follow(dir: PathBuf, orders: &watch::Sender<Orders>) -> ! {
+    let mut was_failing = false;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let dir = dir.clone();
+        let found = blocking(move || Orders::read(&dir)).await;
+        if let (Err(error), false) = (&found, was_failing) {
+            warn!("cannot read its limits, and keeps the last ones: {error}");
+        }
+        was_failing = found.is_err();
+        orders.send_modify(|old| {
+            let new = found.unwrap_or(*old);
+            *old = Orders { leave: old.leave || new.leave, stop: old.stop, ..new };
+        });
+    }
+}

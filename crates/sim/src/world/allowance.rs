@@ -1,0 +1,88 @@
+//! Being the meter of a node that has a monthly allowance, and its driver as far as that goes.
+
+use std::time::Duration;
+
+use sectionstore_protocol::allowance::{Allowance, Level, read_bytes};
+use sectionstore_protocol::io::Source;
+use sectionstore_protocol::node::Standing;
+use sectionstore_protocol::wire::{Refusal, Reply, Response};
+
+use super::{Event, World};
+use crate::host::{HostId, Input};
+use crate::secs;
+
+/// As often as the real driver does.
+const LOOK_EVERY: Duration = secs(2);
+/// The world begins with a month of so many hours.
+const MONTH_HOURS: u32 = 720;
+
+impl World {
+    /// Gives the node a monthly allowance, of which so much is `used`. If the node rests, it is for
+    /// the scenario to restart it.
+    pub fn set_allowance(&mut self, node: HostId, limit: u64, used: u64) {
+        self.tell(format_args!("{node:?} has used {used} of {limit} bytes"));
+        let allowance = Allowance::new(Some(limit), used, self.hours_left());
+        if self.host_mut(node).volunteer_mut().allowance.replace(allowance).is_none() {
+            self.queue.push(self.now, Event::Meter(node));
+        }
+    }
+
+    /// The node's allowance, if it has been given one.
+    pub fn allowance(&self, node: HostId) -> Option<&Allowance> {
+        self.host(node).volunteer.as_ref()?.allowance.as_ref()
+    }
+
+    fn hours_left(&self) -> u32 {
+        MONTH_HOURS.saturating_sub((self.now.0.as_secs() / 3600) as u32)
+    }
+
+    pub(super) fn follow_allowance(&mut self, node: HostId) {
+        self.queue.push(self.now + LOOK_EVERY, Event::Meter(node));
+        let (hours_left, standing) = (self.hours_left(), self.standing(node));
+        let Some(allowance) = &mut self.host_mut(node).volunteer_mut().allowance else { return };
+        allowance.set_hours_left(hours_left);
+        match (allowance.level(), standing) {
+            (Level::Ample | Level::Low, _) | (_, None) => {}
+            (Level::Spent, _) | (_, Some(Standing::Left)) => self.kill(node),
+            (Level::SteppingAside, _) => self.input(node, Input::Leave),
+        }
+    }
+
+    /// The allowance of `host`, and the source of `peer` if that is a stranger to it.
+    fn meter(&mut self, host: HostId, peer: HostId) -> Option<(&mut Allowance, Option<Source>)> {
+        self.allowance(host)?;
+        let (section, peer) = (self.node(host)?.section(), self.host(peer));
+        let is_member = section.is_some_and(|section| section.knows(&peer.key));
+        let stranger = (!is_member).then(|| Source::of(Some(peer.socket().ip())));
+        Some((self.host_mut(host).volunteer_mut().allowance.as_mut()?, stranger))
+    }
+
+    /// Counts a message at both ends. Says false if either will not talk to the other.
+    pub(super) fn count_traffic(&mut self, from: HostId, to: HostId, bytes: u64) -> bool {
+        let ends = [(from, to), (to, from)];
+        for (host, peer) in ends {
+            if let Some((allowance, Some(source))) = self.meter(host, peer)
+                && allowance.shuts_out(source)
+            {
+                return false;
+            }
+        }
+        for (host, peer) in ends {
+            if let Some((allowance, stranger)) = self.meter(host, peer) {
+                allowance.count(stranger, bytes);
+            }
+        }
+        true
+    }
+
+    /// Puts "busy" in the place of a chunk that the allowance of `node` does not give `asker`.
+    pub(super) fn ration(&mut self, node: HostId, asker: HostId, reply: &mut Reply) {
+        let weight = self.setup.chunk_weight;
+        if let Some(bytes) = read_bytes(&reply.response)
+            && let Some((allowance, Some(source))) = self.meter(node, asker)
+            && !allowance.give(source, bytes * weight)
+        {
+            reply.response = Response::Refused(Refusal::Busy);
+        }
+    }
+}

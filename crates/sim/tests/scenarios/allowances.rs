@@ -1,0 +1,159 @@
+//! Nodes whose owners limit their month's traffic.
+
+use sectionstore_protocol::allowance::{Allowance, Level};
+use sectionstore_protocol::wire::custody::{self, Need};
+use sectionstore_protocol::wire::{Refusal, Request, Response};
+use sectionstore_protocol::{Address, Hash};
+use sectionstore_sim::{HostId, Op, Setup, World, millis, secs};
+
+const BUSY: Response = Response::Refused(Refusal::Busy);
+const LIMIT: u64 = 50_000_000_000;
+/// Each chunk weighs 1 MiB on a link.
+const CHUNK: usize = 16 * 1024;
+
+fn heavy(setup: Setup) -> Setup {
+    Setup { chunk_weight: 64, zones: 7, ..setup }
+}
+
+fn percent(percent: u64) -> u64 {
+    Allowance::new(Some(LIMIT), 0, 1).usable() / 100 * percent
+}
+
+fn closest(world: &World, chunk: &Address, count: usize) -> Vec<HostId> {
+    let closest = world.history().section(chunk).closest(chunk, count);
+    closest.iter().map(|(address, _)| world.node_at(address)).collect()
+}
+
+/// Readers that never stop.
+struct Readers {
+    clients: Vec<HostId>,
+    chunks: Vec<Address>,
+    reads: Vec<Op>,
+}
+
+impl Readers {
+    /// A second of reads, one of them of the first chunk.
+    fn second(&mut self, world: &mut World) {
+        for (number, client) in self.clients.iter().enumerate() {
+            let chunk = if number == 0 { 0 } else { world.dice.usize(..self.chunks.len()) };
+            self.reads.push(world.begin_read(*client, self.chunks[chunk], None));
+        }
+        world.run_for(secs(1));
+    }
+}
+
+/// Six of sixty nodes, which `choose` picks, have nothing left for readers while others die, and then
+/// too little for their part.
+fn a_tenth_runs_low(seed: u32, choose: fn(&mut World, &Address) -> Vec<HostId>) {
+    let mut world = World::grown(heavy(Setup::new(seed).sections(7, 22, 9)), 60);
+    let chunks = world.stock(400, CHUNK);
+    let low = choose(&mut world, &chunks[0]);
+    low.iter().for_each(|node| world.set_allowance(*node, LIMIT, percent(80)));
+    let clients = (100..104).map(|zone| world.add_client_in(zone)).collect();
+    let mut readers = Readers { clients, chunks, reads: Vec::new() };
+    let (from, to) = (low.clone(), readers.clients.clone());
+    let answers = world.record(move |e| from.contains(&e.from) && to.contains(&e.to));
+    let from = low.clone();
+    let copies = world.record(move |e| from.contains(&e.from) && e.message.chunk_bytes() == CHUNK);
+
+    // The neighbours that die are those whose chunks the low nodes must repair.
+    let mut others = closest(&world, &readers.chunks[0], 16).split_off(7);
+    others.retain(|node| !low.contains(node));
+    others[..2].iter().for_each(|node| world.kill(*node));
+    let (stopped, mut seconds) = (world.now(), 0..60);
+    while !world.is_repaired_since(stopped) || seconds.next().is_some() {
+        readers.second(&mut world);
+    }
+    let answers = answers.take();
+    assert!(answers.iter().any(|e| e.message.response() == Some(&BUSY)));
+    assert!(answers.iter().all(|e| e.message.chunk_bytes() == 0));
+    assert!(copies.count() > 0 && low.iter().all(|node| world.is_adult(*node)));
+
+    low.iter().for_each(|node| world.set_allowance(*node, LIMIT, percent(92) - 1000));
+    let began = world.now();
+    while low.iter().any(|node| world.node(*node).is_some()) {
+        assert!(world.now() - began < World::CALM_TIME, "one has not stepped aside");
+        readers.second(&mut world);
+        assert!(readers.chunks.iter().all(|chunk| world.keepers(chunk).len() >= 4));
+    }
+    let stopped = world.now();
+    while !world.is_repaired_since(stopped) {
+        readers.second(&mut world);
+    }
+    for node in &low {
+        assert_eq!(world.allowance(*node).unwrap().level(), Level::SteppingAside);
+        assert!(!world.is_member(*node));
+    }
+    world.settle();
+    for read in readers.reads {
+        let outcome = world.finish(read);
+        assert!(world.succeeded(read), "{outcome:?}");
+    }
+
+    // The next month.
+    for node in low {
+        world.set_allowance(node, LIMIT, 0);
+        world.restart(node);
+    }
+    world.settle();
+}
+
+#[test]
+fn with_any_tenth_of_all_nodes_run_low_no_read_fails_and_repair_is_on_time() {
+    a_tenth_runs_low(1, |world, _| {
+        let nodes = world.nodes();
+        world.dice.choose_multiple(nodes, 6)
+    });
+}
+
+#[test]
+fn nor_if_that_tenth_is_all_but_one_of_a_records_keepers() {
+    a_tenth_runs_low(2, |world, chunk| closest(world, chunk, 6));
+}
+
+#[test]
+fn no_one_source_can_use_up_the_readers_share_and_so_hide_a_record() {
+    let mut world = World::grown(heavy(Setup::new(3).one_section(4)), 7);
+    let (publisher, chunk) = (world.add_client(), world.new_chunk(CHUNK));
+    world.write(publisher, chunk.clone()).unwrap();
+    world.run_for(secs(60));
+    let (address, nodes) = (chunk.0, world.nodes());
+    nodes.iter().for_each(|node| world.set_allowance(*node, LIMIT, 0));
+    let keys = Vec::from_iter((0..4).map(|_| world.add_client_in(100)));
+    let reader = world.add_client_in(101);
+    let to = keys.clone();
+    let answers = world.record(move |e| to.contains(&e.to));
+    // It reads, fetches as if it repaired, and uploads what the nodes have already.
+    let reads = [
+        Request::Read { address, range: None },
+        custody::Request::Fetch { address, need: Need::Urgent { copies: 1 } }.into(),
+    ];
+    let upload = [Request::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk.1) }];
+    let flood = |world: &mut World, requests: &[Request]| {
+        for (key, request) in keys.iter().cycle().zip(requests.iter().cycle()).take(200) {
+            nodes.iter().for_each(|node| world.inject_call(*key, *node, request.clone()));
+            world.run_for(millis(500));
+        }
+    };
+    for hour in 1..=2 {
+        let used = |world: &World| {
+            Vec::from_iter(nodes.iter().map(|node| world.allowance(*node).unwrap().used()))
+        };
+        let before = used(&world);
+        flood(&mut world, &reads);
+        let last = answers.take().pop().unwrap();
+        assert_eq!(last.message.response(), Some(&BUSY));
+        assert!(world.read(reader, address).is_ok());
+
+        flood(&mut world, &upload);
+        answers.take();
+        flood(&mut world, &[Request::Ping]);
+        assert_eq!(answers.count(), 0, "the source is not shut out");
+        for _ in 0..10 {
+            assert!(world.read(reader, address).is_ok());
+        }
+        let budget = percent(75) / 719;
+        assert!(used(&world).iter().zip(before).all(|(now, before)| now - before < budget));
+        world.run_for(secs(hour * 3600 + 2) - world.now().0);
+    }
+}
