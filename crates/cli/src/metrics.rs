@@ -87,7 +87,7 @@ pub fn serve_in_turns(listener: TcpListener, routes: &axum::Router, connections:
 }
 
 /// One request after another, each on a connection of its own.
-async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
+pub async fn serve_in_turn(listener: Arc<TcpListener>, routes: axum::Router) {
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => TokioIo::new(stream),

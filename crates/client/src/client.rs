@@ -18,7 +18,7 @@ use sectionstore_protocol::client::{
 };
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Mark, Section};
-use sectionstore_protocol::lookup::LookupError;
+use sectionstore_protocol::lookup::{Directions, LookupError};
 use sectionstore_protocol::map::{Map, Rivals};
 use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
@@ -296,6 +296,11 @@ impl Client {
     /// The newest notices that this client has seen. This asks nobody.
     pub async fn notices(&self) -> Result<Notices, Error> {
         self.look(|driver| driver.notices().clone()).await
+    }
+
+    /// What to answer as a stable contact. This asks nobody.
+    pub async fn directions(&self) -> Result<Directions, Error> {
+        self.look(|driver| driver.machine.directions()).await
     }
 
     /// Hands `notices` to a few adults all over the network, who pass them on. Gives how many have

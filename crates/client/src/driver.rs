@@ -6,6 +6,7 @@ use std::time::Duration;
 use sectionstore_net::Incoming;
 use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp};
+use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
@@ -38,6 +39,8 @@ pub(crate) struct Driver {
     pub endpoints: Endpoints,
     notices: watch::Receiver<Notices>,
     takedowns: Takedowns,
+    /// The questions to stable contacts that are under way.
+    asking: JoinSet<Directions>,
     proofs: Proofs,
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
@@ -63,6 +66,7 @@ impl Driver {
             machine,
             notices: endpoints.any().notices(),
             takedowns: Takedowns::default(),
+            asking: JoinSet::new(),
             endpoints,
             proofs,
             epoch: Instant::now(),
@@ -90,6 +94,12 @@ impl Driver {
                 },
                 incoming = self.endpoints.next() => self.receive(incoming),
                 Ok(()) = self.notices.changed() => self.follow_notices(),
+                Some(answer) = self.asking.join_next() => {
+                    let answer = answer.expect("asking does not panic");
+                    self.endpoints.any().learn(&answer.notices);
+                    self.follow_notices();
+                    self.machine.handle_directions(self.now(), answer);
+                }
                 () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
                     self.machine.handle_timeout(self.now());
                     if next_save <= Instant::now() {
@@ -196,6 +206,9 @@ impl Driver {
     }
 
     fn flush(&mut self) {
+        while let Some(contact) = self.machine.poll_contact() {
+            self.asking.spawn(self.endpoints.any().ask_contact(contact));
+        }
         while let Some(op) = self.machine.poll_net() {
             if let NetOp::Call { id, to, call, timeout } = op {
                 let (verify, proofs) = (verify_ahead(&call.request), self.proofs.clone());

@@ -25,6 +25,7 @@ mod pages;
 mod place;
 mod problem;
 mod proxy;
+mod reach;
 mod read_ahead;
 mod routes;
 mod shared;
@@ -82,6 +83,7 @@ pub async fn serve(
     tokio::select! {
         never = connections::accept(listener, router, shared.budget.clone(), proxies) => Ok(never),
         never = shared.deny.keep_current(reader, &shared.names, &shared.metrics) => Ok(never),
+        never = reach::keep_checking(&client, &shared.is_ready) => Ok(never),
         never = shared.tend_cache() => Ok(never),
         closed = keep_map_warm(&client, &shared) => closed,
         closed = follow_takedowns(&client, &shared) => closed,

@@ -15,7 +15,7 @@ use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 use crate::metrics::{self, Metrics};
 use crate::shared::Shared;
 use crate::upload::{self, Uploader};
-use crate::{content, html, pages, problem};
+use crate::{content, html, pages, problem, reach};
 
 const NO_ROUTE: (StatusCode, &str) =
     (StatusCode::NOT_FOUND, "not found: records are at /a/LINK and /c/NAME\n");
@@ -30,6 +30,7 @@ pub(crate) fn router(
         .route("/upload", upload::route(uploader, shared.clone()))
         .route("/metrics", get(report).with_state(shared.clone()))
         .route("/healthz", get("ok\n"))
+        .merge(reach::router(&shared.monitor.client, shared.is_ready.clone()))
         .fallback(NO_ROUTE)
         .layer(middleware::from_fn_with_state(shared.title.clone(), explain))
         .layer(middleware::from_fn_with_state(shared.metrics.clone(), finish))

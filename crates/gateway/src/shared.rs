@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use sectionstore_client::{Client, Reader, Source};
 
@@ -24,6 +25,8 @@ pub(crate) struct Shared {
     pub budget: Arc<Budget>,
     pub monitor: Arc<Monitor>,
     pub metrics: Arc<Metrics>,
+    /// Whether the network has lately answered.
+    pub is_ready: Arc<AtomicBool>,
     pub title: Arc<str>,
 }
 
@@ -41,6 +44,7 @@ impl Shared {
         });
         let monitor = Arc::new(Monitor::new(client));
         Self {
+            is_ready: Arc::default(),
             cache,
             read_ahead,
             deny,

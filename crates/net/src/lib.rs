@@ -15,7 +15,7 @@
 //! - Strangers share their part by source address, so a flood mostly crowds out itself.
 //! - A stranger for whom the month's allowance has no chunk is answered with `Refusal::Busy` too.
 //! - Packets go only to peers: to the sockets in their `Reach`, to those that they name while
-//!   punching a hole, and to the relays that the network names. No public service is contacted.
+//!   punching a hole, and to the relays and contacts that the network names. No public service is contacted.
 //! - A client has a home punch a hole before it dials. A connection that begins at a relay even so
 //!   becomes direct if a hole can be punched later.
 //!
@@ -33,6 +33,7 @@
 //! | `meter` | The month's traffic, against its owner's allowance. |
 //! | `quic` | iroh's settings, and our repairs to its congestion control. |
 //! | `relays` | Which relays there are, which are alive, and what they know of a peer. |
+//! | `contacts` | Asking the stable contacts, over HTTP. |
 //! | `thread` | Where a client's tasks run. |
 //! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
 //!
@@ -41,6 +42,7 @@
 //! and queues it for the [`Transport`], and the reply comes back on the same stream.
 
 mod config;
+mod contacts;
 mod fault;
 mod frame;
 mod hub;

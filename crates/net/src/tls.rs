@@ -11,3 +11,12 @@ pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     crypto.kx_groups.retain(|group| u16::from(group.name()) == X25519);
     crypto.into()
 }
+
+/// For an HTTP client that makes no TLS connections, and so must not look for the system's certificates.
+pub fn trusting_nobody() -> rustls::ClientConfig {
+    rustls::ClientConfig::builder_with_provider(crypto())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has them")
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth()
+}

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, CallResult, NetOp, Origin, RequestId};
+use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::wire::{Call, Note, Reply, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey, SecretKey};
 use tokio::runtime::Handle;
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 
 use crate::config::{Config, Role};
+use crate::contacts;
 use crate::hub::Hub;
 use crate::peers::Queues;
 use crate::peers::crowd::{Asker, Delivery};
@@ -131,6 +133,12 @@ impl Transport {
     /// Asks `peers` for a checkpoint, for a party that has no map. It ends within a few seconds.
     pub fn seek_checkpoint(&self, peers: Vec<Peer>) -> impl Future<Output = ()> + use<> {
         gossip::seek_checkpoint(self.hub.clone(), peers)
+    }
+
+    /// Asks a stable contact. The answer is the default if it gives none.
+    pub fn ask_contact(&self, contact: String) -> impl Future<Output = Directions> + use<> {
+        let Config { network, listen, .. } = &self.hub.config;
+        contacts::ask(network.clone(), contact, listen.ip().is_loopback())
     }
 
     /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use sectionstore_protocol::{Invite, custody};
+use sectionstore_protocol::{Invite, Ticket, custody};
+use tokio::sync::watch;
 
 use crate::Limit;
 
@@ -15,6 +16,10 @@ pub struct Config {
     pub dir: PathBuf,
     /// Needed only the first time.
     pub invite: Option<Invite>,
+    /// Names other nodes to ask, for one whose own have all gone. It is remembered.
+    pub ticket: Option<Ticket>,
+    /// For a stable contact: is kept at what it should answer, encoded, with the path.
+    pub directions: Option<watch::Sender<(String, Vec<u8>)>>,
     /// Where it listens; `[::]` means IPv4 as well. Port 0 means the port that it had last time,
     /// or any other if that is taken. None means port 0 on every interface, or on loopback if that
     /// is where all of its ticket's peers are.

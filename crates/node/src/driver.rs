@@ -10,11 +10,13 @@ use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Section;
+use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::release::Outdated;
-use sectionstore_protocol::{Address, Notices, Release, Time};
+use sectionstore_protocol::{Address, Notices, Release, Time, codec};
 use sectionstore_store::{Store, StoreError};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use tracing::{error, info, warn};
 
@@ -48,6 +50,9 @@ pub struct Driver<T> {
     tap: T,
     transport: Transport,
     notices: watch::Receiver<Notices>,
+    /// The questions to stable contacts that are under way.
+    asking: JoinSet<Directions>,
+    directions: Option<watch::Sender<(String, Vec<u8>)>>,
     disk: Disk,
     status: watch::Sender<Status>,
     orders: watch::Receiver<Orders>,
@@ -85,6 +90,9 @@ impl<T: Tap> Driver<T> {
         if journal.head.is_none() && identity.key.public() != network.genesis().founder {
             transport.seek_checkpoint(identity.invite.ticket.peers.clone()).await;
         }
+        if let Some(directions) = &config.directions {
+            directions.send_modify(|(path, _)| *path = Directions::path(&network));
+        }
         let address = identity.invite.invitation().address(&network);
         let reach = reach(&transport, &config.advertise);
         info!(%address, sockets = ?reach.sockets, chunks = chunks.len(), "starting");
@@ -110,6 +118,8 @@ impl<T: Tap> Driver<T> {
             node: Node::new(Time::default(), boot),
             address,
             notices: transport.notices(),
+            asking: JoinSet::new(),
+            directions: config.directions.clone(),
             transport,
             disk: Disk::new(store.journal, store.chunks),
             status: watch::Sender::new(status),
@@ -173,6 +183,9 @@ impl<T: Tap> Driver<T> {
                 }
                 () = &mut timer, if deadline.is_some() => self.node.handle_timeout(self.now()),
                 Ok(()) = self.notices.changed() => self.follow_notices(),
+                Some(answer) = self.asking.join_next() => {
+                    self.node.handle_directions(self.now(), answer.expect("asking does not panic"));
+                }
                 _ = refresh.tick() => {
                     self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
                     ticks += 1;
@@ -228,6 +241,13 @@ impl<T: Tap> Driver<T> {
         }
         while let Some(op) = self.node.poll_net() {
             self.tap.execute(&mut self.transport, &self.node, op);
+        }
+        while let Some(contact) = self.node.poll_contact() {
+            self.asking.spawn(self.transport.ask_contact(contact));
+        }
+        // The node also learns notices from its section's state, and from the stable contacts.
+        if self.node.notices().versions().is_ahead_of(self.notices.borrow().versions()) {
+            self.transport.learn(self.node.notices());
         }
         while let Some(event) = self.node.poll_event() {
             self.observe(event)?;
@@ -300,10 +320,13 @@ impl<T: Tap> Driver<T> {
             |s: &Status| (s.standing, s.generation, &s.refusal) == (Standing::Joining, 0, &None);
         if self.epoch.elapsed() >= FIRST_ANSWER && lost(&self.status.borrow()) {
             self.refused(
-                "nobody answers: check the connection, or get an invite with a newer ticket",
+                "nobody answers: check the connection, or give a newer ticket with --ticket",
             );
         }
         self.follow_reach();
+        if let Some(directions) = &self.directions {
+            directions.send_modify(|(_, answer)| *answer = codec::encode(&self.node.directions()));
+        }
         let health = self.node.health();
         if health != self.status.borrow().health {
             let Health { is_cut_off, lacks_quorum } = health;

@@ -97,8 +97,13 @@ async fn order(
 }
 
 async fn open(config: &Config) -> Result<Store, StoreError> {
-    let (dir, invite) = (config.dir.clone(), config.invite.clone());
-    blocking(move || Store::open(&dir, invite.as_ref())).await
+    let (dir, invite, ticket) = (config.dir.clone(), config.invite.clone(), config.ticket.clone());
+    blocking(move || {
+        let mut store = Store::open(&dir, invite.as_ref())?;
+        ticket.map_or(Ok(()), |ticket| store.take_ticket(&dir, ticket))?;
+        Ok(store)
+    })
+    .await
 }
 
 struct Life<'a> {

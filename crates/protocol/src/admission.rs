@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::word;
 use crate::crypto::Statement;
 use crate::names::{Name, NameGranted, StampedVersion, Version};
-use crate::notice::{Issuer, Notices, StewardKey};
+use crate::notice::{Credential, Issuer, Notices, StewardKey};
 use crate::{Address, Genesis, Network, Peer, PublicKey, SecretKey, Signature, Zone};
 
 /// All that a reader needs to reach a network and verify what it says. Not secret.
@@ -49,6 +49,11 @@ impl Invitation {
     /// has no say in it.
     pub fn address(&self, network: &Network) -> Address {
         network.address_of(&self.key)
+    }
+
+    /// What a notice would revoke it by.
+    pub fn credential(&self, network: &Network) -> Credential {
+        Credential::invite(self.issuer.epoch, self.address(network))
     }
 
     /// Whether a steward of this network signed it. It may have been revoked since.
@@ -189,6 +194,11 @@ impl Grant {
             && network.verify_cached(&self.issuer.key, &Granted(key), &self.signature)
     }
 
+    /// What a notice would revoke it by.
+    pub fn credential(&self) -> Credential {
+        Credential { epoch: self.issuer.epoch, item: self.key.public().0 }
+    }
+
     /// Stamps the chunk at `address`.
     pub fn stamp(&self, network: &Network, address: Address) -> Stamp {
         Stamp {
@@ -214,6 +224,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// What a notice would revoke its grant by.
+    pub fn credential(&self) -> Credential {
+        Credential { epoch: self.issuer.epoch, item: self.publisher.0 }
+    }
+
     /// Whether a publisher of this network stamped `address`. No revocation changes that.
     #[track_caller]
     pub fn verify(&self, network: &Network, address: Address) -> bool {

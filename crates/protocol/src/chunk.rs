@@ -41,6 +41,8 @@ pub enum BadChunk {
     WrongBytes,
     #[error("the chunk has no stamp from a publisher of this network")]
     Unstamped,
+    #[error("the grant has been revoked: ask the steward for a new one")]
+    Revoked,
 }
 
 impl Chunk {

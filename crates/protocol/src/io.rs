@@ -5,11 +5,12 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+use crate::chunk::BadChunk;
 use crate::contact::Book;
 use crate::disk::DiskOp;
 use crate::history::{Mark, Member, Section};
-use crate::wire::{Call, Note, Notice, Reply, Request, Response};
-use crate::{Address, Network, Notices, Peer, PublicKey, SecretKey};
+use crate::wire::{Call, Note, Notice, Refusal, Reply, Request, Response};
+use crate::{Address, Network, Notices, Peer, PublicKey, SecretKey, Stamp};
 
 /// A reading of the driver's monotonic clock. No safety rule depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -240,6 +241,20 @@ impl Context<'_> {
         let (own, section) = (self.key.public(), self.section);
         for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
             self.notify(seat.key, notice.clone());
+        }
+    }
+
+    /// Whether the section still takes new chunks under the grant of `stamp`.
+    ///
+    /// Holders, go-betweens and elders must agree on this, or an elder would demote a holder for
+    /// refusing. So the notices that the section has adopted decide. Only for the moment between
+    /// hearing of later ones and adopting them are their lists gone, and then the later ones do.
+    pub fn check_grant(&self, stamp: &Stamp) -> Result<(), Refusal> {
+        let by = |notices: &Notices| notices.is_live(stamp.credential(), self.notices);
+        match by(&self.section.notices).or_else(|| by(self.notices)) {
+            Some(true) => Ok(()),
+            Some(false) => Err(Refusal::Chunk(BadChunk::Revoked)),
+            None => Err(Refusal::Starting),
         }
     }
 

@@ -21,6 +21,7 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     let mut setup = Setup { detail, ..Setup::new(seed).sections(4, 12 + seed as u16 % 3 * 8, 7) };
     setup.params.spares = (seed / 3 % 3) as u8;
     let mut world = World::grown(setup, 30);
+    world.name_contact();
     let client = world.add_client();
     let chunks = world.save(client, CHUNKS);
     let mut exodus = Exodus { world, filters: Vec::new(), leavers: Vec::new(), dead: Vec::new() };

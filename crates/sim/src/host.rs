@@ -11,6 +11,7 @@ use sectionstore_protocol::client::{Client, OpId, Outcome};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
+use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::node::{Event, Node, Standing};
 use sectionstore_protocol::wire::{Call, Note, Priority, Request};
 use sectionstore_protocol::{Address, Notices, PublicKey, Reach, Release, Time};
@@ -154,6 +155,7 @@ pub enum Input {
     Result(CallId, CallResult),
     Disk(DiskId, DiskResult),
     Reach(Reach),
+    Directions(Box<Directions>),
     Leave,
     RefoundAfter(Duration),
     Notices(Box<Notices>),
@@ -168,6 +170,8 @@ pub struct Output {
     pub events: Vec<Event>,
     pub done: Vec<(OpId, Outcome)>,
     pub net: Vec<NetOp>,
+    /// The stable contacts to ask.
+    pub contacts: Vec<String>,
     pub timeout: Option<Time>,
 }
 
@@ -181,8 +185,12 @@ impl Machine {
             Self::Node(node) => {
                 output.disk.extend(from_fn(|| node.poll_disk()));
                 output.events.extend(from_fn(|| node.poll_event()));
+                output.contacts.extend(from_fn(|| node.poll_contact()));
             }
-            Self::Client(client) => output.done.extend(from_fn(|| client.poll_done())),
+            Self::Client(client) => {
+                output.done.extend(from_fn(|| client.poll_done()));
+                output.contacts.extend(from_fn(|| client.poll_contact()));
+            }
             Self::Stranger(_) => {}
         }
         output.net.extend(from_fn(|| self.poll_net()));
@@ -199,6 +207,10 @@ impl Machine {
             (Self::Node(node), Input::Result(id, result)) => node.handle_reply(now, id, result),
             (Self::Node(node), Input::Disk(id, result)) => node.handle_disk(now, id, result),
             (Self::Node(node), Input::Reach(reach)) => node.handle_reach(now, reach),
+            (Self::Node(node), Input::Directions(answer)) => node.handle_directions(now, *answer),
+            (Self::Client(client), Input::Directions(answer)) => {
+                client.handle_directions(now, *answer)
+            }
             (Self::Node(node), Input::Leave) => node.leave(now),
             (Self::Node(node), Input::RefoundAfter(patience)) => node.refound_after(patience),
             (Self::Node(node), Input::Capacity(bytes)) => node.set_capacity(now, bytes),
@@ -212,6 +224,15 @@ impl Machine {
             (Self::Stranger(stranger), Input::Result(_, result)) => stranger.1 = Some(result),
             // Only nodes listen.
             (Self::Client(_) | Self::Stranger(_), _) => {}
+        }
+    }
+
+    /// The newest notices that it has seen.
+    pub fn notices(&self) -> Option<&Notices> {
+        match self {
+            Self::Node(node) => Some(node.notices()),
+            Self::Client(client) => Some(client.notices()),
+            Self::Stranger(_) => None,
         }
     }
 

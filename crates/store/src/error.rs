@@ -26,6 +26,15 @@ pub enum StoreError {
     NoInvite(PathBuf),
     #[error("{0} was set up with a different invite: leave out --invite, or choose another folder")]
     OtherInvite(PathBuf),
+    #[error(
+        "the invite is for another node key than the one in {0}: use the folder in which `node key` \
+         was run, or ask the steward for a new invite"
+    )]
+    OtherNodeKey(PathBuf),
+    #[error(
+        "the ticket is of another network than the node in {0}: leave out --ticket, or give its own"
+    )]
+    OtherTicket(PathBuf),
     #[error("{0} holds a node already: choose another folder")]
     Exists(PathBuf),
     #[error("the invite is not signed by its network's steward: ask for a new one")]

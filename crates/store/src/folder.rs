@@ -6,10 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::{Invite, Network};
+use sectionstore_protocol::{Invite, Network, Notices, PublicKey, SecretKey, Ticket, codec};
 
 use crate::format::{self, Format};
 use crate::{Chunks, JournalFile, StoreError, files};
+
+/// Holds a node's key from when it is asked for until the invite comes.
+const RESERVED_KEY: &str = "node-key";
 
 /// An open folder. No other node can open it while either of its parts is alive.
 #[derive(Debug)]
@@ -46,11 +49,42 @@ impl Store {
         let folder = Folder::lock(dir)?;
         if !folder.has_node()? {
             let (invite, network) = invite.zip(network).ok_or(StoreError::NoInvite(dir.into()))?;
-            let mut seed = [0; 32];
-            getrandom::fill(&mut seed).expect("the system has entropy");
-            folder.set_up(&network, &Identity { key: seed.into(), invite: invite.clone() })?;
+            let key = folder.reserved_key()?.unwrap_or_else(fresh_key);
+            if invite.node.is_some_and(|node| node != key.public()) {
+                return Err(StoreError::OtherNodeKey(dir.into()));
+            }
+            folder.set_up(&network, &Identity { key, invite: invite.clone() })?;
+        }
+        // A key must not outlive its votes, or a node that lost its journal could vote twice.
+        let reserved = dir.join(RESERVED_KEY);
+        if files::remove(&reserved).map_err(StoreError::at(&reserved))? {
+            files::sync_parent(&reserved).map_err(StoreError::at(dir))?;
         }
         folder.open(invite)
+    }
+
+    /// The key that the node in `dir` will have, so that the steward can name it in the invite.
+    pub fn reserve_key(dir: &Path) -> Result<PublicKey, StoreError> {
+        let folder = Folder::lock(dir)?;
+        if folder.has_node()? {
+            return Err(StoreError::Exists(dir.into()));
+        } else if let Some(key) = folder.reserved_key()? {
+            return Ok(key.public());
+        }
+        let (key, path) = (fresh_key(), dir.join(RESERVED_KEY));
+        files::create_secret(&path, &codec::encode(&key)).map_err(StoreError::at(&path))?;
+        Ok(key.public())
+    }
+
+    /// Remembers the nodes that `ticket` names, in the place of the invite's, and its notices.
+    pub fn take_ticket(&mut self, dir: &Path, mut ticket: Ticket) -> Result<(), StoreError> {
+        let own = &mut self.identity.invite.ticket;
+        if ticket.genesis != own.genesis {
+            return Err(StoreError::OtherTicket(dir.into()));
+        }
+        ticket.notices = Notices::newest(&self.network, [&own.notices, &ticket.notices]).brief();
+        *own = ticket;
+        self.journal.set_identity(&self.identity)
     }
 
     /// The port that the node listened on last.
@@ -62,6 +96,12 @@ impl Store {
     pub fn remember_port(&mut self, port: u16) -> Result<(), StoreError> {
         if self.port()? == Some(port) { Ok(()) } else { self.journal.set_port(port) }
     }
+}
+
+fn fresh_key() -> SecretKey {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect("the system has entropy");
+    seed.into()
 }
 
 fn network_of(invite: &Invite) -> Result<Network, StoreError> {
@@ -93,6 +133,16 @@ impl Folder {
 
     fn journal(&self) -> PathBuf {
         self.dir.join("journal.redb")
+    }
+
+    fn reserved_key(&self) -> Result<Option<SecretKey>, StoreError> {
+        let path = self.dir.join(RESERVED_KEY);
+        match fs::read(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            bytes => codec::decode(&bytes.map_err(StoreError::at(&path))?)
+                .map(Some)
+                .map_err(|error| StoreError::Damaged(path, error.to_string())),
+        }
     }
 
     fn has_node(&self) -> Result<bool, StoreError> {

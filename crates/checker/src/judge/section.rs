@@ -156,7 +156,9 @@ impl Section {
         }
         for finding in &batch.findings {
             match finding {
-                Finding::Unreachable(address) => drop(self.members.remove(address)),
+                Finding::Unreachable(address) | Finding::Revoked(address) => {
+                    self.members.remove(address);
+                }
                 Finding::Refuses(address) => self.change(*address, false, u64::MAX),
                 _ => {}
             }

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use sectionstore_protocol::{Invite, Peer, Reach, Zone};
+use sectionstore_protocol::{Invite, Peer, Prefix, Reach, Zone};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Duration, sleep, timeout};
@@ -25,7 +25,7 @@ use super::roster::{Gateway, Home, Node, Roster};
 use crate::console::note;
 use crate::limits::Limits;
 use crate::signals::Interrupts;
-use crate::steward::Steward;
+use crate::steward::{Steward, Terms};
 use crate::{gateway, secret};
 
 /// A copy of the ticket works until all of these are gone. Each adds 64 letters to it.
@@ -151,7 +151,17 @@ impl Keeper {
         let invite = if path.exists() {
             Invite { ticket: self.steward.ticket.clone(), ..fs::read_to_string(&path)?.parse()? }
         } else {
-            self.steward.invite(zone.or(super::zone_of(index, self.roster.settings.zones)))?
+            // The key may have been replaced since the keeper started.
+            let ticket = self.steward.ticket.clone();
+            let steward = Steward { ticket, ..Steward::open(&self.home.steward())? };
+            let zone = zone.or(super::zone_of(index, self.roster.settings.zones));
+            let terms = Terms {
+                label: Some(format!("node-{index}")),
+                zone,
+                node: None,
+                section: Prefix::ROOT,
+            };
+            steward.invites(&terms, 1)?.remove(0)
         };
         secret::replace(&path, &invite.to_string())?;
 

@@ -118,14 +118,14 @@ impl Up {
         let free = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
         let zone = super::zone_of(0, self.zones);
         home.furnish()?;
-        let founder = Founder { dir: &home.node(0), socket: free, zone };
+        let founder = Founder { dir: &home.node(0), socket: free, zone, contacts: Vec::new() };
         let (steward, invite) = Steward::found(&home.steward(), params, founder)?;
         secret::create(&home.invite(0), &invite.to_string())?;
         note(format_args!("Starting a network in {}.", typed(home.path())));
         let limits = Limits::default();
         Ok(Roster {
             ticket: steward.ticket.to_string(),
-            grant: steward.grant(Some(sample::NAME.parse()?))?.to_string(),
+            grant: steward.grant(Some(sample::NAME.parse()?), Some("dev".into()))?.to_string(),
             token: Hash(secret::entropy()?).to_string(),
             gateways: Vec::new(),
             nodes: Vec::new(),

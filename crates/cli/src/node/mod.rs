@@ -3,6 +3,7 @@
 //! Ctrl-C and SIGTERM only stop a node, as a reboot is no reason to give up its place. Leaving is
 //! asked for with `node leave`, or with SIGUSR1.
 
+mod contact;
 mod leave;
 mod metrics;
 mod page;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use sectionstore_node::{Config, Limit, Status};
+use sectionstore_node::{Config, Limit, Status, Store};
 use sectionstore_protocol::custody;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -35,6 +36,12 @@ pub struct Args {
     /// Your invite, or a file that holds it. It is needed only the first time
     #[arg(long, env = "SECTIONSTORE_INVITE", hide_env_values = true)]
     invite: Option<String>,
+    /// A fresh ticket, or a file that holds it, for a node that finds nobody. It is remembered
+    #[arg(long)]
+    ticket: Option<String>,
+    /// Tell all who ask how to reach the network, over TCP at the same IP:PORT as --listen
+    #[arg(long, requires = "listen")]
+    stable_contact: bool,
     /// The UDP socket to listen on [default: all interfaces, at the same port as last time]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -63,6 +70,8 @@ enum Command {
     Pause(Folder),
     /// End a pause
     Resume(Folder),
+    /// Before the first start, print the node's key, for an invite that no other node can use
+    Key(Folder),
     /// Have a running node hand its chunks over, give up its place, and stop
     Leave(Folder),
     /// Change how much disk a node may use. One that runs makes room at once, and loses no chunk by it
@@ -101,6 +110,9 @@ impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         match &self.command {
             Some(Command::Status(Folder { dir })) => return status::show(dir, console),
+            Some(Command::Key(Folder { dir })) => {
+                return console.word("key", Store::reserve_key(dir)?);
+            }
             Some(Command::Leave(Folder { dir })) => return leave::leave(dir).await,
             Some(Command::Capacity { size, folder }) => return set_capacity(&folder.dir, *size),
             Some(Command::Limit { which, value, folder }) => {
@@ -115,6 +127,8 @@ impl Args {
         let config = Config {
             dir: self.dir.expect("clap requires it"),
             invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,
+            ticket: self.ticket.map(|given| words::parse("ticket", &given)).transpose()?,
+            directions: self.listen.filter(|_| self.stable_contact).map(contact::serve),
             listen: self.listen,
             advertise: self.advertise,
             map_port: self.map_port,

@@ -2,10 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
-use sectionstore_protocol::Notices;
 use serde_json::json;
 
-use super::folder::{Folder, RootKey, Steward};
+use super::folder::{Folder, RootKey, Steward, lock};
 use crate::access::Access;
 use crate::console::{Console, count, note};
 
@@ -24,6 +23,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
+        let _lock = lock(&self.folder.dir)?;
         let mut steward = Steward::open(&self.folder.dir)?;
         let root = self.root.read(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
@@ -48,12 +48,11 @@ impl Args {
             );
             ensure!(self.yes, "nothing is signed: if this map is on the true branch, add --yes");
 
-            let Steward { network, ticket, .. } = &mut steward;
-            let mut notices = Notices::newest(network, [&ticket.notices, &client.notices().await?]);
+            steward.take_roots(&client.notices().await?);
+            let Steward { network, notices, .. } = &mut steward;
             notices.amend_root(network, &root, |notice| notice.cleared.extend(&entries))?;
-            ticket.notices = notices.brief();
             steward.save_ticket(&self.folder.dir)?;
-            client.announce(notices).await?;
+            client.announce(steward.notices.clone()).await?;
             Ok(entries.len())
         };
         let cleared = self.access.run(clear).await?;

@@ -1,26 +1,31 @@
-//! The steward's folder: its three keys, and the `ticket` that goes into new invites.
+//! The steward's folder: its three keys, the `ledger`, the newest `notice`, and the `ticket` that goes
+//! into new invites.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::{
-    Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, Reach, SecretKey, Ticket,
-    Zone, codec,
+    Genesis, Grant, Invite, Name, Network, Notices, Params, Peer, Prefix, PublicKey, Reach,
+    SecretKey, Ticket, Zone, codec,
 };
 
+use super::ledger::{self, Entry};
 use crate::secret::{self, fresh_key};
 
 pub const KEY_FILE: &str = "key";
 pub const ROOT_KEY_FILE: &str = "root-key";
 pub const SERVICE_KEY_FILE: &str = "service-key";
+pub const NOTICE_FILE: &str = "notice";
 pub const TICKET_FILE: &str = "ticket";
 /// The kinds of word in the key files.
-const KEY_WORD: &str = "stewardkey";
+pub const KEY_WORD: &str = "stewardkey";
+const NOTICE_WORD: &str = "notice";
 const ROOT_KEY_WORD: &str = "rootkey";
 pub const SERVICE_KEY_WORD: &str = "servicekey";
 
@@ -61,7 +66,10 @@ impl RootKey {
 
 /// A network's steward.
 pub struct Steward {
+    pub dir: PathBuf,
     pub key: StewardKey,
+    /// What has been signed here, with the lists.
+    pub notices: Notices,
     pub network: Network,
     /// What new invites carry.
     pub ticket: Ticket,
@@ -73,6 +81,18 @@ pub struct Founder<'a> {
     /// Where others can dial it.
     pub socket: SocketAddr,
     pub zone: Option<Zone>,
+    /// The network's stable contacts, which need not include it.
+    pub contacts: Vec<String>,
+}
+
+/// What an invite is issued with.
+pub struct Terms {
+    /// For the ledger alone.
+    pub label: Option<String>,
+    pub zone: Option<Zone>,
+    pub node: Option<PublicKey>,
+    /// Where its address must fall.
+    pub section: Prefix,
 }
 
 impl Steward {
@@ -98,7 +118,9 @@ impl Steward {
         let reach = Arc::new(Reach { sockets: vec![founder.socket], relay: None });
         let peers = vec![Peer { key: node_key.public(), reach }];
         let network = Network::new(genesis.clone())?;
-        let ticket = Ticket { genesis, peers, notices: Notices::default() };
+        let mut notices = Notices::default();
+        notices.amend_root(&network, &root, |notice| notice.contacts = founder.contacts)?;
+        let ticket = Ticket { genesis, peers, notices: notices.clone() };
         let key = StewardKey::new(&network, &root, 0, key);
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 
@@ -109,57 +131,146 @@ impl Steward {
         secret::create(&dir.join(ROOT_KEY_FILE), &codec::to_word(ROOT_KEY_WORD, &root))?;
         secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
-        Ok((Self { key, network, ticket }, invite))
+        secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
+        ledger::create(dir, &Entry::of_invite(&network, &invite, Some("founder".into())))?;
+        Ok((Self { dir: dir.into(), key, notices, network, ticket }, invite))
     }
 
     /// Reads the steward's folder.
     pub fn open(dir: &Path) -> Result<Self> {
-        let read = |file| {
-            std::fs::read_to_string(dir.join(file)).with_context(|| {
-                let dir = dir.display();
-                format!("{dir} is no steward's folder: name one with --dir, or run `steward init`")
-            })
-        };
-        let key: StewardKey = codec::from_word(KEY_WORD, &read(KEY_FILE)?)?;
-        secret::ensure_private(&dir.join(KEY_FILE))?;
-        let ticket: Ticket = read(TICKET_FILE)?.parse()?;
-        let network = Network::new(ticket.genesis.clone())?;
+        let path = dir.join(KEY_FILE);
+        let word = std::fs::read_to_string(&path).with_context(|| {
+            match dir.join(NOTICE_FILE).exists() {
+                true => format!(
+                    "cannot read {}: restore it, or run `steward replace-key steward`",
+                    path.display()
+                ),
+                false => no_folder(dir),
+            }
+        })?;
+        let key: StewardKey = codec::from_word(KEY_WORD, &word)?;
+        secret::ensure_private(&path)?;
+        let steward = Self { key: key.clone(), ..Self::open_without_key(dir, key.secret)? };
         ensure!(
-            key.issuer.verify(&network),
+            steward.key.issuer.verify(&steward.network),
             "the ticket in {} is another network's: put this network's back",
             dir.display()
         );
-        Ok(Self { key, network, ticket })
+        Ok(steward)
     }
 
-    /// Makes the ticket, as it is now, the one in `dir`.
-    pub fn save_ticket(&self, dir: &Path) -> Result<()> {
+    /// The same with `key`, for which the root has yet to vouch.
+    pub fn open_without_key(dir: &Path, key: SecretKey) -> Result<Self> {
+        let ticket =
+            std::fs::read_to_string(dir.join(TICKET_FILE)).with_context(|| no_folder(dir))?;
+        let ticket: Ticket = ticket.parse()?;
+        let network = Network::new(ticket.genesis.clone())?;
+        let notices = Notices::newest(&network, [&read_notices(&dir.join(NOTICE_FILE))?]);
+        let key = StewardKey::new(&network, &key.clone(), 0, key);
+        let ticket = Ticket { notices: notices.brief(), ..ticket };
+        Ok(Self { dir: dir.into(), key, notices, network, ticket })
+    }
+
+    /// Fails if the root has named another key than this folder's.
+    pub fn ensure_current(&self) -> Result<()> {
+        ensure!(
+            self.notices.steward_key(&self.network).key == self.key.issuer.key,
+            "the root has replaced the steward's key in {}: use the folder that has the new one, or run \
+             `steward replace-key steward` again",
+            self.dir.display()
+        );
+        Ok(())
+    }
+
+    pub fn ensure_own(&self, ticket: &Ticket) -> Result<()> {
+        ensure!(
+            ticket.genesis == self.ticket.genesis,
+            "this ticket is another network's: give one of this steward's network"
+        );
+        Ok(())
+    }
+
+    /// Takes the root's notice from `theirs`, if it is later. Their steward's notice may be a thief's.
+    pub fn take_roots(&mut self, theirs: &Notices) {
+        self.notices.merge(&self.network, &theirs.root_alone());
+    }
+
+    /// Makes ready to sign a steward's notice that is later than the network's, `theirs`. If that was
+    /// not signed here, building on it would put the steward's name to a thief's words.
+    pub fn catch_up(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
+        self.take_roots(theirs);
+        self.ensure_current()?;
+        let theirs = theirs.versions().steward;
+        ensure!(
+            theirs <= self.notices.versions().steward || overrule,
+            "the network has a steward's notice that was not signed in this folder: if the key is \
+             stolen, run `steward replace-key steward`; if the folder is an old copy, use the newest, \
+             or add --overrule"
+        );
+        Ok(self.notices.outbid_steward(&self.network, &self.key.secret, theirs)?)
+    }
+
+    /// Makes the notices and the ticket, as they are now, the ones in `dir`.
+    pub fn save_ticket(&mut self, dir: &Path) -> Result<()> {
+        self.ticket.notices = self.notices.brief();
+        secret::replace(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &self.notices))?;
         secret::replace(&dir.join(TICKET_FILE), &self.ticket.to_string())
     }
 
-    /// One more seat in the network.
-    pub fn invite(&self, zone: Option<Zone>) -> Result<Invite> {
-        self.invite_under(Prefix::ROOT, zone)
+    /// So many more seats in the network.
+    pub fn invites(&self, terms: &Terms, count: usize) -> Result<Vec<Invite>> {
+        self.ensure_current()?;
+        let Self { network, key, ticket, .. } = self;
+        let issue =
+            |own| Invite::issue_for(network, key, ticket.clone(), own, terms.zone, terms.node);
+        let invites =
+            (0..count).map(|_| self.draw(terms.section).map(issue)).collect::<Result<Vec<_>>>()?;
+        let entries =
+            invites.iter().map(|invite| Entry::of_invite(network, invite, terms.label.clone()));
+        ledger::append(&self.dir, &Vec::from_iter(entries))?;
+        Ok(invites)
     }
 
-    /// The same with an address under `prefix`. Only the key that falls there is signed.
-    pub fn invite_under(&self, prefix: Prefix, zone: Option<Zone>) -> Result<Invite> {
+    /// A key for an invite whose address is under `prefix`.
+    fn draw(&self, prefix: Prefix) -> Result<SecretKey> {
         /// A million sections, and a million keys to draw for each invite.
         const MAX_DEPTH: u8 = 20;
         ensure!(prefix.depth() <= MAX_DEPTH, "there is no section /{prefix}: `status` lists them");
         loop {
             let key = fresh_key()?;
             if prefix.covers(&self.network.address_of(&key.public())) {
-                return Ok(Invite::issue(&self.network, &self.key, self.ticket.clone(), key, zone));
+                return Ok(key);
             }
         }
     }
 
     /// One more publisher, who may also publish versions of `name`.
-    pub fn grant(&self, name: Option<Name>) -> Result<Grant> {
+    pub fn grant(&self, name: Option<Name>, label: Option<String>) -> Result<Grant> {
+        self.ensure_current()?;
         let grant = Grant::issue(&self.network, &self.key, fresh_key()?);
-        Ok(name
+        let grant = name
             .into_iter()
-            .fold(grant, |grant, name| grant.for_name(&self.network, &self.key, name)))
+            .fold(grant, |grant, name| grant.for_name(&self.network, &self.key, name));
+        ledger::append(&self.dir, &[Entry::of_grant(&grant, label)])?;
+        Ok(grant)
     }
+}
+
+/// Keeps other commands from signing a notice with the same number, until it is dropped.
+pub fn lock(dir: &Path) -> Result<File> {
+    let file = File::open(dir.join(TICKET_FILE)).and_then(|_| File::create(dir.join("lock")));
+    let file = file.with_context(|| no_folder(dir))?;
+    file.try_lock().map_err(|_| anyhow!("another command is signing a notice: wait for it"))?;
+    Ok(file)
+}
+
+fn no_folder(dir: &Path) -> String {
+    format!("{} is no steward's folder: name one with --dir, or run `steward init`", dir.display())
+}
+
+/// The notices in `file`, unchecked.
+pub fn read_notices(file: &Path) -> Result<Notices> {
+    let name = file.display();
+    let word = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+    codec::from_word(NOTICE_WORD, &word).with_context(|| format!("in {name}"))
 }

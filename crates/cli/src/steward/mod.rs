@@ -1,10 +1,14 @@
-//! The steward's commands. They need no network, so the key can stay on an offline machine. Only
-//! [`refound`] has parts that do, and those need no key.
+//! The steward's commands. Signing needs no network, so the keys can stay on an offline machine. What
+//! does need one, as [`announce`] and parts of [`refound`], needs no key.
 
+mod announce;
 mod clear;
 mod folder;
+mod ledger;
 mod refound;
 mod require;
+mod revoke;
+mod root;
 mod withdraw;
 mod withdrawals;
 
@@ -13,12 +17,13 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
-use sectionstore_protocol::{Name, Notices, Prefix, Ticket, Zone};
+use anyhow::{Context, Result};
+use sectionstore_protocol::{Name, Prefix, PublicKey, Ticket, Zone};
 use serde_json::json;
 
-use self::folder::{Folder, KEY_FILE, TICKET_FILE};
-pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward};
+use self::announce::Announcement;
+use self::folder::{Folder, ROOT_KEY_FILE, TICKET_FILE};
+pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward, Terms};
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
 
@@ -30,6 +35,18 @@ pub enum Command {
     Invite(Invites),
     /// Print a grant, which lets a publisher write
     Grant(Grants),
+    /// List the invites and grants that were issued, and whom each is for
+    Ledger(revoke::Ledger),
+    /// Take back grants or invites
+    Revoke(revoke::Revoke),
+    /// Revoke an invite and print another for the same person, as after a dead disk
+    Reissue(revoke::Reissue),
+    /// Name all of the network's stable contacts, which keep old tickets and invites working
+    Contacts(root::Contacts),
+    /// Replace the steward's or the service's key, if it is lost or stolen
+    ReplaceKey(root::ReplaceKey),
+    /// Hand the network a notice that was signed offline
+    Announce(announce::Announce),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
     /// Have all nodes and gateways refuse a record to readers. This can be undone
@@ -51,6 +68,9 @@ pub struct Init {
     /// Where other machines can reach the first node, over UDP
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
+    /// A stable contact: see `steward contacts` [default: the first node's address]
+    #[arg(long, value_name = "HOST:PORT", value_parser = root::contact)]
+    contact: Vec<String>,
     /// The folder to make for the first node
     #[arg(long, value_name = "DIR", default_value = "founder")]
     founder_dir: PathBuf,
@@ -75,6 +95,12 @@ pub struct Invites {
     #[arg(long, value_name = "SECTION", default_value = "/", hide_default_value = true)]
     #[arg(value_parser = section)]
     section: Prefix,
+    /// Whom they are for. It goes into the ledger, and nowhere else
+    #[arg(long)]
+    label: Option<String>,
+    /// Admit only the node with this key, which `node key` prints. The invite is then no secret
+    #[arg(long, value_name = "KEY", conflicts_with = "count")]
+    node_key: Option<PublicKey>,
     /// A newer ticket to put in these invites and all later ones (see `status --fresh-ticket`)
     #[arg(long)]
     ticket: Option<String>,
@@ -87,12 +113,15 @@ pub struct Grants {
     /// Let it publish versions of the collection with this name, too. That is how a name is made
     #[arg(long)]
     name: Option<Name>,
+    /// Whom it is for. It goes into the ledger, and nowhere else
+    #[arg(long)]
+    label: Option<String>,
 }
 
 #[derive(clap::Args)]
 pub struct NameRelays {
     #[command(flatten)]
-    folder: Folder,
+    announcement: Announcement,
     /// The word that each relay prints when it starts, or a file that holds it
     #[arg(value_name = "RELAY", required_unless_present = "none")]
     relays: Vec<String>,
@@ -110,13 +139,19 @@ impl Command {
             Self::ClearAlarm(args) => args.run(console).await,
             Self::Init(init) => init.run(console),
             Self::Invite(invites) => invites.run(console),
-            Self::RequireProtocol(args) => args.run(console),
-            Self::Relays(relays) => relays.run(console),
-            Self::Grant(Grants { folder, name }) => {
+            Self::RequireProtocol(args) => args.run(console).await,
+            Self::Relays(relays) => relays.run(console).await,
+            Self::Ledger(ledger) => ledger.run(console),
+            Self::Revoke(revoke) => revoke.run(console).await,
+            Self::Reissue(reissue) => reissue.run(console).await,
+            Self::Contacts(contacts) => contacts.run(console).await,
+            Self::ReplaceKey(replace) => replace.run(console).await,
+            Self::Announce(announce) => announce.run(console).await,
+            Self::Grant(Grants { folder, name, label }) => {
                 let into = name.as_ref().map(|name| format!(" --into {name}")).unwrap_or_default();
-                console.word("grant", Steward::open(&folder.dir)?.grant(name)?)?;
+                console.word("grant", Steward::open(&folder.dir)?.grant(name, label)?)?;
                 note(format_args!(
-                    "A grant is secret, and cannot be taken back. Its publisher runs:\n  \
+                    "A grant is secret. `steward revoke` takes it back. Its publisher runs:\n  \
                      {} put PATH{into} --ticket TICKET --grant GRANT",
                     program()
                 ));
@@ -129,7 +164,9 @@ impl Command {
 impl Init {
     fn run(self, console: Console) -> Result<()> {
         let socket = resolve(&self.address)?;
-        let founder = Founder { dir: &self.founder_dir, socket, zone: self.zone };
+        let is_contact = self.contact.is_empty();
+        let contacts = if is_contact { vec![self.address] } else { self.contact };
+        let founder = Founder { dir: &self.founder_dir, socket, zone: self.zone, contacts };
         let (steward, _) = Steward::found(&self.folder.dir, self.params.complete()?, founder)?;
         let (network, ticket) = (steward.network.id().to_string(), steward.ticket.to_string());
         console.report(&json!({ "network": network, "ticket": ticket }), &ticket)?;
@@ -140,13 +177,15 @@ impl Init {
             SocketAddr::V4(_) => format!("0.0.0.0:{}", socket.port()),
             SocketAddr::V6(_) => format!("[::]:{}", socket.port()),
         };
+        let contact = if is_contact { " --stable-contact" } else { "" };
         let (program, params) = (program(), params::flags(steward.network.params()));
         note(format_args!(
             "Founded network {network:.8} ({params}).\n\
-             Its ticket, for all readers, is also in {dir}/{TICKET_FILE}. \
-             Keep {dir}/{KEY_FILE} secret, and back it up.\n\n\
+             Its ticket, for all readers, is also in {dir}/{TICKET_FILE}.\n\
+             Keep {dir} secret, and back it up. Move {dir}/{ROOT_KEY_FILE} to a safe: it can replace \
+             a stolen key, and nothing can replace it.\n\n\
              Move the folder {founder_dir} to the machine at {socket} (keep no copy), and run there:\n  \
-             {program} node --dir {founder_dir} --listen {listen} --advertise {socket}\n\
+             {program} node --dir {founder_dir} --listen {listen} --advertise {socket}{contact}\n\
              The network takes writes once it has five nodes. Invite them, and a publisher:\n  \
              {program} steward invite --dir {dir} --count 4\n  \
              {program} steward grant --dir {dir}"
@@ -173,20 +212,25 @@ impl Invites {
     fn run(self, console: Console) -> Result<()> {
         let mut steward = Steward::open(&self.folder.dir)?;
         if let Some(given) = &self.ticket {
-            let mut ticket: Ticket = words::parse("ticket", given)?;
-            ensure!(
-                ticket.genesis == steward.ticket.genesis,
-                "this ticket is another network's: give one of this steward's network"
-            );
-            // The next notice must outbid every one that was ever signed.
-            let known = [&steward.ticket.notices, &ticket.notices];
-            ticket.notices = Notices::newest(&steward.network, known);
+            let ticket: Ticket = words::parse("ticket", given)?;
+            steward.ensure_own(&ticket)?;
+            steward.take_roots(&ticket.notices);
             steward.ticket = ticket;
             steward.save_ticket(&self.folder.dir)?;
         }
-        let invites: Vec<_> = (0..self.count.get())
-            .map(|_| Ok(steward.invite_under(self.section, self.zone)?.to_string()))
-            .collect::<Result<_>>()?;
+        let terms = Terms {
+            label: self.label,
+            zone: self.zone,
+            node: self.node_key,
+            section: self.section,
+        };
+        let invites = steward.invites(&terms, self.count.get())?;
+        let invites = Vec::from_iter(invites.iter().map(ToString::to_string));
+        if steward.notices.root().contacts.is_empty() {
+            note(
+                "warning: the network has no stable contact, so these last only as long as the nodes that they name",
+            );
+        }
         console.report(&json!({ "invites": invites }), invites.join("\n"))?;
         note(format_args!(
             "An invite is secret, and good for one node. Its volunteer runs:\n  \
@@ -198,16 +242,15 @@ impl Invites {
 }
 
 impl NameRelays {
-    fn run(self, console: Console) -> Result<()> {
-        let mut steward = Steward::open(&self.folder.dir)?;
+    async fn run(self, console: Console) -> Result<()> {
         let list = self.relays.iter().map(|given| words::parse("relay", given));
         let list = list.collect::<Result<_>>()?;
-        let Steward { key, network, ticket } = &mut steward;
-        ticket.notices.amend_steward(network, &key.secret, |notice| notice.name_relays(list))?;
-        steward.save_ticket(&self.folder.dir)?;
-        console.word("ticket", &steward.ticket)?;
+        let sign = |Steward { key, network, notices, .. }: &mut Steward| {
+            Ok(notices.amend_steward(network, &key.secret, |notice| notice.name_relays(list))?)
+        };
+        console.word("ticket", &self.announcement.sign(sign).await?.steward.ticket)?;
         note(format_args!(
-            "New invites name these relays. Running nodes hear of them once this ticket is used:\n  \
+            "New invites name these relays. Running nodes also hear of them once this ticket is used:\n  \
              {} status --ticket TICKET",
             program()
         ));

@@ -10,10 +10,10 @@ use bytesize::ByteSize;
 use sectionstore_client::cover::{Cover, Line, Outcome};
 use sectionstore_client::{Client, Grant, Link, Reference, Root, audit};
 use sectionstore_protocol::notice::{List, Takedown};
-use sectionstore_protocol::{Address, Notices, PublicKey};
+use sectionstore_protocol::{Address, PublicKey};
 use serde_json::json;
 
-use super::folder::{Folder, RootKey, Steward};
+use super::folder::{Folder, RootKey, Steward, lock};
 use super::withdrawals::{Withdrawal, Withdrawals};
 use crate::access::Access;
 use crate::console::{self, Console, count, note, program};
@@ -29,6 +29,9 @@ pub struct Withdraw {
     /// Spare what this collection reaches too. Those with a name always spare
     #[arg(long, value_name = "LINK")]
     spare: Vec<Link>,
+    /// Sign even if the network has a later notice than this folder. What that withdraws stays so
+    #[arg(long)]
+    overrule: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -47,7 +50,7 @@ struct Action {
     /// Let readers have this withdrawal's records again
     #[arg(long, value_name = "NUMBER")]
     undo: Option<u64>,
-    /// Sign all withdrawals again, as is needed once the steward's key has been replaced
+    /// Sign all withdrawals again, as is needed if `--list` finds some that nodes still serve
     #[arg(long)]
     again: bool,
 }
@@ -80,16 +83,13 @@ impl Common {
         &self,
         work: impl AsyncFnOnce(&Client, Steward, Withdrawals) -> Result<()>,
     ) -> Result<()> {
-        let (mut steward, dir) = (Steward::open(&self.folder.dir)?, &self.folder.dir);
-        ensure!(
-            self.access.ticket()?.genesis == steward.ticket.genesis,
-            "this ticket is another network's: give one of this steward's network"
-        );
+        let (dir, _lock) = (&self.folder.dir, lock(&self.folder.dir)?);
+        let mut steward = Steward::open(dir)?;
+        steward.ensure_own(&self.access.ticket()?)?;
         let access = self.access.clone().with_key(steward.key.secret.clone());
         let work = async |client: &Client| {
             client.fetch_notices().await?;
-            let known = [&steward.ticket.notices, &client.notices().await?];
-            steward.ticket.notices = Notices::newest(&steward.network, known);
+            steward.take_roots(&client.notices().await?);
             work(client, steward, Withdrawals::load(dir)?).await
         };
         access.run(work).await
@@ -112,6 +112,7 @@ impl Withdraw {
         mut withdrawals: Withdrawals,
         console: Console,
     ) -> Result<()> {
+        steward.catch_up(&client.notices().await?, self.overrule)?;
         let (takedowns, recorded) = (client.takedowns().await?, withdrawals.withdrawn());
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
         let undone = undone.map(|index| withdrawals.all.remove(index));
@@ -155,9 +156,9 @@ impl Withdraw {
         console::confirm(self.common.yes, "readers will notice this at once").await?;
 
         let (list, pieces) = List::new(after.iter().map(|chunk| chunk.0));
-        let Steward { key, network, ticket } = &mut steward;
-        ticket.notices.amend_steward(network, &key.secret, |notice| notice.withdrawn = list)?;
-        ticket.notices.add_pieces(&pieces);
+        let Steward { key, network, notices, .. } = &mut steward;
+        notices.amend_steward(network, &key.secret, |notice| notice.withdrawn = list)?;
+        notices.add_pieces(&pieces);
         announce(client, steward, &self.common.folder.dir).await?;
         withdrawals.save(&self.common.folder.dir)?;
         if !new.is_empty() {
@@ -253,7 +254,7 @@ impl Purge {
         if let Some(cause) = &cover.unread {
             bail!("nothing is purged, as it is not known what the collections use: {cause}");
         }
-        let notices = &mut steward.ticket.notices;
+        let notices = &mut steward.notices;
         let (last, mut purged) = (notices.root().purged.clone(), withdrawals.purged());
         purged.extend(notices.items(&last).map(|item| Address(*item)));
         ensure!(
@@ -301,12 +302,10 @@ impl Purge {
     }
 }
 
-/// The ticket is saved first, so that no number is ever signed twice.
+/// The notice is saved first, so that no number is ever signed twice.
 async fn announce(client: &Client, mut steward: Steward, dir: &Path) -> Result<()> {
-    let brief = steward.ticket.notices.brief();
-    let notices = std::mem::replace(&mut steward.ticket.notices, brief);
     steward.save_ticket(dir)?;
-    Ok(client.announce(notices).await.map(drop)?)
+    Ok(client.announce(steward.notices).await.map(drop)?)
 }
 
 fn effect(withdrawal: &Withdrawal, outcome: &Outcome) -> String {

@@ -20,6 +20,7 @@ mod gateway;
 mod history;
 mod keeping;
 mod names;
+mod notices;
 mod old_disk;
 #[cfg(target_os = "linux")]
 mod page;

@@ -93,6 +93,7 @@ async fn the_page_of_400_sections_is_small_and_lists_the_worst_first() {
         let keys = (0..60).map(|index| PublicKey(Hash::of("key", &(number, index)).0));
         keys.clone().for_each(|key| site.monitor.note(key, Some(stats)));
         let state = State {
+            notices: Default::default(),
             authority: Authority { prefix, ..(*model.authority).clone() }.into(),
             members: keys.map(|key| (Address(key.0), Member { key, ..member })).collect(),
             ..(*model).clone()

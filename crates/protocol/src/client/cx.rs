@@ -15,7 +15,7 @@ use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
 use crate::history::{Mark, Member, Role, Section};
 use crate::io::{CallId, CallResult, Outbox, back_off};
-use crate::lookup::{LookupError, Navigator};
+use crate::lookup::{LookupError, Navigator, StableContacts};
 use crate::map::Map;
 use crate::wire::Request;
 use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
@@ -46,6 +46,7 @@ pub(super) struct Shared {
     pub network: Network,
     pub out: Outbox,
     pub navigator: Navigator,
+    pub contacts: StableContacts,
     pub rounds: Rounds,
     pub speeds: Speeds,
     pub stragglers: Stragglers,
@@ -68,6 +69,7 @@ impl Shared {
             network,
             out: Outbox::default(),
             navigator,
+            contacts: StableContacts::default(),
             rounds: Rounds::default(),
             speeds: Speeds::default(),
             stragglers: Stragglers::default(),
@@ -101,6 +103,9 @@ impl Shared {
     /// The next result of a lookup or a round that an operation waits for.
     pub fn poll_input(&mut self) -> Option<(OpId, Input)> {
         while let Some((address, result)) = self.navigator.poll_done() {
+            if result.is_err_and(LookupError::is_unreachable) {
+                self.contacts.suspect_lost();
+            }
             let all = (address, OpId(0))..=(address, OpId(u64::MAX));
             let waiting = self.waiting.extract_if(all, |_| true);
             self.inputs.extend(waiting.map(|(_, op)| (op, Input::Refreshed(result))));

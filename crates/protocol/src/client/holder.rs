@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::chunk::BadChunk::Revoked;
 use crate::io::back_off;
 use crate::wire::{Refusal, Response};
 use crate::{PublicKey, Signature, Time};
@@ -46,6 +47,8 @@ pub(super) struct Holder {
     pub needs_go_between: bool,
     /// Whether it has said that it lacks room, and has given no receipt since.
     pub was_full: bool,
+    /// Whether it has said itself that the grant is revoked.
+    pub says_revoked: bool,
     /// Whether its last direct failure was only that it was busy.
     pub was_busy: bool,
     /// Whether it had the chunk, or was being sent it, when the write started over.
@@ -87,6 +90,7 @@ impl Holder {
         *self.stage(way) = Stage::Failed;
         if way == Way::Direct {
             self.was_busy = matches!(response, Some(Response::Refused(Busy)));
+            self.says_revoked |= response == Some(&Response::Refused(Refusal::Chunk(Revoked)));
         }
         match response {
             Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. }) => {

@@ -41,7 +41,7 @@ use crate::chunk::Chunk;
 use crate::contact::Book;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, earliest};
-use crate::lookup::Navigator;
+use crate::lookup::{Directions, Navigator};
 use crate::map::{Map, tiles};
 use crate::names::StampedVersion;
 use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
@@ -178,6 +178,31 @@ impl Client {
         }
     }
 
+    /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].
+    pub fn poll_contact(&mut self) -> Option<String> {
+        self.shared.contacts.poll()
+    }
+
+    /// Takes a stable contact's answer, or the default if it gave none.
+    pub fn handle_directions(&mut self, now: Time, answer: Directions) {
+        let Directions { notices, peers } = Directions::new(&answer.notices, answer.peers);
+        self.handle_notices(now, &notices);
+        self.shared.navigator.take_leads(now, &mut self.shared.out, &peers);
+        self.settle();
+    }
+
+    /// What this client would answer as a stable contact: adults of the sections that it has seen.
+    pub fn directions(&mut self) -> Directions {
+        let Shared { navigator, nonces, .. } = &mut self.shared;
+        let near = navigator.starting_points(&Address(nonces.draw().0));
+        Directions::new(&self.notices, near)
+    }
+
+    fn ask_contacts(&mut self) {
+        let asked = self.shared.contacts.ask(self.shared.now, &self.notices);
+        self.shared.navigator.expect_leads(asked);
+    }
+
     /// The newest notices that the client has seen.
     pub fn notices(&self) -> &Notices {
         &self.notices
@@ -186,6 +211,7 @@ impl Client {
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.shared.now = now;
+        self.ask_contacts();
         self.shared.handle_timeout();
         while let Some(&(_, op)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.step(op, Input::Wake);
@@ -199,6 +225,7 @@ impl Client {
             self.timers.first().map(|(due, _)| *due),
             self.shared.navigator.poll_timeout(),
             self.shared.rounds.poll_timeout(),
+            self.shared.contacts.poll_timeout(&self.notices),
         ])
     }
 
@@ -249,6 +276,7 @@ impl Client {
 
     fn start(&mut self, now: Time, address: Address, kind: Kind) -> OpId {
         self.shared.now = now;
+        self.ask_contacts();
         self.issued += 1;
         let id = OpId(self.issued);
         self.ops.insert(id, Op::new(now, address, kind));

@@ -24,7 +24,7 @@ use super::cx::{Cx, Input};
 use super::holder::{Holder, Stage, Way};
 use super::outcome::WriteError;
 use super::proof::{Confirmed, Proof};
-use crate::chunk::{Chunk, footprint};
+use crate::chunk::{BadChunk, Chunk, footprint};
 use crate::history::Section;
 use crate::io::{CallId, CallResult};
 use crate::lookup::LookupError;
@@ -186,7 +186,7 @@ impl Write {
         if cx.age() >= SLOW {
             let obstacle = self.obstacle(cx.map());
             let patience = match obstacle {
-                WriteError::TooFewAdults | WriteError::Full => BRIEF,
+                WriteError::TooFewAdults | WriteError::Full | WriteError::Chunk(_) => BRIEF,
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
             };
@@ -450,9 +450,12 @@ impl Write {
         };
         let keys: Vec<_> = section.holders(address).into_iter().map(|(_, key)| key).collect();
         let full = self.count(&keys, |holder| holder.was_full && !holder.is_willing());
+        let revoked = self.count(&keys, |holder| holder.says_revoked && holder.signature.is_none());
         let willing = self.count(&keys, Holder::is_willing);
         match self.count(&keys, |holder| holder.signature.is_some()) {
             RECEIPTS.. => WriteError::NoQuorum,
+            // Two liars must not be able to end a write.
+            _ if revoked > HOLDERS / 2 => WriteError::Chunk(BadChunk::Revoked),
             _ if full > HOLDERS - RECEIPTS => WriteError::Full,
             _ if willing < RECEIPTS => WriteError::TooFewReceipts(willing),
             signed => WriteError::TooFewReceipts(signed),

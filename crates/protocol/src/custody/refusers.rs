@@ -154,6 +154,10 @@ impl Refusers {
             }
             other => other,
         });
+        // An honest holder refuses a publisher's write under a revoked grant.
+        if inquiry.chunk.take_if(|chunk| cx.check_grant(&chunk.stamp).is_err()).is_some() {
+            return self.fetch(cx, holder, inquiry);
+        }
         let strikes = match (&inquiry.stage, response) {
             (
                 &(Stage::Ask(_, nonce) | Stage::Write(_, nonce)),

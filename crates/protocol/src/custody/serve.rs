@@ -109,6 +109,7 @@ impl Server {
             Ask::Receipt { chunk: None, .. } => Work::Measure,
             Ask::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
+                cx.check_grant(&chunk.stamp)?;
                 if !shelf.has_file(address) {
                     let admitted = shelf.room().admit(footprint(chunk.bytes.len() as u32));
                     if admitted == Err(Refusal::Busy) && !shelf.fits(address, chunk) {
@@ -123,6 +124,10 @@ impl Server {
             Ask::Keep(_) if expected => Work::Check,
             Ask::Keep(chunk) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
+                // What was saved under a revoked grant is still handed on, but only by members.
+                if !cx.section.knows(&from.key) {
+                    cx.check_grant(&chunk.stamp)?;
+                }
                 if !shelf.fits(address, chunk) {
                     shelf.turned_away();
                     return Err(Refusal::Full);

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::laggards::Laggards;
+use super::revocations::{due_notices, is_live};
 use crate::history::{
     Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Seat, SeatIndex,
     Section, Slot, Wish, are_quorum,
 };
+use crate::io::Context;
 use crate::names::{MAX_NAMES, Name, StampedVersion, most_names};
 use crate::wire::Refusal;
 use crate::{Address, Contact, Network, PublicKey, Signature};
@@ -97,6 +99,14 @@ impl Agenda {
         self.bans.retain(|_, evidence| section.equivocator(evidence).is_ok());
         self.versions.retain(|_, v| section.check_version(network, &v.version).is_ok());
         self.evidence = Evidence::new(network, section);
+    }
+
+    /// Drops the requests under revoked grants and invites, or they would keep their places for good.
+    pub fn drop_revoked(&mut self, cx: &Context) {
+        self.versions.retain(|_, stamped| is_live(cx, stamped.stamp.credential()) != Some(false));
+        self.joins.retain(|_, (join, _)| {
+            is_live(cx, join.invitation.credential(cx.network)) != Some(false)
+        });
     }
 
     pub fn slot(&self) -> Slot {
@@ -274,10 +284,12 @@ impl Agenda {
     }
 
     /// As many changes to members and names as fit together, the most urgent first.
-    pub fn batch(&self, network: &Network, section: &Section) -> Option<Change> {
+    pub fn batch(&self, cx: &Context) -> Option<Change> {
+        let (network, section) = (cx.network, cx.section);
         let mut room =
             Room { section, named: BTreeSet::new(), unnamed: 0, adults: section.adults().count() };
-        let mut batch = Batch::default();
+        let notices = due_notices(cx).filter(|_| room.reserve()).map(Box::new);
+        let mut batch = Batch { notices, ..Batch::default() };
         let banned = |evidence: &&Equivocation| {
             section.equivocator(evidence).is_ok_and(|address| room.take(address, 1))
         };
@@ -289,6 +301,18 @@ impl Agenda {
             Finding::Unreachable(address) => is_member(address) && room.take(address, 1),
             _ => false,
         }));
+        // Before the petitions, so that a revoked newcomer is not promoted.
+        let revoked = agreed.iter().filter_map(|finding| match *finding {
+            Finding::Revoked(address) => Some(address),
+            _ => None,
+        });
+        let (revoked_adults, revoked_newcomers): (Vec<_>, _) = revoked
+            .filter(|a| {
+                section.invite_of(a).is_some_and(|invite| is_live(cx, invite) == Some(false))
+            })
+            .partition(|address| section.is_adult(address));
+        let revoked_newcomers = revoked_newcomers.into_iter().filter(|address| room.name(*address));
+        batch.findings.extend(revoked_newcomers.map(Finding::Revoked));
         let granted = |petition: &&Petition| match petition.wish {
             Wish::Leave => room.take(petition.address, 1),
             Wish::Serve(_) => room.name(petition.address),
@@ -302,18 +326,28 @@ impl Agenda {
             Finding::Upgraded(_) => room.reserve(),
             _ => false,
         }));
+        let floor = section.revocation_floor(network.params());
+        let revoked_adult = revoked_adults.first().filter(|address| room.take(**address, floor));
+        batch.findings.extend(revoked_adult.copied().map(Finding::Revoked));
         batch.reports = self.evidence.backing(&batch.findings);
 
         let mut keys = BTreeSet::new();
-        let joins =
-            self.joins.iter().filter(|(a, (join, _))| keys.insert(join.key) && room.name(**a));
+        let is_welcome =
+            |join: &Join| is_live(cx, join.invitation.credential(network)) == Some(true);
+        let joins = (self.joins.iter())
+            .filter(|(a, (join, _))| is_welcome(join) && keys.insert(join.key) && room.name(**a));
         batch.joins = joins.map(|(_, (join, _))| join.clone()).collect();
 
         let mut new_names = section.names.len()..most_names(section.prefix());
         let mut fits = |name: &Name| section.names.contains_key(name) || new_names.next().is_some();
         let room = Batch::MAX_CHANGES.saturating_sub(batch.changes());
-        let versions = self.versions.iter().filter(|(name, _)| fits(name)).take(room);
+        let versions = (self.versions.iter())
+            .filter(|(_, stamped)| is_live(cx, stamped.stamp.credential()) == Some(true));
+        let versions = versions.filter(|(name, _)| fits(name)).take(room);
         batch.versions = versions.map(|(_, stamped)| stamped.clone()).collect();
+        let credentials = section.credentials(network, &batch).into_iter();
+        batch.proofs =
+            credentials.flat_map(|(c, _)| section.notices.proofs(c, cx.notices)).collect();
         (batch.changes() > 0).then_some(Change::Batch(batch))
     }
 }

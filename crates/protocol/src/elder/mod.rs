@@ -3,6 +3,7 @@
 //! - `agenda` holds the requests and evidence, and makes changes of them.
 //! - `envoy` deals with the other side of a merge.
 //! - `laggards` knows who holds the section up, and `leavers` how many adults stay.
+//! - `revocations` has notices adopted, and revoked members removed.
 //! - `throttle` makes those who come and go wait.
 //! - `upgrades` says when the rules of the next protocol may start.
 //! - `voter` decides one entry after another, and confirms generations.
@@ -11,6 +12,7 @@ mod agenda;
 mod envoy;
 mod laggards;
 mod leavers;
+mod revocations;
 mod throttle;
 mod upgrades;
 mod voter;
@@ -22,6 +24,8 @@ use agenda::Agenda;
 use envoy::Envoy;
 use laggards::Laggards;
 use leavers::Leavers;
+pub use revocations::REVOKE_EVERY;
+use revocations::Revocations;
 use serde::{Deserialize, Serialize};
 use throttle::Throttles;
 use voter::{Voter, VoterEvent};
@@ -84,6 +88,7 @@ pub struct Elder {
     agenda: Agenda,
     envoy: Envoy,
     leavers: Leavers,
+    revocations: Revocations,
     throttles: Throttles,
     laggards: Laggards,
     /// Statements for the next slot from members that got there first: one of each kind.
@@ -105,6 +110,7 @@ impl Elder {
             agenda: Agenda::new(cx.network, cx.section),
             envoy: Envoy::default(),
             leavers: Leavers::default(),
+            revocations: Revocations::default(),
             throttles: Throttles::new(cx.now, cx.section),
             laggards: Laggards::default(),
             early: BTreeMap::new(),
@@ -131,6 +137,7 @@ impl Elder {
     pub fn handle_section(&mut self, cx: &mut Context, before: &Section, liveness: &mut Liveness) {
         let section = cx.section;
         self.throttles.handle_section(cx.now, section, before);
+        self.revocations.handle_section(cx, before);
         self.laggards.handle_section(section, before);
         if (section.prefix(), section.pledge) != (before.prefix(), before.pledge) {
             self.envoy.hurry();
@@ -139,6 +146,7 @@ impl Elder {
             self.leavers.handle_merge(cx.now);
         }
         self.agenda.handle_section(cx.network, section);
+        self.agenda.drop_revoked(cx);
         self.voter.handle_section(cx);
         self.pass_on_bans(cx);
         self.findings.clear();
@@ -184,6 +192,11 @@ impl Elder {
             {
                 Err(Refusal::TooSoon)
             }
+            Request::Publish(stamped)
+                if revocations::is_live(cx, stamped.stamp.credential()) == Some(false) =>
+            {
+                Err(Refusal::Invalid(Invalid::Revoked))
+            }
             Request::Publish(stamped) => {
                 let taken = self.agenda.add_version(cx.network, cx.section, *stamped);
                 taken.map(|is_new| self.stirred |= is_new).map_err(Refusal::Invalid)
@@ -208,6 +221,8 @@ impl Elder {
         let observed = Zone::of_ip(from.ip);
         if from.key != join.key {
             return Err(Refusal::Invalid(Invalid::Forged));
+        } else if revocations::is_live(cx, join.invitation.credential(cx.network)) == Some(false) {
+            return Err(Refusal::Invalid(Invalid::Revoked));
         } else if join.invitation.zone.is_none() && join.zone != observed {
             return Err(Refusal::Zone(observed));
         } else if !self.throttles.admissions.allows(cx.now, &address) {
@@ -381,6 +396,7 @@ impl Elder {
             .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
             .chain(senses.custody.refusers().map(Finding::Refuses))
             .chain(upgrades::findings(section, cx.notices.root().least_protocol, protocol_of))
+            .chain(self.revocations.findings(cx))
             .take(Report::MAX_FINDINGS)
             .collect()
     }
@@ -405,7 +421,7 @@ impl Elder {
             let merge = self.agenda.merge(network, section, sibling);
             let is_early =
                 |batch: &Change| self.fresh && is_partial(batch, section, senses.liveness);
-            merge.or_else(|| self.agenda.batch(network, section).filter(|batch| !is_early(batch)))
+            merge.or_else(|| self.agenda.batch(cx).filter(|batch| !is_early(batch)))
         })
     }
 }

@@ -9,6 +9,7 @@ use super::{Generation, SeatIndex, Section, SignedVote, Slot, State, Vote};
 use crate::admission::Invitation;
 use crate::crypto::Statement;
 use crate::names::StampedVersion;
+use crate::notice::{Notices, Proof};
 use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone};
 
 /// What one entry does: it changes members, or authority, never both.
@@ -59,17 +60,21 @@ pub struct Batch {
     pub reports: BTreeMap<SeatIndex, Report>,
     /// Each becomes its name's newest.
     pub versions: Vec<StampedVersion>,
+    /// Later notices of the root or the steward, which count from the next entry on.
+    pub notices: Option<Box<Notices>>,
+    /// Show that the invites and grants in it are not revoked, and that those found revoked are.
+    pub proofs: Vec<Proof>,
 }
 
 impl Batch {
     /// Bounds the size of an entry and the time to check it.
     pub const MAX_CHANGES: usize = 128;
 
-    /// How many members and names it concerns.
+    /// How many members and names it concerns. Adopting notices counts as one more.
     pub fn changes(&self) -> usize {
         let members =
             self.joins.len() + self.petitions.len() + self.bans.len() + self.findings.len();
-        members + self.versions.len()
+        members + self.versions.len() + usize::from(self.notices.is_some())
     }
 }
 
@@ -222,6 +227,8 @@ pub enum Finding {
     SiblingWaits,
     /// The sibling has sealed, in the entry with this hash.
     SiblingSealed(Hash),
+    /// The member's invite is revoked, and it is its turn to be removed.
+    Revoked(Address),
     /// Every elder and most adults know the rules of this protocol: use them from the next entry on.
     Upgraded(u32),
 }

@@ -15,6 +15,7 @@ mod ancestry;
 mod change;
 mod entry;
 mod refounding;
+mod revocation;
 mod rules;
 mod state;
 #[cfg(test)]

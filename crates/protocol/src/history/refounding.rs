@@ -230,7 +230,8 @@ impl Motion {
             let address = join.invitation.address(network);
             let fresh = Member::new(join.key, Role::Adult, since, join.zone);
             let member = old.members.get(&address).filter(|member| member.key == join.key);
-            let member = Member { role: Role::Adult, since, ..*member.unwrap_or(&fresh) };
+            let epoch = join.invitation.issuer.epoch;
+            let member = Member { role: Role::Adult, since, epoch, ..*member.unwrap_or(&fresh) };
             if !candidate.verify(network) {
                 return Err(Invalid::Forged);
             } else if !self.prefix.covers(&address) {

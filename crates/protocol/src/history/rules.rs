@@ -50,6 +50,8 @@ pub enum Invalid {
     WrongHeader,
     #[error("the certificate is bad")]
     Uncertified,
+    #[error("the invite or grant has been revoked: ask the steward for a new one")]
+    Revoked,
     #[error("the version does not follow its name's newest")]
     NotNext,
     #[error("the section has as many names as it takes")]
@@ -62,7 +64,7 @@ impl From<BadCertificate> for Invalid {
     }
 }
 
-fn ensure(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
+pub(super) fn ensure(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
     if condition { Ok(()) } else { Err(otherwise) }
 }
 
@@ -126,6 +128,7 @@ impl Section {
                     let member = self.petitioner(petition)?;
                     ensure(petition.verify(network, &member.key), Invalid::Forged)?;
                 }
+                self.check_proofs(network, batch)?;
                 self.check_reports(network, &batch.reports, &batch.findings)
             }
             Change::Handover { ready } => {
@@ -227,6 +230,8 @@ impl Section {
                 ensure(sealed.prefix().is_one_child() && self.is_sibling(sealed), Invalid::Stale)?;
                 let parent = self.prefix().parent().ok_or(Invalid::NotDue)?;
                 next.absorb(sealed, parent)?;
+                // The later in each series, or a merge could revive a stolen key.
+                next.notices.merge(network, &sealed.notices);
                 self.install(&mut next, parent, self.authority.seats.clone());
             }
             Change::Refound(_) => return Err(Invalid::Uncertified),
@@ -316,7 +321,8 @@ impl State {
         for join in &batch.joins {
             let address = once(parent.joiner(network, join)?)?;
             ensure(self.member_with(&join.key).is_none(), Invalid::KeyInUse)?;
-            self.members.insert(address, Member::new(join.key, Role::Newcomer, since, join.zone));
+            let member = Member::new(join.key, Role::Newcomer, since, join.zone);
+            self.members.insert(address, Member { epoch: join.invitation.issuer.epoch, ..member });
         }
         for petition in &batch.petitions {
             parent.petitioner(petition)?;
@@ -345,7 +351,7 @@ impl State {
                 Finding::Refuses(address) if parent.is_adult(&address) => {
                     self.set_role(once(address)?, Role::Newcomer, Radius::UNLIMITED);
                     self.unfit.insert(address, since);
-                    floor = parent.demotion_floor(network.params());
+                    floor = floor.max(parent.demotion_floor(network.params()));
                 }
                 Finding::Unfit(address) if parent.is_adult(&address) => {
                     self.unfit.insert(once(address)?, since);
@@ -354,9 +360,18 @@ impl State {
                     ensure(parent.protocol.checked_add(1) == Some(protocol), Invalid::NotDue)?;
                     self.protocol = protocol;
                 }
+                Finding::Revoked(address) if parent.members.contains_key(&address) => {
+                    self.depart(once(address)?);
+                }
                 _ => return Err(Invalid::NoSuchMember),
             }
         }
+        match batch.revoked().filter(|address| parent.is_adult(address)).count() {
+            0 => {}
+            1 => floor = floor.max(parent.revocation_floor(network.params())),
+            _ => return Err(Invalid::BadBatch),
+        }
+        batch.notices.iter().try_for_each(|later| self.adopt(network, later))?;
         ensure(self.adults().count() >= floor, Invalid::TooFewAdults)
     }
 

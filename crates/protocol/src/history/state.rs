@@ -12,6 +12,7 @@ use super::{
 };
 use crate::names::{Head, Name};
 use crate::network::HOLDERS;
+use crate::notice::{Epoch, Notices};
 use crate::radius::Coverage;
 use crate::release::{FIRST_PROTOCOL, PROTOCOL};
 use crate::{Address, Hash, Network, Params, Prefix, PublicKey, Radius, Zone};
@@ -38,12 +39,14 @@ pub struct Member {
     pub since: Generation,
     /// Its zone, as recorded at admission.
     pub zone: Zone,
+    /// That of the steward's key that invited it.
+    pub epoch: Epoch,
 }
 
 impl Member {
     /// A member with an unlimited radius.
     pub fn new(key: PublicKey, role: Role, since: Generation, zone: Zone) -> Self {
-        Self { key, role, radius: Radius::UNLIMITED, since, zone }
+        Self { key, role, radius: Radius::UNLIMITED, since, zone, epoch: 0 }
     }
 }
 
@@ -97,6 +100,8 @@ pub struct State {
     pub banned: BTreeSet<Address>,
     /// The names that have a version, and whose addresses the section owns.
     pub names: BTreeMap<Name, Head>,
+    /// The root's and the steward's, as last adopted. They alone say who is revoked here.
+    pub notices: Notices,
     /// The depth that the section has pledged to merge up to. Until then it does not split.
     pub pledge: Option<u8>,
     /// Whether its chain has ended, to be absorbed by its sibling.
@@ -350,6 +355,7 @@ impl Section {
             departures: BTreeSet::new(),
             unfit: BTreeMap::new(),
             banned: BTreeSet::new(),
+            notices: Notices::default(),
             names: BTreeMap::new(),
             pledge: None,
             sealed: false,

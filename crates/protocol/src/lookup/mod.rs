@@ -4,6 +4,7 @@
 //! The nodes on the way answer from their routing `table`, and the last one proves from its `lineage`.
 //! If no proof reaches back to the map, the `fallback` is the checkpoint.
 
+mod contacts;
 mod fallback;
 mod lineage;
 mod navigator;
@@ -11,6 +12,8 @@ mod start;
 mod table;
 pub(crate) mod walk;
 
+pub use contacts::Directions;
+pub(crate) use contacts::StableContacts;
 pub(crate) use lineage::Lineage;
 pub use navigator::LookupError;
 pub(crate) use navigator::Navigator;

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::Directions;
 use super::fallback::{Recency, Tally};
 use super::lineage::STEPS_PER_CORRECTION;
 use super::start::{members, starting_points};
@@ -15,6 +16,7 @@ use crate::contact::Book;
 use crate::history::{Generation, Mark};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::map::{Correction, Map, Rejected};
+use crate::notice::RootNotice;
 use crate::wire::{Notice, Request, Response};
 use crate::{Address, Contact, Network, Peer, Prefix, PublicKey, Time, codec};
 
@@ -41,6 +43,13 @@ pub enum LookupError {
     Behind,
     #[error("the section has two certified histories: tell the steward")]
     Fork,
+}
+
+impl LookupError {
+    /// Whether it did not get as far as the section, so that other nodes to start from might help.
+    pub fn is_unreachable(self) -> bool {
+        self <= Self::NoRoute
+    }
 }
 
 /// What lookups have received.
@@ -93,6 +102,8 @@ pub struct Navigator {
     book: Book,
     sweep_book_at: usize,
     fallback: Vec<Peer>,
+    /// What the stable contacts have named, the latest first, and how many have yet to answer.
+    leads: (Vec<Peer>, usize),
     own: Option<PublicKey>,
     rng: fastrand::Rng,
     /// By the address that they ask for.
@@ -119,6 +130,7 @@ impl Navigator {
             book,
             sweep_book_at: BOOK_SLACK,
             fallback,
+            leads: Default::default(),
             own: None,
             rng,
             lookups: BTreeMap::new(),
@@ -159,6 +171,29 @@ impl Navigator {
     /// The owner has followed the section of `address` to its latest entry.
     pub fn note_current(&mut self, now: Time, address: &Address) {
         self.recency.note(now, &self.map, address);
+    }
+
+    /// So many stable contacts are being asked. A lookup that finds nobody waits for them.
+    pub fn expect_leads(&mut self, contacts: usize) {
+        self.leads.1 += contacts;
+    }
+
+    /// Takes the nodes that one stable contact has named. Lookups under way turn to them next.
+    pub fn take_leads(&mut self, now: Time, out: &mut Outbox, peers: &[Peer]) {
+        let (leads, awaited) = &mut self.leads;
+        *awaited = awaited.saturating_sub(1);
+        leads.retain(|lead| !peers.contains(lead));
+        leads.splice(..0, peers.iter().cloned());
+        leads.truncate(Directions::PEERS * RootNotice::MAX_CONTACTS);
+        for target in Vec::from_iter(self.lookups.keys().copied()) {
+            let mut lookup = self.take(target);
+            peers.iter().rev().for_each(|peer| lookup.walk.prefer(peer.clone()));
+            if lookup.error == LookupError::NoAnswer {
+                let next = lookup.walk.elsewhere(now);
+                self.visit(now, out, target, &mut lookup, next);
+            }
+            self.settle(now, out, target, lookup);
+        }
     }
 
     /// What all lookups have cost so far.
@@ -268,11 +303,11 @@ impl Navigator {
 
     /// Whom a walk to `target` should start from.
     pub fn starting_points(&mut self, target: &Address) -> Vec<Peer> {
-        let mut peers =
-            starting_points(&self.map, &self.book, &self.fallback, target, &mut self.rng);
+        let named = [&self.leads.0[..], &self.fallback];
+        let mut peers = starting_points(&self.map, &self.book, named, target, &mut self.rng);
         // A checkpoint names no members, and may have replaced all that the map had.
         let anchor = self.map.anchor(target).1;
-        if anchor.epoch.is_some() && peers.len() == self.fallback.len() {
+        if anchor.epoch.is_some() && peers.len() == named[0].len() + named[1].len() {
             let known = self.book.iter().map(|contact| contact.peer.clone());
             peers.extend(self.rng.choose_multiple(known, FROM_BOOK));
         }
@@ -446,7 +481,9 @@ impl Navigator {
     fn settle(&mut self, now: Time, out: &mut Outbox, target: Address, lookup: Lookup) {
         let prefix = self.map.anchor(&target).0;
         let wanted = lookup.wanted.range(prefix.range()).next().is_some();
-        let hopeful = !lookup.asks.is_empty() && lookup.behind.len() < PATHS_BEHIND;
+        let awaits_leads = self.leads.1 > 0 && lookup.error == LookupError::NoAnswer;
+        let hopeful =
+            (awaits_leads || !lookup.asks.is_empty()) && lookup.behind.len() < PATHS_BEHIND;
         if wanted && hopeful && !lookup.walk.is_over(now) {
             self.timers.insert((lookup.walk.due(), target));
             self.lookups.insert(target, lookup);

@@ -67,7 +67,10 @@ impl Chain {
         Self {
             address: identity.invite.invitation().address(&network),
             navigator: navigator.owned_by(identity.key.public()),
-            notices: Notices::newest(&network, [&journal.notices, &identity.invite.ticket.notices]),
+            notices: Notices::newest(
+                &network,
+                [&journal.notices, &identity.invite.ticket.notices, &section.notices],
+            ),
             network,
             identity,
             section,

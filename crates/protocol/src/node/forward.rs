@@ -98,7 +98,8 @@ impl Forwarder {
         }
         match &new.request {
             Forwarded::Write { address, chunk: Some(chunk), .. } => {
-                chunk.verify(cx.network, *address).map_err(Refusal::Chunk)
+                chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
+                cx.check_grant(&chunk.stamp)
             }
             _ => Ok(()),
         }

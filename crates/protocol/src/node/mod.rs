@@ -13,6 +13,7 @@
 //! | `phase` | whether it is starting, joining, a member or parting |
 //! | `applicant`, `member` | what the node asks of the elders |
 //! | `farewell` | when an elder that has left may stop |
+//! | `notices` | what is heard from outside the history, and from the stable contacts |
 //! | `vigil` | whether to consent to a re-founding |
 //! | `RoutingTable` | a few nodes of other sections |
 //! | `Liveness` | who answers |
@@ -27,6 +28,7 @@ mod farewell;
 mod follower;
 mod forward;
 mod member;
+mod notices;
 mod outside;
 mod phase;
 mod serve;
@@ -49,15 +51,15 @@ use vigil::Vigil;
 
 use crate::crypto::Nonces;
 use crate::custody::Custody;
-use crate::disk::{DiskOp, DiskResult, Record};
+use crate::disk::{DiskOp, DiskResult};
 use crate::elder::Elder;
-pub use crate::elder::Stall;
+pub use crate::elder::{REVOKE_EVERY, Stall};
 use crate::history::{Mark, Section};
 use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
-use crate::lookup::RoutingTable;
+use crate::lookup::{RoutingTable, StableContacts};
 use crate::wire::{Note, Reply, Response, custody};
-use crate::{Contact, Notices, PublicKey, Reach, Time};
+use crate::{Contact, PublicKey, Reach, Time};
 
 /// A node that has lost track of its sibling would take the checkpoint's word for it. A thief of the
 /// service's key could then have a false sibling absorbed. Probes wake a node often enough for this.
@@ -72,6 +74,7 @@ pub struct Node {
     archive: Archive,
     directory: Directory,
     routes: RoutingTable,
+    contacts: StableContacts,
     liveness: Liveness,
     custody: Custody,
     forwarder: Forwarder,
@@ -105,6 +108,7 @@ impl Node {
                 release,
             ),
             routes: RoutingTable::new(nonces.rng()),
+            contacts: StableContacts::default(),
             liveness: Liveness::default(),
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
                 .with_set_aside(set_aside),
@@ -267,6 +271,8 @@ impl Node {
             Phase::Starting { patience, .. } => *patience = None,
             Phase::Joining(applicant) => {
                 if !applicant.was_noted() {
+                    // The elders that it asks may all have gone, and those who name them be as stale.
+                    self.contacts.suspect_lost();
                     self.follower.poll(now);
                 }
                 applicant.ask(cx, self.directory.own());
@@ -289,27 +295,6 @@ impl Node {
     pub fn handle_reach(&mut self, now: Time, reach: Reach) {
         self.directory.move_to(&self.chain.network, &self.chain.identity.key, reach);
         self.publish_contacts(now);
-    }
-
-    /// Takes notices that the driver has come by. Only what is later and authentic counts.
-    pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
-        let Chain { network, notices: own, out, .. } = &mut self.chain;
-        let before = own.versions();
-        if !own.merge(network, notices) {
-            return;
-        }
-        // A long list is written once, and not again for each of its pieces.
-        if own.versions() != before || own.missing().next().is_none() {
-            out.disk(DiskOp::Append(vec![Record::Notices(own.clone())]));
-        }
-        self.custody.handle_notices(&mut self.chain.cx(now));
-        self.follow_notices(now);
-        self.settle(now);
-    }
-
-    /// The newest notices that the node has seen.
-    pub fn notices(&self) -> &Notices {
-        &self.chain.notices
     }
 
     /// Asks to leave. The node goes on serving and voting until its standing is [`Standing::Left`].
@@ -350,6 +335,7 @@ impl Node {
             self.custody.poll_timeout(),
             self.chain.navigator.poll_timeout(),
             self.routes.poll_timeout(),
+            self.contacts.poll_timeout(&self.chain.notices),
             self.archive.poll_timeout(),
             self.follower.poll_timeout(),
             self.vigil.poll_timeout(),

@@ -8,6 +8,7 @@ use crate::consensus::Logged;
 use crate::disk::{DiskOp, Record};
 use crate::elder::{Elder, Need, Senses};
 use crate::history::{Change, Draft, Entry, Section};
+use crate::lookup::LookupError;
 use crate::names::StampedVersion;
 use crate::wire::Notice;
 use crate::{Address, Contact, Network, PublicKey, Time};
@@ -18,6 +19,9 @@ impl Node {
         loop {
             self.follow_map(now, None, Vec::new());
             if let Some((address, result)) = self.chain.navigator.poll_done() {
+                if result.is_err_and(LookupError::is_unreachable) {
+                    self.contacts.suspect_lost();
+                }
                 self.located(now, address, result.is_ok());
                 continue;
             }
@@ -62,6 +66,7 @@ impl Node {
         } else if self.liveness.is_overdue() {
             self.follower.poll_sparingly(now);
         }
+        self.ask_contacts(now);
         self.tell_owner();
     }
 
@@ -137,6 +142,7 @@ impl Node {
             Phase::Starting { log, .. } => log.clear(),
             _ => self.take_place(now, &before, Vec::new()),
         }
+        self.take_notices(now, &self.chain.section.notices.clone());
     }
 
     /// The step after `before`, if a proof has brought its header and this node was voting on it.

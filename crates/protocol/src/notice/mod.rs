@@ -15,6 +15,7 @@
 mod checkpoint;
 mod keys;
 mod list;
+mod revocation;
 mod series;
 mod signed;
 mod takedowns;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use checkpoint::{Checkpoint, Point};
 pub use keys::{Epoch, Issuer, RoleKey, StewardKey};
 pub use list::{Item, List, Piece, Proof};
+pub use revocation::Credential;
 pub use series::{RootNotice, Series, ServiceNotice, StewardNotice};
 use signed::Signed;
 pub use signed::Version;
@@ -190,9 +192,30 @@ impl Notices {
         self.merge_checked(network, &Self { service, ..Self::default() }).1.map_or(Ok(()), Err)
     }
 
+    /// Signs the steward's last notice again so that it is later than `rival`, unless it is already.
+    pub fn outbid_steward(
+        &mut self,
+        network: &Network,
+        key: &SecretKey,
+        rival: Version,
+    ) -> Result<(), BadNotice> {
+        if rival <= self.steward.version {
+            return Ok(());
+        }
+        let mut last = self.steward.clone();
+        last.version.number = rival.number;
+        let steward = amended(network, &last, self.steward_key(network), key, |_| {})?;
+        self.merge_checked(network, &Self { steward, ..Self::default() }).1.map_or(Ok(()), Err)
+    }
+
     /// What goes into a ticket or an entry: the root's and the steward's, without their lists.
     pub fn brief(&self) -> Self {
         Self { root: self.root.clone(), steward: self.steward.clone(), ..Self::default() }
+    }
+
+    /// The root's notice and no other, with the pieces that are at hand.
+    pub fn root_alone(&self) -> Self {
+        Self { root: self.root.clone(), pieces: self.pieces.clone(), ..Self::default() }
     }
 
     /// The notices that are later than `known`, without their lists.

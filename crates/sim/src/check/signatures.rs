@@ -20,7 +20,7 @@ use sectionstore_protocol::history::{
 };
 use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::names::{StampedVersion, Version};
-use sectionstore_protocol::notice::Issuer;
+use sectionstore_protocol::notice::{Issuer, Notices};
 use sectionstore_protocol::wire::{Note, Notice, Request, Response, custody};
 use sectionstore_protocol::{Address, Contact, Hash, Network, PublicKey, Signature, codec};
 use serde::Serialize;
@@ -271,7 +271,26 @@ impl Signatures<'_> {
         batch.bans.iter().try_for_each(|evidence| self.equivocation(evidence))?;
         batch.versions.iter().try_for_each(|stamped| self.version(stamped))?;
         self.reports(section, &batch.reports, batch.findings.iter().copied())?;
+        batch.notices.iter().try_for_each(|notices| self.notices(notices))?;
         has_no_garbage(batch)
+    }
+
+    /// The root's and the steward's notice, read from their bytes.
+    fn notices(&self, notices: &Notices) -> Verdict {
+        type Signed = Option<(u32, u64, Vec<u8>, Signature)>;
+        let parts = codec::decode::<(Signed, Signed, Signed, u8)>(&codec::encode(notices));
+        let Ok((root, steward, None, 0)) = parts else {
+            return Err(Violation::Forged("notice"));
+        };
+        let genesis = self.network.genesis();
+        let stewards = notices.root().steward.map_or(genesis.steward, |steward| steward.key);
+        for (signer, key, signed) in [("root", genesis.root, root), ("steward", stewards, steward)]
+        {
+            if let Some((epoch, number, body, signature)) = signed {
+                self.signed(&key, "notice", (signer, epoch, number, body), &signature)?;
+            }
+        }
+        Ok(())
     }
 
     fn join(&self, Join { invitation, key, zone, seen, by_invite, by_node }: &Join) -> Verdict {

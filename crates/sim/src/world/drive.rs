@@ -58,6 +58,7 @@ impl World {
         output.events.into_iter().for_each(|event| self.watch_event(host, event));
         output.done.into_iter().for_each(|(id, outcome)| self.end_operation(host, id, outcome));
         output.net.into_iter().for_each(|op| self.execute(host, op));
+        output.contacts.into_iter().for_each(|_| self.ask_contact(host));
         self.set_alarm(host, output.timeout);
     }
 

@@ -153,11 +153,6 @@ impl World {
         chunks.iter().for_each(|chunk| self.copies.purge(*chunk));
     }
 
-    /// Gives the node `notices`, as its transport would.
-    pub fn hand_notices(&mut self, node: HostId, notices: &sectionstore_protocol::Notices) {
-        self.input(node, Input::Notices(Box::new(notices.clone())));
-    }
-
     /// Asks the node to leave. It goes on running until it is killed.
     pub fn leave(&mut self, node: HostId) {
         self.tell(format_args!("{node:?} asks to leave"));

@@ -89,6 +89,8 @@ enum Event {
     Disk(HostId, u32, DiskId),
     /// A call fails for want of anywhere to dial.
     Undialled(HostId, u32, CallId),
+    /// A stable contact answers, or has taken too long.
+    Directed(HostId, u32),
 }
 
 impl World {
@@ -245,6 +247,8 @@ impl World {
             Event::Undialled(host, life, id) if self.is_alive(host, life) => {
                 self.end_call(host, id, Err(CallError::Unreachable));
             }
+            Event::Directed(host, life) if self.is_alive(host, life) => self.direct(host),
+            Event::Directed(..) => {}
             Event::Wake(..) | Event::Burst(..) | Event::Disk(..) | Event::Undialled(..) => {}
         }
         true

@@ -120,7 +120,7 @@ impl World {
         let running = members.clone().filter(|host| host.process.is_some());
         let named = running.chain(members.filter(|host| host.process.is_none()));
         let peers = named.take(Self::TICKET_PEERS).map(|host| self.peer(host.id)).collect();
-        Ticket { peers, ..self.cast.ticket() }
+        Ticket { peers, notices: self.notices.brief(), ..self.cast.ticket() }
     }
 
     /// The hosts whose nodes are running, be they paused or no members.

@@ -121,16 +121,18 @@ impl<'a> Gatherer<'a> {
 
         let mut motion = Motion { prefix, stopped, neighbour, candidates: Vec::new() };
         let (mut contacts, mut waits, mut content) = (Vec::new(), Vec::new(), 0);
-        let mut keys = BTreeSet::new();
+        let (mut keys, notices) = (BTreeSet::new(), self.client.notices().await?);
         for (peer, stance) in self.stances(&Vec::from_iter(nodes.values().cloned())).await {
             match stance {
                 Stance::Consents(said) => {
                     let (candidate, contact) = *said;
                     let address = candidate.join.invitation.address(network);
+                    let invite = candidate.join.invitation.credential(network);
                     if nodes.get(&address) == Some(&peer)
                         && [candidate.join.key, contact.peer.key] == [peer.key; 2]
                         && candidate.verify(network)
                         && contact.verify(network)
+                        && notices.is_live(invite, &notices) != Some(false)
                         && keys.insert(peer.key)
                     {
                         motion.candidates.push(candidate);

@@ -1,0 +1,126 @@
+//! Looking at the ledger, taking invites and grants back, and issuing an invite again.
+
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::{Prefix, PublicKey, Zone};
+use serde_json::json;
+
+use super::announce::{Announcement, Signed};
+use super::folder::{Folder, Steward, Terms};
+use super::ledger::{self, Entry};
+use crate::console::{Console, count, note};
+
+#[derive(clap::Args)]
+pub struct Ledger {
+    /// Only this: a label, at least 8 digits of an address, or an invite or a grant
+    what: Option<String>,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// An invite or a grant, a file that holds one, its label, or at least 8 digits of its address
+    #[arg(value_name = "GRANT-OR-INVITE", required = true)]
+    what: Vec<String>,
+    /// Do it, and do not only say what would be revoked
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    announcement: Announcement,
+}
+
+#[derive(clap::Args)]
+pub struct Reissue {
+    /// The old invite, a file that holds it, its label, or at least 8 digits of its address
+    #[arg(value_name = "INVITE")]
+    what: String,
+    /// Admit only the node with this key, which `node key` prints
+    #[arg(long, value_name = "KEY")]
+    node_key: Option<PublicKey>,
+    /// Do it, and do not only say what would be revoked
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    announcement: Announcement,
+}
+
+impl Ledger {
+    pub fn run(self, console: Console) -> Result<()> {
+        let entries = match self.what {
+            Some(what) => find(&self.folder.dir, &[what])?,
+            None => Steward::open(&self.folder.dir).and_then(|_| ledger::read(&self.folder.dir))?,
+        };
+        console.report(&json!({ "entries": entries }), lines(&entries))
+    }
+}
+
+impl Revoke {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let entries = find(&self.announcement.dir, &self.what)?;
+        let signed = revoke(&self.announcement, &entries, self.yes).await?;
+        signed.report(console, format!("revoked {}", count(entries.len(), "key")))
+    }
+}
+
+impl Reissue {
+    /// The new invite has a new address. At the old one it could not be told from the old invite.
+    pub async fn run(self, console: Console) -> Result<()> {
+        let mut found = find(&self.announcement.dir, &[self.what])?;
+        found.retain(|entry| entry.kind == "invite");
+        // A label also names the invites that this one has replaced.
+        if found.iter().any(|entry| entry.revoked.is_none()) {
+            found.retain(|entry| entry.revoked.is_none());
+            ensure!(
+                found.len() == 1,
+                "that names several invites: give one's address, from `steward ledger`"
+            );
+        }
+        let Some(old) = found.pop() else { bail!("that names no invite: see `steward ledger`") };
+        let zone = old.zone.as_deref().map(Zone::labelled).transpose()?;
+        let terms =
+            Terms { label: old.label.clone(), zone, node: self.node_key, section: Prefix::ROOT };
+        let signed = revoke(&self.announcement, &[old], self.yes).await?;
+        console.word("invite", &signed.steward.invites(&terms, 1)?[0])
+    }
+}
+
+/// The list of all that the ledger has as revoked goes into the steward's next notice.
+pub fn sign_revocations(steward: &mut Steward) -> Result<()> {
+    let mut entries = ledger::read(&steward.dir)?;
+    entries.retain(|entry| entry.revoked.is_some());
+    let (revoked, pieces) = List::new(entries.iter().map(Entry::item));
+    let Steward { notices, network, key, .. } = steward;
+    notices.amend_steward(network, &key.secret, |notice| notice.revoked = revoked)?;
+    notices.add_pieces(&pieces);
+    Ok(())
+}
+
+async fn revoke(announcement: &Announcement, entries: &[Entry], yes: bool) -> Result<Signed> {
+    note(format_args!(
+        "{}\nA revoked grant writes nothing more, and what it has saved stays. A revoked invite admits \
+         nobody, and its node is removed.",
+        lines(entries)
+    ));
+    ensure!(yes, "nothing is revoked yet: add --yes");
+    let sign = |steward: &mut Steward| {
+        let new = entries.iter().filter(|entry| entry.revoked.is_none()).cloned();
+        let new =
+            Vec::from_iter(new.map(|entry| Entry { revoked: Some(ledger::today()), ..entry }));
+        ledger::append(&steward.dir, &new)?;
+        sign_revocations(steward)
+    };
+    announcement.sign(sign).await
+}
+
+fn find(dir: &Path, given: &[String]) -> Result<Vec<Entry>> {
+    let (network, all) = (Steward::open(dir)?.network, ledger::read(dir)?);
+    let found = given.iter().map(|given| ledger::find(&all, &network, given));
+    Ok(found.collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn lines(entries: &[Entry]) -> String {
+    Vec::from_iter(entries.iter().map(ToString::to_string)).join("\n")
+}

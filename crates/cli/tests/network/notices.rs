@@ -1,0 +1,277 @@
+//! Tickets that last, revocation, and replacing a stolen key.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use sectionstore_lab::{Address, wait_for, wait_until};
+use sectionstore_protocol::notice::{StewardKey, StewardNotice};
+use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::testing::steward_notice;
+use sectionstore_protocol::{Network, Notices, Prefix, Ticket, codec};
+use serde_json::Value;
+
+use crate::by_hand::{await_adults, join};
+use crate::shell::{Job, Shell, free_port, is_private};
+use crate::start;
+
+/// All that a command which must fail prints on standard error.
+fn failure(shell: &Shell, line: &str) -> String {
+    shell.run(line).expect_err(line).to_string()
+}
+
+fn http_status(url: &str) -> Result<String> {
+    let flags = ["-s", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}", url];
+    Ok(String::from_utf8(Command::new("curl").args(flags).output()?.stdout)?)
+}
+
+fn status_of(dir: &std::path::Path) -> Result<Value> {
+    Ok(serde_json::from_slice(&fs::read(dir.join("status.json"))?)?)
+}
+
+#[test]
+fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone() -> Result<()> {
+    let (shell, address) = (Shell::new(), format!("127.0.0.1:{}", free_port()));
+    let ticket = shell.run(&format!("steward init --address {address} --elders 4 --spares 0"))?;
+    let contact = format!("--listen {address} --stable-contact");
+    let invite = || shell.run("steward invite");
+    let grow = |names: &[&str]| -> Result<Vec<Job>> {
+        names.iter().map(|name| Ok(join(&shell, name, &invite()?))).collect()
+    };
+    let founder = shell.spawn(&format!("node --dir founder {contact}"), "founder.log");
+    let (old, sleepers) = (["old1", "old2", "old3", "old4"], ["sleeper", "helped"]);
+    let (_old, asleep, unused) = (grow(&old)?, grow(&sleepers)?, invite()?);
+    await_adults(&shell, &ticket, 7)?;
+    shell.write("grant", shell.run("steward grant")?);
+    shell.write("scan", "a page of the census");
+    let link = shell.run(&format!("put scan --ticket {ticket} --grant grant"))?;
+    for (job, left) in asleep.into_iter().zip([6, 5]) {
+        job.end(Signal::TERM)?;
+        await_adults(&shell, &ticket, left)?;
+    }
+
+    let _new = grow(&["new1", "new2", "new3", "new4", "new5"])?;
+    await_adults(&shell, &ticket, 10)?;
+    for name in old.into_iter().chain(["founder"]) {
+        shell.run(&format!("node leave --dir {name}"))?;
+    }
+    founder.says("stopped")?;
+    drop(founder);
+    await_adults(&shell, &ticket, 5)?;
+    let fresh = shell.run(&format!("status --fresh-ticket --ticket {ticket}"))?;
+
+    // While no contact answers, only a fresh ticket helps.
+    let reader = Shell::new();
+    let gateway = reader.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {ticket}"), "log");
+    let readyz = format!("{}/readyz", gateway.says("http://")?);
+    let _sleeper = shell.spawn("node --dir sleeper", "sleeper.log");
+    let _helped = shell.spawn(&format!("node --dir helped --ticket {fresh}"), "helped.log");
+    await_adults(&shell, &fresh, 6)?;
+    assert_eq!(http_status(&readyz)?, "503");
+
+    // Another machine, with another key, takes over the contact's address.
+    shell.write("heir.invite", invite()?);
+    let heir = format!("node --dir heir --invite heir.invite --ticket {fresh} {contact}");
+    let (_heir, _late) = (shell.spawn(&heir, "heir.log"), join(&shell, "late", &unused));
+    await_adults(&shell, &fresh, 9)?;
+    let read = Shell::new().run(&format!("get {link} -o - --ticket {ticket}"))?;
+    assert_eq!(read, "a page of the census");
+    wait_until("the gateway is ready", || Ok(http_status(&readyz)? == "200"))
+}
+
+#[test]
+fn s48_the_root_undoes_false_relays_and_withdrawals_and_voids_what_the_thief_has_issued()
+-> Result<()> {
+    let network = start("--nodes 7 --elders 4");
+    let (shell, dev) = (Shell::of(&network), network.dir());
+    let roster: Value = serde_json::from_slice(&fs::read(dev.join("dev.json"))?)?;
+    let (steward, ticket) = (dev.join("steward"), roster["ticket"].as_str().unwrap());
+    let steward = format!("--dir {}", steward.display());
+    shell.script(&format!("mv {}/steward/root-key safe", dev.display()))?;
+    shell.write("scan", "a page of the census");
+    let link = shell.run("put scan")?;
+    shell.write("private", "a letter that must not be read");
+    let private = shell.run("put private")?;
+    shell.run(&format!("steward withdraw {private} {steward} --yes"))?;
+    let is_refused = |link: &str| {
+        let said = shell.run(&format!("get {link} -o -")).err().map(|error| error.to_string());
+        Ok(said.is_some_and(|said| said.contains("taken down")))
+    };
+
+    shell.script(&format!("cp -a {}/steward loot", dev.display()))?;
+    shell.run(&format!("steward withdraw {link} --dir loot --yes"))?;
+    shell.write("theirs", shell.run("steward grant --dir loot")?);
+    let intruder = join(
+        &shell,
+        "intruder",
+        &shell.run(&format!("steward invite --dir loot --ticket {ticket}"))?,
+    );
+    await_adults(&shell, ticket, 8)?;
+    let key: StewardKey =
+        codec::from_word("stewardkey", &fs::read_to_string(shell.path("loot/key"))?)?;
+    let relays = vec![Relay { socket: "127.0.0.1:9".parse()?, key: key.issuer.key }];
+    let so_far = fs::read_to_string(shell.path("loot/ticket"))?.trim().parse::<Ticket>()?.notices;
+    let lie = StewardNotice { relays, ..so_far.steward().clone() };
+    let id = Network::new(ticket.parse::<Ticket>()?.genesis)?;
+    let lie = steward_notice(&id, &key.secret, (0, u64::MAX), &lie);
+    shell.write("lie", codec::to_word("notice", &Notices::newest(&id, [&so_far, &lie])));
+    shell.run("steward announce lie")?;
+    let all_have = |relays: usize| {
+        wait_for("every node has heard", || {
+            for node in roster["nodes"].as_array().unwrap() {
+                let status = status_of(node["dir"].as_str().unwrap().as_ref())?;
+                ensure!(status["relays"].as_array().unwrap().len() == relays, "{status}");
+            }
+            Ok(())
+        })
+    };
+    all_have(1)?;
+    wait_until("the record is hidden", || is_refused(&link))?;
+
+    // Neither command builds on the thief's notice, which the new key would then sign again.
+    let again = format!("steward withdraw --again {steward} --yes");
+    assert!(failure(&shell, &again).contains("if the key is stolen"));
+    let none = format!("steward relays --none {steward}");
+    assert!(failure(&shell, &none).contains("if the key is stolen"));
+    assert!(failure(&shell, &format!("{none} --overrule")).contains("the highest number"));
+    let replace = format!("steward replace-key steward {steward}");
+    shell.refuses(&format!("{replace} --yes"), "needs the root key");
+    assert!(
+        failure(&shell, &format!("{replace} --root-key safe")).contains("Of 8 members, 1 are not")
+    );
+    shell.run(&format!("{replace} --root-key safe --yes"))?;
+    all_have(0)?;
+    intruder.says("has been revoked")?;
+    await_adults(&shell, ticket, 7)?;
+
+    assert!(failure(&shell, "steward announce lie").contains("later notice"));
+    assert!(failure(&shell, "steward relays --none --dir loot").contains("the root has replaced"));
+    shell.write("more", "another page");
+    assert!(failure(&shell, "put more --grant theirs").contains("has been revoked"));
+    shell.run("put more")?;
+    assert_eq!(shell.run(&format!("get {link} -o -"))?, "a page of the census");
+    wait_until("the steward's own withdrawal holds", || is_refused(&private))?;
+    shell.run(&format!("dev add 1 --dir {}", dev.display()))?;
+    await_adults(&shell, ticket, 8)?;
+    all_have(0)?;
+    wait_for("a clean audit", || shell.run("audit")).map(drop)
+}
+
+/// In 0.2.0 the honest nodes had deleted their copies 19 s after the thief began.
+#[test]
+fn a_thief_who_surrounds_a_record_and_then_vanishes_destroys_nothing() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --spares 0");
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    let (ticket, honest) = (network.dev()?.ticket, network.nodes()?);
+    shell.write("scan", "a page of the census");
+    let (link, record) = (shell.run("put scan")?, Address::of(b"a page of the census"));
+    network.await_copies(&[record].into(), 5)?;
+
+    let around = Prefix::of(&record.to_string().parse()?, 12);
+    let invites = format!("steward invite --count 5 --section /{around} --ticket {ticket}");
+    let invites = shell.run(&format!("{invites} --dir {}", steward.display()))?;
+    let names = ["thief1", "thief2", "thief3", "thief4", "thief5"];
+    let thieves = names.iter().zip(invites.lines()).map(|(name, i)| join(&shell, name, i));
+    let thieves = Vec::from_iter(thieves);
+    let holders = await_adults(&shell, &ticket, 12)?.holders(&record);
+    assert!(honest.iter().all(|node| !holders.contains(&node.address)));
+    let copies = format!("find thief?/chunks -name {record}");
+    assert_eq!(shell.script(&copies)?.lines().count(), 5);
+    // What is shown is that nothing happens, so there is no condition to wait for.
+    std::thread::sleep(Duration::from_secs(20));
+    assert!(network.census()?.copies(&record).len() >= 5);
+
+    drop(thieves);
+    let read = wait_for("the record", || shell.run(&format!("get {link} -o -")))?;
+    assert_eq!(read, "a page of the census");
+    Ok(())
+}
+
+#[test]
+fn grants_and_invites_are_revoked_and_an_invite_is_issued_again() -> Result<()> {
+    let network = start("--nodes 6 --elders 4");
+    let (shell, dev) = (Shell::of(&network), network.dir());
+    let roster: Value = serde_json::from_slice(&fs::read(dev.join("dev.json"))?)?;
+    let ticket = roster["ticket"].as_str().unwrap();
+    shell.script(&format!("ln -s {}/steward steward", dev.display()))?;
+    let gateway = roster["gateways"][0]["url"].as_str().unwrap();
+    shell.run(&format!("steward contacts {}", gateway.trim_start_matches("http://")))?;
+
+    // The invite's own ticket names only a node that has gone, so the gateway lets it in.
+    let mut stale: Ticket = ticket.parse()?;
+    stale.peers.truncate(1);
+    stale.peers[0].key.0 = stale.genesis.root.0;
+    let key = shell.run("node key --dir ada")?;
+    assert!(is_private(&shell.path("ada/node-key")));
+    let invite =
+        format!("steward invite --label Ada --zone north --node-key {key} --ticket {stale}");
+    let invite = shell.run(&invite)?;
+    shell.refuses(&format!("node --dir thief --invite {invite}"), "another node key");
+    let ada = join(&shell, "ada", &invite);
+    await_adults(&shell, ticket, 7)?;
+    assert!(!shell.path("ada/node-key").exists());
+    let address = status_of(&shell.path("ada"))?["address"].as_str().unwrap().to_owned();
+    assert!(shell.run(&format!("steward ledger {address:.8}"))?.contains("Ada, zone north"));
+
+    shell.write("grant", shell.run("steward grant --label Ben --name maps")?);
+    shell.write("scan", "a page of the census");
+    let link = shell.run("put scan --grant grant")?;
+    assert!(failure(&shell, "steward revoke grant").contains("add --yes"));
+    shell.refuses("steward revoke Cyd --yes", "no label or address in the ledger");
+    shell.run("steward revoke grant --yes")?;
+    let refused = |number: &mut u32| {
+        *number += 1;
+        shell.write("more", format!("page {number}"));
+        shell.run("put more --grant grant").is_err_and(|e| e.to_string().contains("been revoked"))
+    };
+    let mut number = 0;
+    wait_until("the grant is refused", || Ok(refused(&mut number)))?;
+    assert!(failure(&shell, "put scan --into maps --grant grant").contains("been revoked"));
+    assert_eq!(shell.run(&format!("get {link} -o -"))?, "a page of the census");
+
+    let again = shell.run("steward reissue Ada --yes")?;
+    ada.says("has been revoked")?;
+    let _again = join(&shell, "new-disk", &again);
+    wait_until(
+        "the new disk is in",
+        || Ok(status_of(&shell.path("new-disk"))?["zone"] == "north"),
+    )?;
+    let entries = shell.json("steward ledger Ada")?["entries"].clone();
+    assert!(entries[0]["revoked"].is_string() && entries[1]["revoked"].is_null(), "{entries}");
+    Ok(())
+}
+
+#[test]
+fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
+    let (shell, other) = (Shell::new(), Shell::new());
+    let init = format!("steward init --address 127.0.0.1:{}", free_port());
+    let (ticket, foreign) = (shell.run(&init)?, other.run(&init)?);
+    let grant = other.run("steward grant")?;
+    let files = || shell.script("cat steward/{key,service-key,ledger,notice,ticket}");
+    let (before, theirs) = (files()?, other.path("steward").display().to_string());
+    let replace = "steward replace-key steward --yes";
+    shell.refuses(&format!("{replace} --root-key {theirs}/root-key"), "another network's");
+    shell.refuses(&format!("{replace} --root-key steward/key"), "no rootkey");
+    shell.refuses(&format!("{replace} --ticket {foreign}"), "another network's");
+    shell.refuses(&format!("steward revoke {grant} --yes"), "another network's");
+    shell.refuses(&format!("steward announce {theirs}/notice --ticket {ticket}"), "not signed by");
+    shell.refuses(&format!("steward announce steward/ticket --ticket {ticket}"), "no notice");
+    shell.refuses("steward contacts http://archive.example", "a host and a port");
+    shell.refuses("steward contacts a:1 b:1 c:1 d:1 e:1 f:1", "at most 5");
+    shell.refuses(&format!("node --dir founder --ticket {foreign}"), "another network");
+    assert_eq!(files()?, before);
+
+    // A line that a loss of power has cut short, and a key that is lost.
+    shell.script("printf '{\"kind\":\"inv' >> steward/ledger; rm steward/key")?;
+    shell.refuses("steward grant", "replace-key");
+    shell.run(replace)?;
+    shell.run("steward replace-key service --yes")?;
+    shell.run("steward grant --label Ben")?;
+    assert_eq!(shell.run("steward ledger")?.lines().count(), 2);
+    let notices = shell.script("cat steward/ticket")?.parse::<Ticket>()?.notices;
+    let keys = [notices.root().steward, notices.root().service];
+    assert!(keys.iter().all(|key| key.is_some_and(|key| key.epoch == 1)));
+    Ok(())
+}

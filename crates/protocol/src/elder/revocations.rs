@@ -1,0 +1,66 @@
+//! An elder's part in revocation: which notices to adopt, and whom to report as revoked.
+//!
+//! The pace is each elder's own policy, not a rule of validity, so it may read the clock. A removal
+//! needs a quorum's reports, so no few elders can hurry it.
+
+use std::time::Duration;
+
+use crate::history::{Finding, Section};
+use crate::io::Context;
+use crate::notice::{Credential, Notices};
+use crate::{Address, Time};
+
+/// Between the removals of two revoked adults. Repair needs three minutes for each. A thief who
+/// revokes everyone then takes five hours to bring a section of 50 down to its floor of 20.
+pub const REVOKE_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+pub struct Revocations {
+    next_adult: Time,
+}
+
+impl Revocations {
+    /// Starts the wait if a revoked adult has gone since `before`.
+    pub fn handle_section(&mut self, cx: &Context, before: &Section) {
+        let has_gone = |address: &&Address| {
+            cx.section.prefix().covers(address) && !cx.section.members.contains_key(address)
+        };
+        let mut gone = before.adults().map(|(address, _)| address).filter(has_gone);
+        if gone.any(|address| is_revoked(cx, before, address)) {
+            self.next_adult = cx.now + REVOKE_EVERY;
+        }
+    }
+
+    /// Every revoked newcomer, and one revoked adult if it is time. Elders go first.
+    pub fn findings(&self, cx: &Context) -> Vec<Finding> {
+        let section = cx.section;
+        let revoked = section.members.keys().filter(|address| is_revoked(cx, section, address));
+        let (adults, newcomers): (Vec<Address>, Vec<_>) =
+            revoked.partition(|a| section.is_adult(a));
+        let has_seat = |a: &Address| section.authority.seats.iter().any(|seat| seat.address == *a);
+        let adult = adults.into_iter().min_by_key(|address| !has_seat(address)).filter(|_| {
+            self.next_adult <= cx.now
+                && section.adults().count() > section.revocation_floor(cx.network.params())
+        });
+        adult.into_iter().chain(newcomers).map(Finding::Revoked).collect()
+    }
+}
+
+/// The notices that the section should adopt. Those that revoke nothing new cost no entry, and a list
+/// that nobody has would stop all admissions.
+pub fn due_notices(cx: &Context) -> Option<Notices> {
+    let (newest, adopted) = (cx.notices, &cx.section.notices);
+    let is_due = newest.revokes_otherwise(adopted)
+        && newest.versions().is_ahead_of(adopted.versions())
+        && newest.has_revocations();
+    is_due.then(|| newest.brief())
+}
+
+/// Whether `credential` is live in the node's section. None while the node lacks a piece of a list.
+pub fn is_live(cx: &Context, credential: Credential) -> Option<bool> {
+    cx.section.notices.is_live(credential, cx.notices)
+}
+
+fn is_revoked(cx: &Context, section: &Section, address: &Address) -> bool {
+    section.invite_of(address).is_some_and(|invite| is_live(cx, invite) == Some(false))
+}

@@ -1,0 +1,115 @@
+//! What an entry must prove about invites and grants, and what a replaced key is still good for.
+
+use super::*;
+use crate::notice::{Item, List, Notices, RoleKey, StewardKey};
+use crate::{Grant, Invite};
+
+fn revoking(cast: &Cast, mut notices: Notices, items: &[Item]) -> Notices {
+    let (list, pieces) = List::new(items.iter().copied());
+    notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    notices
+}
+
+fn replacing_the_key(cast: &Cast, kept: &[Item]) -> (Notices, StewardKey) {
+    let new = StewardKey::new(&cast.network, cast.root(), 1, key("new steward", 0));
+    let ((list, pieces), mut notices) = (List::new(kept.iter().copied()), Notices::default());
+    let steward = Some(RoleKey { epoch: 1, key: new.issuer.key });
+    notices
+        .amend_root(&cast.network, cast.root(), |n| (n.steward, n.kept) = (steward, list))
+        .unwrap();
+    notices.add_pieces(&pieces);
+    (notices, new)
+}
+
+fn adopt(notices: Notices) -> Change {
+    Change::Batch(Batch { notices: Some(notices.into()), ..Batch::default() })
+}
+
+/// Judges `change` with the proofs that an elder who has `notices` would add.
+fn proved(
+    cast: &Cast,
+    section: &Section,
+    notices: &Notices,
+    change: Change,
+) -> Result<(), Invalid> {
+    let Change::Batch(mut batch) = change else { unreachable!("only batches have proofs") };
+    let credentials = section.credentials(&cast.network, &batch).into_iter();
+    batch.proofs = credentials.flat_map(|(c, _)| section.notices.proofs(c, notices)).collect();
+    judge(cast, section, Change::Batch(batch))
+}
+
+#[test]
+fn a_section_adopts_only_later_and_authentic_notices_without_their_lists() {
+    let (cast, section) = grown(SMALL, 5);
+    let first = revoking(&cast, Notices::default(), &[[1; 32]]);
+    let second = revoking(&cast, first.clone(), &[]);
+    let foreign = Cast::with_scheme(SMALL, 1, &crate::crypto::Ed25519);
+    let forged = revoking(&foreign, Notices::default(), &[]);
+    assert_eq!(judge(&cast, &section, adopt(forged)), Err(Invalid::Forged));
+    assert_eq!(judge(&cast, &section, adopt(first.clone())), Err(Invalid::BadBatch));
+    let section = next(&cast, &section, adopt(second.clone()));
+    for stale in [first.brief(), second] {
+        assert_eq!(judge(&cast, &section, adopt(stale)), Err(Invalid::Stale));
+    }
+}
+
+#[test]
+fn a_join_must_be_proved_live_and_a_removal_revoked() {
+    let (mut cast, section) = grown(SMALL, 7);
+    let [first, second, third, innocent] = [1, 2, 3, 4].map(|node| cast.address(node));
+    let items = [first, second, third, cast.address(9)].map(|address| address.0);
+    let notices = revoking(&cast, Notices::default(), &items);
+    let section = next(&cast, &section, adopt(notices.brief()));
+    let [revoked, live] = [9, 10].map(|node| admit(&cast.join(&section, node, None)));
+    assert_eq!(judge(&cast, &section, revoked.clone()), Err(Invalid::NoEvidence));
+    assert_eq!(proved(&cast, &section, &notices, revoked), Err(Invalid::Revoked));
+    assert_eq!(proved(&cast, &section, &notices, live), Ok(()));
+
+    let remove = |section: &Section, members: &[Address]| {
+        let findings = Vec::from_iter(members.iter().copied().map(Finding::Revoked));
+        proved(&cast, section, &notices, cast.find(section, &findings))
+    };
+    assert_eq!(remove(&section, &[first]), Ok(()));
+    assert_eq!(remove(&section, &[innocent]), Err(Invalid::NoEvidence));
+    assert_eq!(remove(&section, &[first, second]), Err(Invalid::BadBatch));
+    let gone = [second, third].map(Finding::Unreachable);
+    let five = next(&cast, &section, cast.find(&section, &gone));
+    assert_eq!(remove(&five, &[first]), Err(Invalid::TooFewAdults));
+}
+
+#[test]
+fn a_merge_does_not_revive_a_replaced_key() {
+    let (cast, root) = grown(SMALL, 24);
+    let ([zero, one], (notices, _)) = (split(&cast, &root), replacing_the_key(&cast, &[]));
+    let sealed = seal(&cast, &next(&cast, &one, adopt(notices.brief())));
+    let zero = pledge(&cast, &zero);
+    assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &sealed)).notices, notices.brief());
+}
+
+/// The root's list has keys, and not the terms on which they were issued. SECURITY.md says so.
+#[test]
+fn a_replaced_key_can_still_change_the_terms_of_a_kept_grant_or_invite_whose_secret_it_has() {
+    let (cast, section) = grown(SMALL, 5);
+    let (network, stolen) = (&cast.network, cast.steward());
+    let kept = [cast.grant().credential().item, cast.address(9).0];
+    let (notices, new) = replacing_the_key(&cast, &kept);
+    let replaced = next(&cast, &section, adopt(notices.brief()));
+    let publish = |section: &Section, grant: Grant, steward| {
+        let grant = grant.for_name(network, steward, "any".parse().unwrap());
+        let versions = Vec::from_iter(grant.version(network, None, "link".into(), 0));
+        proved(&cast, section, &notices, Change::Batch(Batch { versions, ..Batch::default() }))
+    };
+    let fresh = |steward| Grant::issue(network, steward, key("grant", 7));
+    assert_eq!(publish(&section, fresh(stolen), stolen), Ok(()));
+    assert_eq!(publish(&replaced, fresh(stolen), stolen), Err(Invalid::Revoked));
+    assert_eq!(publish(&replaced, fresh(&new), &new), Ok(()));
+    assert_eq!(publish(&replaced, cast.grant(), stolen), Ok(()));
+
+    let thief = key("thief", 0);
+    let invite = cast.invite(9, None).key;
+    let named = Some(thief.public());
+    let invite = Invite::issue_for(network, stolen, cast.ticket(), invite, None, named);
+    let join = Join::new(network, &invite, &thief, Zone::Unknown, replaced.generation);
+    assert_eq!(proved(&cast, &replaced, &notices, admit(&join)), Ok(()));
+}

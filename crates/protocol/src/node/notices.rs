@@ -1,0 +1,76 @@
+//! Notices, and the stable contacts. The transport passes notices on, and the driver asks the contacts.
+
+use super::Node;
+use super::chain::Chain;
+use crate::disk::{DiskOp, Record};
+use crate::lookup::Directions;
+use crate::{Notices, Time};
+
+impl Node {
+    /// Takes notices that the driver has come by. Only what is later and authentic counts.
+    pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
+        if self.take_notices(now, notices) {
+            self.settle(now);
+        }
+    }
+
+    /// Stores and obeys what is new in `notices`, and says whether there was any.
+    pub(super) fn take_notices(&mut self, now: Time, notices: &Notices) -> bool {
+        let Chain { network, notices: own, out, .. } = &mut self.chain;
+        let before = own.versions();
+        if !own.merge(network, notices) {
+            return false;
+        }
+        // A long list is written once, and not again for each of its pieces.
+        if own.versions() != before || own.missing().next().is_none() {
+            out.disk(DiskOp::Append(vec![Record::Notices(own.clone())]));
+        }
+        self.custody.handle_notices(&mut self.chain.cx(now));
+        self.follow_notices(now);
+        true
+    }
+
+    /// The newest notices that the node has seen.
+    pub fn notices(&self) -> &Notices {
+        &self.chain.notices
+    }
+
+    /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].
+    pub fn poll_contact(&mut self) -> Option<String> {
+        self.contacts.poll()
+    }
+
+    /// Takes a stable contact's answer, or the default if it gave none.
+    pub fn handle_directions(&mut self, now: Time, answer: Directions) {
+        let Directions { notices, peers } = Directions::new(&answer.notices, answer.peers);
+        let target = self.chain.successor();
+        let Chain { navigator, out, section, .. } = &mut self.chain;
+        navigator.take_leads(now, out, &peers);
+        // Nodes that were away together answer each other, and would never notice that the section
+        // has moved on. So the node asks for news, and asks those who were not away.
+        if !peers.is_empty() {
+            navigator.refresh(now, out, target, section.generation + 1, peers);
+        }
+        self.take_notices(now, &notices);
+        self.settle(now);
+    }
+
+    /// What this node would answer as a stable contact: itself, and some adults that answer it.
+    pub fn directions(&self) -> Directions {
+        let Chain { section, navigator, notices, .. } = &self.chain;
+        let own = self.chain.key();
+        let answers = |key: &_| *key != own && self.liveness.suspects().all(|(_, k)| k != *key);
+        let others = section.adults().map(|(_, member)| member.key).filter(answers);
+        let known = [own].into_iter().chain(others).filter_map(|key| navigator.book().get(&key));
+        Directions::new(notices, known.map(|contact| contact.peer.clone()))
+    }
+
+    /// Has the stable contacts asked if it is time.
+    pub(super) fn ask_contacts(&mut self, now: Time) {
+        if self.liveness.is_cut_off() {
+            self.contacts.suspect_lost();
+        }
+        let asked = self.contacts.ask(now, &self.chain.notices);
+        self.chain.navigator.expect_leads(asked);
+    }
+}

@@ -1,0 +1,76 @@
+//! Which invites and grants are still good.
+//!
+//! One that is *genuine* was signed by some steward's key, and stays so for ever. It is *live* unless
+//! the steward has revoked it, or the root has replaced the key that signed it and has not kept it.
+//! Disks and repair ask only whether a stamp is genuine. Joining and publishing need a live one.
+
+use super::{Epoch, Item, List, Notices, Proof};
+use crate::Address;
+
+/// An invite or a grant, as the lists know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credential {
+    /// That of the steward's key that signed it.
+    pub epoch: Epoch,
+    /// An invite's address, or a grant's public key.
+    pub item: Item,
+}
+
+impl Credential {
+    /// The invite for `address`.
+    pub fn invite(epoch: Epoch, address: Address) -> Self {
+        Self { epoch, item: address.0 }
+    }
+}
+
+impl Notices {
+    /// Whether `credential` is live under these notices, whose lists are looked up in `at_hand`.
+    /// None while a piece is missing there.
+    pub fn is_live(&self, credential: Credential, at_hand: &Self) -> Option<bool> {
+        self.judge(credential, |list| at_hand.contains(list, &credential.item))
+    }
+
+    /// The same by `proofs` alone, so that whoever has an entry comes to the same verdict.
+    pub fn is_proved_live(&self, credential: Credential, proofs: &[Proof]) -> Option<bool> {
+        self.judge(credential, |list| list.contains(&credential.item, proofs))
+    }
+
+    /// What [`Self::is_proved_live`] needs, as far as the pieces are `at_hand`.
+    pub fn proofs(&self, credential: Credential, at_hand: &Self) -> Vec<Proof> {
+        let mut proofs = Vec::new();
+        self.judge(credential, |list| {
+            proofs.extend(at_hand.prove(list, &credential.item));
+            at_hand.contains(list, &credential.item)
+        });
+        proofs
+    }
+
+    /// Whether the two could judge some credential differently.
+    pub fn revokes_otherwise(&self, other: &Self) -> bool {
+        (self.epoch(), &self.root().kept, &self.steward().revoked)
+            != (other.epoch(), &other.root().kept, &other.steward().revoked)
+    }
+
+    /// Whether every piece that revocations rest on is at hand.
+    pub fn has_revocations(&self) -> bool {
+        let pieces = [&self.root().kept, &self.steward().revoked].map(List::pieces).concat();
+        pieces.iter().all(|hash| self.piece(hash).is_some())
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.root().steward.map_or(0, |steward| steward.epoch)
+    }
+
+    fn judge(
+        &self,
+        credential: Credential,
+        mut is_on: impl FnMut(&List) -> Option<bool>,
+    ) -> Option<bool> {
+        // The root has vouched for a later key than these notices know. Their steward may be a thief.
+        if credential.epoch > self.epoch() {
+            return Some(true);
+        }
+        let is_void = credential.epoch < self.epoch() && !is_on(&self.root().kept)?;
+        Some(!is_void && !is_on(&self.steward().revoked)?)
+    }
+}

@@ -1,0 +1,80 @@
+//! Stable contacts: getting in when everyone that was ever known has gone.
+
+use sectionstore_protocol::Invite;
+use sectionstore_sim::{HostId, World, secs};
+
+use crate::words::*;
+
+/// Replaces every running node, a few at a time.
+fn replace_everyone(world: &mut World) {
+    for old in world.nodes().chunks(3) {
+        world.grow(old.len());
+        see_off(world, old);
+    }
+    world.calm_down();
+}
+
+fn sleep(world: &mut World, nodes: &[HostId]) {
+    remove(world, nodes);
+    world.calm_down();
+}
+
+#[test]
+fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone() {
+    for has_contact in [false, true] {
+        let mut world = one_section(45, 4, 12);
+        if has_contact {
+            world.name_contact();
+        }
+        let writer = world.add_client();
+        let chunk = world.save(writer, 1)[0];
+        let (ticket, sleeper) = (world.ticket(), adults(&world)[0]);
+        let invite = Invite { ticket: ticket.clone(), ..world.cast().invite(1_000_000, None) };
+        world.run_for(secs(10));
+        sleep(&mut world, &[sleeper]);
+        replace_everyone(&mut world);
+
+        let (reader, joiner) = (world.add_client_with(&ticket, None), world.add_node_with(invite));
+        world.restart(sleeper);
+        assert_eq!(world.read(reader, chunk).is_ok(), has_contact);
+        world.run_for(secs(60));
+        assert_eq!([joiner, sleeper].map(|node| world.is_adult(node)), [has_contact; 2]);
+    }
+}
+
+/// They are most of the section as they knew it, and they answer each other.
+#[test]
+fn nodes_that_come_back_together_do_not_keep_each_other_in_the_past() {
+    for has_contact in [false, true] {
+        let mut world = one_section(118, 4, 14);
+        if has_contact {
+            world.name_contact();
+        }
+        world.run_for(secs(10));
+        let sleepers = adults(&world)[..8].to_vec();
+        sleep(&mut world, &sleepers);
+        replace_everyone(&mut world);
+        sleepers.iter().for_each(|node| world.restart(*node));
+        world.run_for(secs(120));
+        assert!(sleepers.iter().all(|node| world.is_adult(*node) == has_contact));
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_asks_the_contacts_again_and_a_calm_one_daily() {
+    let mut world = one_section(7, 4, 8);
+    world.name_contact();
+    world.run_for(secs(60));
+    let (client, node) = (world.add_client(), adults(&world)[0]);
+    world.run_for(secs(1));
+    // Its messages are lost, as they would be at a false relay. The contact is reached directly.
+    world.drop_messages(move |e| e.from == node || e.to == node);
+    let mut later = world.notices().clone();
+    later.amend_root(world.network(), world.cast().root(), |_| {}).unwrap();
+    world.announce_quietly(&later);
+    let has_heard = |w: &World, host| w.notices_of(host) == Some(w.notices());
+    world.run_until("the node has heard", secs(60), |w| has_heard(w, node));
+    assert!(!has_heard(&world, client));
+    world.jump_clock(client, secs(24 * 3600));
+    world.run_until("the client has heard", secs(5), |w| has_heard(w, client));
+}

@@ -1,0 +1,291 @@
+//! Revoked invites and grants, and what the thief of the steward's key can and cannot do.
+
+use sectionstore_protocol::chunk::{BadChunk, Chunk, footprint};
+use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::notice::{Item, List, RoleKey, StewardKey, StewardNotice};
+use sectionstore_protocol::relays::Relay;
+use sectionstore_protocol::testing::{key, steward_notice};
+use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
+use sectionstore_protocol::{Address, Grant, Hash, Invite, Notices, Prefix};
+use sectionstore_sim::liar::Silent;
+use sectionstore_sim::{HostId, World, secs};
+
+use crate::refounding::{deliver, order};
+use crate::words::*;
+
+const REVOKED: WriteError = WriteError::Chunk(BadChunk::Revoked);
+
+fn await_adoption(world: &mut World) {
+    let adopted = |w: &World| w.sections().iter().all(|s| s.notices == w.notices().brief());
+    world.run_until("every section has adopted the notices", secs(120), adopted);
+    world.run_for(secs(2));
+}
+
+fn revoke(world: &mut World, items: impl IntoIterator<Item = Item>) {
+    let (mut notices, (list, pieces)) = (world.notices().clone(), List::new(items));
+    let steward = &world.cast().steward().secret;
+    notices.amend_steward(world.network(), steward, |notice| notice.revoked = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.announce(&notices);
+    await_adoption(world);
+}
+
+/// The root replaces the steward's key, and keeps the invites of `nodes` and the world's grant.
+fn replace_key(world: &mut World, nodes: &[HostId]) -> StewardKey {
+    let (network, root) = (world.network(), world.cast().root());
+    let new = StewardKey::new(network, root, 1, key("new steward", 0));
+    let invites = nodes.iter().map(|node| world.address(*node).0);
+    let (kept, pieces) = List::new(invites.chain([world.cast().grant().credential().item]));
+    let (mut notices, steward) =
+        (world.notices().clone(), RoleKey { epoch: 1, key: new.issuer.key });
+    notices.amend_root(network, root, |n| (n.steward, n.kept) = (Some(steward), kept)).unwrap();
+    notices.amend_steward(network, &new.secret, |_| {}).unwrap();
+    notices.add_pieces(&pieces);
+    world.announce(&notices);
+    new
+}
+
+fn chunk_under_grant(world: &mut World, grant: &Grant) -> (Address, Chunk) {
+    let (address, chunk) = world.new_chunk(1024);
+    (address, Chunk { stamp: grant.stamp(world.network(), address), ..chunk })
+}
+
+fn members(world: &World, nodes: &[HostId]) -> usize {
+    nodes.iter().filter(|node| world.is_member(**node)).count()
+}
+
+#[test]
+fn a_revoked_grant_writes_nothing_more_and_what_it_saved_is_still_repaired() {
+    let mut world = one_section(1, 4, 14);
+    let (client, grant) = (world.add_client(), world.cast().grant());
+    let chunks = world.save(client, 30);
+    // Among thousands of others, so that the list has several pieces.
+    let others = (0..9000u32).map(|number| Hash::of("item", &number).0);
+    revoke(&mut world, others.chain([grant.credential().item]));
+    let (address, chunk) = world.new_chunk(1024);
+    assert_eq!(world.write(client, (address, chunk.clone())), Err(REVOKED));
+    let store = Request::from(custody::Request::Store { address, chunk: chunk.into() });
+    let answer = world.ask(world.holders(&address)[0], store).unwrap().response;
+    assert_eq!(answer, Response::Refused(Refusal::Chunk(BadChunk::Revoked)));
+    assert_eq!(world.keepers(&address), []);
+
+    for old in world.nodes().chunks(2) {
+        world.grow(old.len());
+        fail_in_turn(&mut world, old, 0);
+        world.settle();
+    }
+    let reader = world.add_client();
+    read_all(&mut world, reader, &chunks);
+    let other = Grant::issue(world.network(), world.cast().steward(), key("grant", 1));
+    let chunk = chunk_under_grant(&mut world, &other);
+    assert!(world.write(reader, chunk).is_ok());
+}
+
+#[test]
+fn a_holder_is_not_demoted_for_refusing_a_chunk_under_a_revoked_grant() {
+    let mut world = one_section(2, 4, 14);
+    let (client, grant) = (world.add_client(), world.cast().grant());
+    let chunk = world.save(client, 1)[0];
+    world.settle();
+    revoke(&mut world, [grant.credential().item]);
+    let [accuser, accused, ..] = world.holders(&chunk)[..] else { panic!() };
+    world.drop_messages(move |e| e.is_fetch() && e.from == accused);
+    world.damage(accused, chunk);
+    let writes = world.record(move |e| e.to == accused && e.kind == sectionstore_sim::Kind::Write);
+    let complaint = custody::Request::Complain { holder: world.address(accused), chunk };
+    for elder in elders(&world) {
+        world.inject_call(accuser, elder, complaint.clone().into());
+    }
+    let start = world.now();
+    world.run_for(secs(120));
+    assert!(writes.count() > 0 && world.history().since(start).is_empty());
+}
+
+#[test]
+fn revoked_adults_go_one_at_a_time_and_never_below_the_floor_and_come_back_if_forgiven() {
+    let mut world = one_section(3, 4, 8);
+    let client = world.add_client();
+    let (chunks, all) = (world.save(client, 20), world.nodes());
+    let unused = Invite { ticket: world.ticket(), ..world.cast().invite(1_000_000, None) };
+    let addresses = all.iter().map(|node| world.address(*node));
+    let items = Vec::from_iter(addresses.chain([world.cast().address(1_000_000)]).map(|a| a.0));
+    revoke(&mut world, items);
+    let late = world.add_node_with(unused);
+    for expected in [7, 6, 5, 5] {
+        world.run_for(secs(300));
+        assert_eq!(members(&world, &all), expected);
+        read_all(&mut world, client, &chunks);
+        world.run_for(secs(300));
+    }
+    assert!(!world.is_member(late));
+    revoke(&mut world, []);
+    world.settle();
+    assert_eq!(root(&world).adults().count(), 9);
+}
+
+#[test]
+fn an_invite_that_names_its_node_is_of_no_use_to_a_thief() {
+    let mut world = one_section(4, 4, 8);
+    let (network, steward) = (world.network().clone(), world.cast().steward().clone());
+    let (ticket, node) = (world.ticket(), Some(key("volunteer", 0).public()));
+    let invite = Invite::issue_for(&network, &steward, ticket, key("named", 0), None, node);
+    let thieves = [invite.clone(), Invite { node: None, ..invite }].map(|i| world.add_node_with(i));
+    world.run_for(secs(60));
+    assert_eq!(members(&world, &thieves), 0);
+}
+
+#[test]
+fn s48_the_root_undoes_what_the_thief_of_the_stewards_key_has_said_and_nothing_is_lost() {
+    let mut world = lopsided(48).0;
+    world.name_contact();
+    let (client, honest) = (world.add_client(), world.nodes());
+    let (chunks, stolen) = (world.save(client, 40), world.cast().steward().clone());
+    let intruders = world.grow(2);
+    let theirs = Grant::issue(world.network(), &stolen, key("thief", 0));
+
+    // False relays and a revocation of everyone else, with the highest number.
+    let invites = honest.iter().map(|node| world.address(*node).0);
+    let (revoked, pieces) = List::new(invites.chain([world.cast().grant().credential().item]));
+    let relays = vec![Relay { socket: "192.0.2.66:1".parse().unwrap(), key: stolen.issuer.key }];
+    let lie = StewardNotice { relays, revoked, ..StewardNotice::default() };
+    let signed = steward_notice(world.network(), &stolen.secret, (0, u64::MAX), &lie);
+    let mut theft = Notices::newest(world.network(), [world.notices(), &signed]);
+    theft.add_pieces(&pieces);
+    world.announce(&theft);
+    await_adoption(&mut world);
+    world.run_for(secs(700));
+    assert!(members(&world, &honest) < honest.len());
+    let chunk = world.new_chunk(1024);
+    assert_eq!(world.write(client, chunk.clone()), Err(REVOKED));
+    read_all(&mut world, client, &chunks);
+
+    let new = replace_key(&mut world, &honest);
+    await_adoption(&mut world);
+    world.hand_notices(honest[0], &theft);
+    world.run_until("the honest are in, and the intruders out", secs(1500), |w| {
+        honest.iter().all(|node| w.is_adult(*node)) && members(w, &intruders) == 0
+    });
+    assert!(world.nodes().iter().all(|node| world.notices_of(*node) == Some(world.notices())));
+    assert!(world.notices().steward().relays.is_empty());
+    intruders.iter().for_each(|node| world.kill(*node));
+    assert!(world.write(client, chunk).is_ok());
+    let chunk = chunk_under_grant(&mut world, &theirs);
+    assert_eq!(world.write(client, chunk), Err(REVOKED));
+    let [welcome, unwelcome] = [(&new, 0), (&stolen, 1)].map(|(steward, number)| {
+        let ticket = world.ticket();
+        let invite = Invite::issue(world.network(), steward, ticket, key("late", number), None);
+        world.add_node_with(invite)
+    });
+    world.run_for(secs(60));
+    assert!(world.is_adult(welcome) && !world.is_member(unwelcome));
+    world.kill(unwelcome);
+    world.settle();
+    read_all(&mut world, client, &chunks);
+}
+
+/// The thief draws invites until as many nodes as keep copies are closer to the record than any
+/// honest one. Gives the world, the record, the honest nodes and the thief's.
+fn surround(capacity: Option<u64>) -> (World, Address, Vec<HostId>, Vec<HostId>) {
+    let mut world = one_section(19, 7, 14);
+    let (client, honest) = (world.add_client(), world.nodes());
+    let record = world.save(client, 1)[0];
+    world.settle();
+    honest.iter().for_each(|node| world.set_capacity(*node, capacity));
+    let (around, copies) = (Prefix::of(&record, 10), world.setup.params.copies());
+    let thieves = Vec::from_iter((0..copies).map(|_| world.add_node_under(around)));
+    world.settle();
+    world.run_for(secs(3600));
+    assert!(world.holders(&record).iter().all(|holder| thieves.contains(holder)));
+    (world, record, honest, thieves)
+}
+
+/// This took 19 seconds when nodes deleted every copy that they no longer needed.
+#[test]
+fn surrounding_a_record_deletes_nothing_while_honest_disks_have_room() {
+    let (mut world, record, honest, thieves) = surround(None);
+    assert!(world.keepers(&record).iter().filter(|node| honest.contains(node)).count() >= 5);
+    thieves.iter().for_each(|node| world.damage(*node, record));
+    fail_in_turn(&mut world, &thieves, 30);
+    world.settle();
+    assert_readable(&mut world, record);
+}
+
+/// No rule prevents this, and SECURITY.md says so.
+#[test]
+fn the_thief_of_the_stewards_key_can_destroy_a_record_by_also_filling_honest_disks() {
+    let (mut world, record, honest, _) = surround(Some(60 * footprint(1024)));
+    let client = world.add_client();
+    let honest_copies = |w: &World| w.keepers(&record).into_iter().filter(|n| honest.contains(n));
+    for node in Vec::from_iter(honest_copies(&world)) {
+        // A full node deletes what is farthest from it, so the junk is made to lie nearer.
+        for _ in 0..60 {
+            if world.disk(node).has(&record) {
+                let near = Prefix::of(&world.address(node), 8);
+                let junk = chunk_under(&mut world, near);
+                _ = world.write(client, junk);
+                world.run_for(secs(2));
+            }
+        }
+    }
+    assert_eq!(honest_copies(&world).count(), 0);
+}
+
+/// Revocation is an entry, and the thief's elders will decide none.
+#[test]
+fn a_section_that_the_thief_has_captured_is_won_back_only_by_a_re_founding() {
+    let mut world = one_section(5, 4, 8);
+    let (client, honest) = (world.add_client(), world.nodes());
+    let (chunks, mut thieves) = (world.save(client, 20), Vec::new());
+    while elders(&world).iter().filter(|elder| thieves.contains(*elder)).count() < 3 {
+        thieves.push(add_ranked(&mut world, Prefix::ROOT, true));
+        world.settle();
+    }
+    thieves.iter().for_each(|node| world.corrupt(*node, Silent));
+    replace_key(&mut world, &honest);
+    world.run_for(secs(1800));
+    assert_eq!(members(&world, &thieves), thieves.len());
+
+    let section = root(&world);
+    let order = order(&mut world, &section, &honest);
+    deliver(&mut world, order, honest[0]);
+    await_adoption(&mut world);
+    world.run_for(secs(300));
+    assert_eq!(members(&world, &thieves), 0);
+    thieves.iter().for_each(|node| world.kill(*node));
+    world.settle();
+    read_all(&mut world, client, &chunks);
+    world.save(client, 1);
+}
+
+/// A holder cannot tell a member's new chunk from one that was saved before the revocation.
+#[test]
+fn a_member_can_still_hand_on_chunks_under_a_revoked_grant() {
+    let mut world = one_section(6, 4, 14);
+    let grant = world.cast().grant();
+    revoke(&mut world, [grant.credential().item]);
+    let (address, chunk) = world.new_chunk(1024);
+    let [holder, member, ..] = world.holders(&address)[..] else { panic!() };
+    let store = custody::Request::Store { address, chunk: chunk.into() };
+    world.inject_call(member, holder, store.into());
+    world.run_until("it is stored", secs(5), |w| w.keepers(&address).contains(&holder));
+}
+
+#[test]
+fn a_list_that_nobody_has_is_never_adopted_and_does_not_hold_up_the_root() {
+    let mut world = one_section(7, 4, 8);
+    let (client, honest) = (world.add_client(), world.nodes());
+    let chunks = world.save(client, 5);
+    revoke(&mut world, [[1; 32]]);
+    let adopted = root(&world).notices.clone();
+    let lie = StewardNotice { revoked: List::new([[2; 32]]).0, ..StewardNotice::default() };
+    let lie = steward_notice(world.network(), &world.cast().steward().secret, (0, u64::MAX), &lie);
+    world.announce(&lie);
+    let chunk = world.new_chunk(1024);
+    assert!(world.write(client, chunk.clone()).is_err());
+    assert_eq!(root(&world).notices, adopted);
+    read_all(&mut world, client, &chunks);
+
+    replace_key(&mut world, &honest);
+    await_adoption(&mut world);
+    assert!(world.write(client, chunk).is_ok());
+}
