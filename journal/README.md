@@ -36,6 +36,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [checkpoints.md](checkpoints.md) | Forgetting history after a month, and what an old network costs. |
 | [refounding.md](refounding.md) | The last resort when a quorum is gone for good, however few are left. |
 | [upgrades.md](upgrades.md) | Two protocols at once, converting folders, and when new rules start. |
+| [builds.md](builds.md) | Release files for Linux, ARM and Windows, and starting with the machine. |
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |
 | [maps.md](maps.md) | Finding any section, and proving it. |

@@ -139,6 +139,9 @@ pub fn count(number: impl Display, noun: &str) -> String {
 /// `path` as it must be typed in a shell.
 pub fn quoted(path: &Path) -> String {
     let path = path.to_string_lossy();
+    if cfg!(windows) {
+        return if path.contains(' ') { format!("\"{path}\"") } else { path.into() };
+    }
     shlex::try_quote(&path).map_or_else(|_| path.to_string(), Into::into)
 }
 

@@ -1,12 +1,10 @@
 //! The operator's command.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sectionstore_client::{Client, Root};
 use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
 
@@ -118,7 +116,7 @@ impl Args {
 
     fn bind(&self) -> Result<tokio::net::TcpListener> {
         let listener = if self.listen_on_stdin {
-            TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?)
+            inherited()?
         } else {
             listen(self.listen).with_context(|| {
                 format!("cannot serve at {} (choose another place with --listen)", self.listen)
@@ -139,11 +137,23 @@ fn keep_giving_back() {
 }
 
 /// Each connection takes a file descriptor, and the usual limit is 1,024 until a process asks.
+#[cfg(unix)]
 pub fn allow_many_connections() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         note(format_args!("warning: cannot raise the limit on open files: {error}"));
     }
+}
+
+#[cfg(windows)]
+pub fn allow_many_connections() {}
+
+fn inherited() -> Result<TcpListener> {
+    #[cfg(unix)]
+    return Ok(std::os::fd::AsFd::as_fd(&std::io::stdin()).try_clone_to_owned()?.into());
+    #[cfg(windows)]
+    anyhow::bail!("--listen-on-stdin needs Unix: use --listen");
 }
 
 /// Binds `socket` with the longest queue that the system allows. With the usual 128, most of a

@@ -3,11 +3,15 @@
 //! Results go to standard output, and progress and advice to standard error. A failure exits
 //! non-zero with one line that says what happened and what to do.
 
+// `dev` needs Unix, and is the only user of a few things.
+#![cfg_attr(windows, allow(dead_code))]
+
 mod access;
 mod audit;
 mod checkpoint;
 mod collection;
 mod console;
+#[cfg(unix)]
 mod dev;
 mod gateway;
 mod last_put;
@@ -18,6 +22,7 @@ mod params;
 mod relay;
 mod secret;
 mod settings;
+#[cfg_attr(windows, path = "signals_windows.rs")]
 mod signals;
 mod status;
 mod steward;
@@ -40,7 +45,7 @@ const IDLE_THREAD: Duration = Duration::from_secs(1);
 /// Keeps files on volunteers' machines, and gives readers exactly the bytes that were saved.
 #[derive(Parser)]
 #[command(name = "sectionstore", version = version())]
-#[command(after_help = "To try it all on this machine: sectionstore dev")]
+#[cfg_attr(unix, command(after_help = "To try it all on this machine: sectionstore dev"))]
 struct Cli {
     /// Print results as JSON
     #[arg(long, global = true, display_order = 100)]
@@ -60,6 +65,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start a whole network on this machine, with a gateway
+    #[cfg(unix)]
     Dev(dev::Args),
     /// Found a network, invite volunteers and let publishers write
     #[command(subcommand)]
@@ -134,6 +140,7 @@ impl Command {
 
     async fn run(self, console: Console) -> Result<()> {
         match self {
+            #[cfg(unix)]
             Self::Dev(args) => args.run(console).await,
             Self::Steward(command) => command.run(console).await,
             Self::Node(args) => args.run(console).await,
@@ -172,6 +179,7 @@ fn run(Cli { json, log_format, command, .. }: Cli) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    sectionstore_os::use_built_in_lookups();
     let parsed = match settings::apply(Cli::command()) {
         Ok(cli) => cli.try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches)),
         Err(error) => return console::failure(&error),

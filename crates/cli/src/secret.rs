@@ -1,11 +1,11 @@
 //! Fresh keys, and files that only their owner can read.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use sectionstore_os::{self as os, HOW_TO_MAKE_PRIVATE};
 use sectionstore_protocol::SecretKey;
 use tempfile::NamedTempFile;
 
@@ -29,7 +29,7 @@ pub fn is_vacant(dir: &Path) -> bool {
 
 /// Makes a private folder, unless it exists.
 pub fn create_dir(dir: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    let created = os::create_private_dir(dir);
     created.with_context(|| format!("cannot make the folder {}", dir.display()))
 }
 
@@ -37,7 +37,7 @@ pub fn create_dir(dir: &Path) -> Result<()> {
 pub fn create(path: &Path, line: &str) -> Result<()> {
     let write = || {
         draft(path, line)?.persist_noclobber(path)?;
-        File::open(folder_of(path))?.sync_all()
+        os::sync_parent(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -50,8 +50,9 @@ pub fn replace(path: &Path, line: &str) -> Result<()> {
 
 /// Fails if anyone but its owner can read or write `path`.
 pub fn ensure_private(path: &Path) -> Result<()> {
-    let shared = fs::metadata(path)?.permissions().mode() & 0o077 != 0;
-    ensure!(!shared, "other users can open the secret in {0}: run `chmod 600 {0}`", quoted(path));
+    let name = quoted(path);
+    let advice = if cfg!(unix) { &format!("run `chmod 600 {name}`") } else { HOW_TO_MAKE_PRIVATE };
+    ensure!(os::is_private(path)?, "other users can open the secret in {name}: {advice}");
     Ok(())
 }
 
@@ -62,7 +63,7 @@ pub fn warn_unless_private(path: &Path) {
 
 /// Temporary files are private from the start. It is synced, so that no name leads to an empty file.
 fn draft(path: &Path, line: &str) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(folder_of(path))?;
+    let mut file = tempfile::Builder::new().make_in(folder_of(path), os::create_private_file)?;
     writeln!(file, "{line}")?;
     file.as_file().sync_all()?;
     Ok(file)

@@ -28,6 +28,12 @@ impl Interrupts {
     }
 }
 
+/// Ends when this process is sent SIGUSR1.
+pub fn asked_to_leave() -> Result<impl Future<Output = ()>> {
+    let mut asks = signal(SignalKind::user_defined1())?;
+    Ok(async move { asks.recv().await.unwrap_or_default() })
+}
+
 /// Signals a process. Ids are reused, so the caller must be certain whose this one is: as the
 /// parent that has not yet waited for it, or from [`runs_on`].
 pub fn send(id: u32, signal: process::Signal) -> Result<()> {

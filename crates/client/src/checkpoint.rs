@@ -113,6 +113,6 @@ impl Service<'_> {
         file.write_all(&codec::encode(&notices.since(Default::default())))?;
         file.as_file().sync_all()?;
         file.persist(self.path())?;
-        std::fs::File::open(self.dir)?.sync_all()
+        sectionstore_os::sync_dir(self.dir)
     }
 }

@@ -7,11 +7,11 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use futures_util::TryStreamExt;
+use sectionstore_os::{FileExt, names};
 use sectionstore_protocol::{Address, Hash};
 
 use crate::error::blocking;
@@ -32,7 +32,8 @@ impl Reader {
     /// A file appears under its name only when it is whole, and then replaces any other file of
     /// that name. What else a folder holds is left alone. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
-    /// takes two of the names for one, as those do that ignore case.
+    /// takes two of the names for one, as those do that ignore case. On Windows, the names that it
+    /// forbids are [escaped](sectionstore_os::names).
     ///
     /// It goes on past what the reader's [filter](Self::with_filter) refuses as taken down, and then
     /// fails with [`Error::PartlyTakenDown`].
@@ -45,6 +46,7 @@ impl Reader {
         target: &Path,
         progress: impl Fn(Progress) + Send + Sync,
     ) -> Result<(), Error> {
+        let target = &std::path::absolute(target).map_err(Error::at(target))?;
         let get = Get {
             reader: self,
             root: link,
@@ -58,7 +60,7 @@ impl Reader {
             self.page(&Run::whole(*folder)).await?;
         }
         let (root, target) = (link.clone(), target.to_owned());
-        let job = blocking(move || first_job(root, &target)).await?;
+        let job = blocking(move || first_job(root, target)).await?;
         walk(vec![job], |job| get.work_or_leave_out(job)).await?;
         let names = get.names.into_inner().expect("nothing panics under this lock");
         let left_out = get.left_out.into_inner().expect("nothing panics under this lock");
@@ -76,14 +78,12 @@ enum Job {
 }
 
 /// Makes the folder that the work starts in, and refuses what cannot fit its disk.
-fn first_job(link: Link, target: &Path) -> Result<Job, Error> {
-    let target = std::path::absolute(target).map_err(Error::at(target))?;
+fn first_job(link: Link, target: PathBuf) -> Result<Job, Error> {
     let parent = target.parent().unwrap_or(&target);
     fs::create_dir_all(parent).map_err(Error::at(parent))?;
     // Only the whole disk is a sure bound, as an earlier run may have filled most of it.
     let disk = if target.is_dir() { &target } else { parent };
-    let space = rustix::fs::statvfs(disk).map_err(|errno| Error::at(disk)(errno.into()))?;
-    let room = space.f_blocks.saturating_mul(space.f_frsize);
+    let room = sectionstore_os::space(disk).map_err(Error::at(disk))?.total;
     let size = link.size();
     let needed = size.entries.saturating_mul(ENTRY_BYTES).saturating_add(size.bytes);
     // Some file systems report no size at all.
@@ -134,7 +134,11 @@ impl Get<'_> {
                 Page::Index(runs) => {
                     runs.into_iter().map(|run| Job::Run(folder.clone(), run, nesting)).collect()
                 }
-                Page::Entries(entries) => {
+                Page::Entries(mut entries) => {
+                    for entry in &mut entries {
+                        let unfit = || Error::Flawed(run.link.page, Flaw::Name(entry.name.clone()));
+                        entry.name = names::to_disk(entry.name.clone()).ok_or_else(unfit)?;
+                    }
                     let mut names = self.names.lock().expect("nothing panics under this lock");
                     names.add(&folder, &entries)?;
                     (entries.into_iter())

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, BufRead, BufReader, Seek, Write};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use tempfile::SpooledTempFile;
@@ -20,7 +19,7 @@ const SPOOL_BYTES: usize = 1 << 20;
 /// These take about 8 MiB. A folder with more is listed once for each so many.
 const CHECKED_AT_ONCE: usize = if cfg!(test) { 1 } else { 100_000 };
 
-/// The paths that must exist in the end, each followed by a NUL, which no path contains.
+/// The paths that must exist in the end, from the target on, each followed by a NUL, which no path contains.
 pub(crate) struct Names {
     target: PathBuf,
     paths: SpooledTempFile,
@@ -35,7 +34,9 @@ impl Names {
     pub fn add(&mut self, folder: &Path, entries: &[Entry]) -> Result<(), Error> {
         let mut paths = Vec::new();
         for entry in entries {
-            paths.extend([folder.join(&entry.name).as_os_str().as_bytes(), b"\0"].concat());
+            let path = folder.join(&entry.name);
+            let path = path.strip_prefix(&self.target).ok().and_then(Path::to_str);
+            paths.extend([path.expect("below the target, names are text"), "\0"].concat().bytes());
         }
         self.paths.write_all(&paths).map_err(Error::at(&self.target))
     }
@@ -44,7 +45,8 @@ impl Names {
     pub fn check(mut self, left_out: &BTreeSet<PathBuf>) -> Result<(), Error> {
         self.paths.rewind().map_err(Error::at(&self.target))?;
         let paths = BufReader::new(self.paths).split(0);
-        let paths = paths.map(|path| path.map(|path| PathBuf::from(OsString::from_vec(path))));
+        let paths = paths
+            .map(|path| Ok(self.target.join(String::from_utf8(path?).map_err(io::Error::other)?)));
         let mut paths = paths
             .filter(|path| !path.as_ref().is_ok_and(|path| left_out.contains(path)))
             .peekable();

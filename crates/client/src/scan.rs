@@ -2,9 +2,10 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
+use sectionstore_os::names;
 use sectionstore_protocol::Address;
 
 use crate::file::{Builder, Shape};
@@ -15,7 +16,7 @@ use crate::{Entry, Error, FileLink, Link};
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
     File(Version),
-    /// In the order of the names.
+    /// With the names that they have on disk, in the order of those that they are saved under.
     Folder(Vec<(String, Tree)>),
 }
 
@@ -23,14 +24,18 @@ pub(crate) enum Tree {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Version {
     bytes: u64,
-    modified: (i64, i64),
+    modified: Option<SystemTime>,
     /// Whoever swaps a file for a link to someone else's can copy the rest, but not this.
-    owner: u32,
+    owner: Option<u32>,
 }
 
 impl Version {
     fn of(file: &Metadata) -> Self {
-        Self { bytes: file.len(), modified: (file.mtime(), file.mtime_nsec()), owner: file.uid() }
+        Self {
+            bytes: file.len(),
+            modified: file.modified().ok(),
+            owner: sectionstore_os::owner(file),
+        }
     }
 }
 
@@ -59,11 +64,15 @@ impl Tree {
         let listed = fs::read_dir(path).and_then(|entries| {
             entries.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>, _>>()
         });
-        let mut names = listed.map_err(Error::at(path))?;
-        names.sort_unstable();
-        let entries = names.into_iter().map(|name| {
+        let mut listed = listed.map_err(Error::at(path))?;
+        listed.sort_by_cached_key(|name| names::from_disk(name.to_string_lossy().into()));
+        let entries = listed.into_iter().map(|name| {
             let path = path.join(&name);
-            let Some(name) = name.into_string().ok().filter(|name| is_safe_name(name)) else {
+            let Some(name) = name
+                .into_string()
+                .ok()
+                .filter(|name| is_safe_name(&names::from_disk(name.clone())))
+            else {
                 let reason = "has a name that is too long or not UTF-8: rename it";
                 return Err(Error::Unsavable { path, reason });
             };
@@ -87,7 +96,8 @@ impl Tree {
             Self::File(version) => cut_file(path, *version, shape, emit).map(Link::File),
             Self::Folder(trees) => {
                 let entries = trees.iter().map(|(name, tree)| {
-                    Ok(Entry { link: tree.cut(&path.join(name), shape, emit)?, name: name.clone() })
+                    let link = tree.cut(&path.join(name), shape, emit)?;
+                    Ok(Entry { link, name: names::from_disk(name.clone()) })
                 });
                 let entries = entries.collect::<Result<Vec<_>, Error>>()?;
                 folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)

@@ -3,11 +3,11 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use sectionstore_os::{FileExt, Space, Unmapped};
 use sectionstore_protocol::chunk::{Chunk, Slice};
 use sectionstore_protocol::disk::DiskError;
 use sectionstore_protocol::{Address, Stamp};
@@ -24,7 +24,7 @@ const BAD: &str = ".bad";
 
 /// The bytes of chunks that the disk of `dir` could still take.
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {
-    let (free, total) = files::space(dir)?;
+    let Space { free, total } = files::space(dir)?;
     Ok(free.saturating_sub(HEADROOM_BYTES.min(total / 16)))
 }
 
@@ -147,7 +147,7 @@ impl Chunks {
         let mut tail = vec![0; file_len - len as usize];
         file.read_exact_at(&mut tail, len.into()).map_err(fail(&path))?;
         let (tree, _) = chunk_file::parse_tail(address, &tail)?;
-        Slice::cut(address, file, len, tree, range).map_err(|_| DiskError::Corrupt)
+        Slice::cut(address, Unmapped(&file), len, tree, range).map_err(|_| DiskError::Corrupt)
     }
 
     /// Deletes a chunk, if it is there or has been set aside.

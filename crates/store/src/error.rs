@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use sectionstore_os::HOW_TO_MAKE_PRIVATE;
 use sectionstore_protocol::network::BadParams;
 
 /// Why a folder cannot be opened or its journal written. Each says what to do about it.
@@ -41,7 +42,7 @@ pub enum StoreError {
     ForgedInvite,
     #[error("the invite names a network that cannot work: {0}")]
     BadNetwork(BadParams),
-    #[error("{0} holds a secret key that other users can reach: run chmod 600 on it")]
+    #[error("{0} holds a secret key that other users can reach: {HOW_TO_MAKE_PRIVATE}")]
     Exposed(PathBuf),
     #[error("{0} is damaged ({1}): delete it, and start the node with its invite again")]
     Damaged(PathBuf, String),

@@ -1,7 +1,6 @@
 //! Opening a folder, and setting it up the first time.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -121,9 +120,14 @@ impl Folder {
     fn lock(dir: &Path) -> Result<Self, StoreError> {
         // A newer folder must not be touched, not even by its lock.
         Format::read(dir)?;
-        DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(StoreError::at(dir))?;
+        sectionstore_os::create_private_dir(dir).map_err(StoreError::at(dir))?;
         let path = dir.join("lock");
-        let lock = File::create(&path).map_err(StoreError::at(&path))?;
+        let lock = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&path)
+            .map_err(StoreError::at(&path))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::InUse(dir.into()),
             TryLockError::Error(error) => StoreError::at(&path)(error),
@@ -166,7 +170,7 @@ impl Folder {
                 files::sync_parent(&self.dir)?;
             }
             // A node that was killed may have named a chunk and not yet synced the name.
-            File::open(self.dir.join("chunks"))?.sync_all()?;
+            sectionstore_os::sync_dir(&self.dir.join("chunks"))?;
             files::sync_parent(&format)
         };
         prepare().map_err(StoreError::at(&self.dir))?;

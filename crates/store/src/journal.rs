@@ -1,7 +1,6 @@
 //! A node's identity and journal, in one redb file.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -51,9 +50,7 @@ impl JournalFile {
         path: &Path,
         identity: &Identity,
     ) -> Result<(), StoreError> {
-        let mut options = File::options();
-        options.write(true).create_new(true).mode(0o600);
-        options.open(temporary).map_err(StoreError::at(temporary))?;
+        sectionstore_os::create_private_file(temporary).map_err(StoreError::at(temporary))?;
         let fill = || {
             let database = builder().create(temporary)?;
             set(&database, "identity", identity)?;
@@ -66,7 +63,7 @@ impl JournalFile {
     }
 
     pub(crate) fn open(path: PathBuf, lock: Arc<File>) -> Result<Self, StoreError> {
-        if fs::metadata(&path).map_err(StoreError::at(&path))?.permissions().mode() & 0o077 != 0 {
+        if !sectionstore_os::is_private(&path).map_err(StoreError::at(&path))? {
             return Err(StoreError::Exposed(path));
         }
         let mut journal = Self { path, database: None, next: 0, _lock: lock };
@@ -184,7 +181,7 @@ impl JournalFile {
     fn keep_reserve(&self) {
         let reserve = self.reserve();
         if reserve.exists()
-            || files::space(&self.path).is_ok_and(|(free, _)| free < 4 * RESERVE_BYTES)
+            || files::space(&self.path).is_ok_and(|space| space.free < 4 * RESERVE_BYTES)
         {
             return;
         }

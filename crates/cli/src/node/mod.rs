@@ -1,7 +1,7 @@
 //! The volunteer's commands.
 //!
 //! Ctrl-C and SIGTERM only stop a node, as a reboot is no reason to give up its place. Leaving is
-//! asked for with `node leave`, or with SIGUSR1.
+//! asked for with `node leave`, or on Unix with SIGUSR1.
 
 mod contact;
 mod leave;
@@ -18,11 +18,10 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use sectionstore_node::{Config, Limit, Status, Store};
 use sectionstore_protocol::custody;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::console::{Console, note, program, quoted};
 use crate::limits::Limits;
-use crate::signals::Interrupts;
+use crate::signals::{self, Interrupts};
 use crate::words;
 
 #[derive(clap::Args)]
@@ -140,8 +139,7 @@ impl Args {
         page::serve(&config, !self.no_page);
         let dir = config.dir.clone();
         self.metrics.serve("node", move || Status::read(&dir), metrics::describe).await?;
-        let (mut leaves, mut stops) = (signal(SignalKind::user_defined1())?, Interrupts::catch()?);
-        let leave = async { leaves.recv().await.unwrap_or_default() };
+        let (leave, mut stops) = (signals::asked_to_leave()?, Interrupts::catch()?);
         Ok(sectionstore_node::run(config, leave, stops.next()).await?)
     }
 }

@@ -66,8 +66,7 @@ fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<Problem>> 
         let what = "The node has not reported for a minute, so these figures are old.";
         vec![problem(what, "Check that its disk works and has room, and restart it.")]
     } else {
-        let disk = rustix::fs::statvfs(dir).context("cannot look at the disk")?;
-        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        let free = sectionstore_os::space(dir).context("cannot look at the disk")?.free;
         let seat = of_seat(status);
         [
             of_history(status),

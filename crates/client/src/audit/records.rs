@@ -152,7 +152,7 @@ impl Pending {
             let file = self.file.into_inner()?;
             file.as_file().sync_all()?;
             file.persist(&self.path)?;
-            self.path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+            sectionstore_os::sync_parent(&self.path)
         };
         persist().map_err(Error::at(&self.path))
     }

@@ -7,8 +7,8 @@
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 
+use sectionstore_os::FileExt;
 use sectionstore_protocol::Address;
 
 /// With 60 million chunks on each side, one partition takes 16 MiB.

@@ -7,10 +7,10 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use sectionstore_os::{FileExt, Unmapped};
 use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::{Address, Params};
 
@@ -41,7 +41,8 @@ pub(super) fn read(path: &Path, address: Address, range: Option<Range<u32>>) -> 
         let bytes = read_at(0, len.into())?;
         return (Address::of_chunk(&bytes) == address).then(|| bytes.into()).ok_or_else(damaged);
     };
-    let slice = Slice::cut(address, &file, len, &read_at(len.into(), tree_bytes)?, &range);
+    let slice =
+        Slice::cut(address, Unmapped(&file), len, &read_at(len.into(), tree_bytes)?, &range);
     slice.and_then(|slice| slice.verify(address, &range)).map_err(|_| damaged())
 }
 

@@ -293,11 +293,11 @@ impl Store {
 
     /// Takes at most nine tenths of the room that the disk has for us now.
     fn leave_room(&self) -> io::Result<()> {
-        let disk = rustix::fs::statvfs(&self.dir)?;
-        let most = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(self.size()) / 10 * 9;
+        let disk = sectionstore_os::space(&self.dir)?;
+        let most = disk.free.saturating_add(self.size()) / 10 * 9;
         let capacity = || self.tiers().map(|tier| tier.index.capacity()).iter().sum::<u64>();
         // Some file systems report no size at all.
-        if disk.f_blocks > 0 && most < capacity() {
+        if disk.total > 0 && most < capacity() {
             let part = most as f64 / capacity() as f64;
             for Tier { index, .. } in self.tiers() {
                 // No less than it holds, as this would not say what it evicts.
@@ -390,8 +390,8 @@ mod tests {
     async fn it_leaves_a_tenth_of_a_disk_that_is_too_small() {
         let dir = tempfile::tempdir().unwrap();
         let free = || {
-            let disk = rustix::fs::statvfs(dir.path()).unwrap();
-            (disk.f_bavail * disk.f_frsize) as f64
+            let disk = sectionstore_os::space(dir.path()).unwrap();
+            disk.free as f64
         };
         let before = free();
         let disk = Disk::open(Some(dir.path()), 1 << 55, &Arc::new(Metrics::new()));

@@ -7,7 +7,6 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -269,10 +268,9 @@ fn name(line: &Line, listed: &HashMap<Place, usize>) -> String {
     }
 }
 
-/// What changes when the file does, or who may read it. Tools set the time of modification at will.
-async fn stamp(file: &Path) -> Option<(u64, u64, i64, i64)> {
-    let metadata = tokio::fs::metadata(file).await.ok()?;
-    Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
+/// What changes when the file does, or who may read it.
+async fn stamp(file: &Path) -> Option<impl PartialEq + use<>> {
+    Some(sectionstore_os::revision(&tokio::fs::metadata(file).await.ok()?))
 }
 
 pub(super) fn read(file: &Path) -> Listed {

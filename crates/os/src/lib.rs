@@ -1,0 +1,99 @@
+//! What is done differently with files on Unix and on Windows: durable names, private files, reading
+//! at an offset, and the names that Windows forbids. No other shipped crate should need to know.
+
+pub mod names;
+#[cfg_attr(unix, path = "unix.rs")]
+#[cfg_attr(windows, path = "windows/mod.rs")]
+mod system;
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+pub use system::{
+    FileExt, HOW_TO_MAKE_PRIVATE, create_private_dir, create_private_file, is_private, owner,
+    rename, revision, sync_dir,
+};
+
+/// Makes the name `path` durable, or its absence.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    sync_dir(parent.unwrap_or(Path::new(".")))
+}
+
+/// The bytes of a disk. Some file systems report none at all.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// Those that this user could still take.
+    pub free: u64,
+    /// All of them.
+    pub total: u64,
+}
+
+/// The space of the disk that `path` is on.
+pub fn space(path: &Path) -> io::Result<Space> {
+    let disk = fs4::statvfs(path)?;
+    Ok(Space { free: disk.available_space(), total: disk.total_space() })
+}
+
+/// Makes a file that takes up `len` bytes, without writing them.
+pub fn allocate(path: &Path, len: u64) -> io::Result<()> {
+    let file = File::create(path)?;
+    // Windows's files have no holes, unless they are asked for.
+    if cfg!(windows) { file.set_len(len) } else { fs4::FileExt::allocate(&file, len) }
+}
+
+/// A file for those who want a `ReadAt`. On Windows that trait's own way is to map the file into
+/// memory, where a bad sector would end the process.
+pub struct Unmapped<'a>(pub &'a File);
+
+impl positioned_io::ReadAt for Unmapped<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        FileExt::read_at(self.0, buffer, offset)
+    }
+}
+
+/// Call this first. A program with glibc linked into it would load the system's own plug-ins to look
+/// names up, and those of another version of glibc can crash it. This leaves only the built-in ones.
+#[allow(unsafe_code)]
+pub fn use_built_in_lookups() {
+    #[cfg(all(target_os = "linux", target_env = "gnu", target_feature = "crt-static"))]
+    {
+        use std::ffi::{c_char, c_int};
+        unsafe extern "C" {
+            fn __nss_configure_lookup(database: *const c_char, services: *const c_char) -> c_int;
+        }
+        for (database, services) in [(c"hosts", c"files dns"), (c"passwd", c"files")] {
+            // SAFETY: both strings end in a NUL, and last for ever.
+            unsafe { __nss_configure_lookup(database.as_ptr(), services.as_ptr()) };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_private_file_stays_private_when_it_replaces_another() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = scratch.path().join("a/b");
+        (0..2).for_each(|_| create_private_dir(&dir).unwrap());
+        let (old, new) = (dir.join("old"), dir.join("new"));
+        fs::write(&old, "old").unwrap();
+        let file = create_private_file(&new).unwrap();
+        file.write_all_at(b"key", 2).unwrap();
+        assert_eq!(create_private_file(&new).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+        drop(file);
+        rename(&new, &old).unwrap();
+        assert!(is_private(&dir).unwrap() && is_private(&old).unwrap());
+
+        let (file, mut bytes) = (File::open(&old).unwrap(), [0; 3]);
+        file.read_exact_at(&mut bytes, 2).unwrap();
+        assert_eq!(&bytes, b"key");
+        assert!(file.read_exact_at(&mut bytes, 3).is_err());
+        assert!(space(&old).unwrap().total > 0);
+    }
+}

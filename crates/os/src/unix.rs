@@ -1,0 +1,46 @@
+//! The Unix way.
+
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io;
+pub use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+/// What to do about a file that is not [private](is_private).
+pub const HOW_TO_MAKE_PRIVATE: &str = "run chmod 600 on it";
+
+/// Makes the names in `dir` durable.
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Gives a file that is durable already another name, durably, in place of any file that has it.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    crate::sync_parent(to)
+}
+
+/// Makes a folder that only this user can open, unless it exists.
+pub fn create_private_dir(dir: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)
+}
+
+/// Makes a new file that only this user can open.
+pub fn create_private_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+/// Whether other users are kept out of `path`.
+pub fn is_private(path: &Path) -> io::Result<bool> {
+    Ok(fs::metadata(path)?.mode() & 0o077 == 0)
+}
+
+/// Whose file it is, where the system says so.
+pub fn owner(file: &Metadata) -> Option<u32> {
+    Some(file.uid())
+}
+
+/// What changes when a file does, or who may read it. Tools set the time of modification at will.
+pub fn revision(file: &Metadata) -> impl PartialEq + Send + use<> {
+    (file.ino(), file.len(), file.ctime(), file.ctime_nsec())
+}

@@ -1,0 +1,34 @@
+# Builds for volunteers
+
+`dist/build` makes one program each for Linux on x86_64 and ARM and for Windows, from Debian's packages and crates.io alone. The Linux ones have
+their C library linked in, so they need nothing of the system's. What differs between Unix and Windows in the handling of files is in one small
+crate, `os`.
+
+## The compiler
+
+Debian has no standard library for these targets that is new enough, but it has a new compiler and the library's source. So the script unpacks
+those, and builds the library with `-Zbuild-std`, which is unstable and needs `RUSTC_BOOTSTRAP`. With rustup's targets, a plain
+`cargo build --target` should do as well. That was not tried.
+
+| option for Linux | verdict |
+|---|---|
+| Link against an old glibc. | It needs an old system to build on, and still has a floor. |
+| musl. | Debian has no C compiler for it that builds for ARM on x86_64, and the node's tuning of its allocator is glibc's. |
+| **glibc, linked statically.** | Chosen. It would still load the system's plug-ins to look names up, so the program turns those off, and names from mDNS do not work. |
+
+## Windows
+
+- **Durable names.** After a rename, the file is flushed under its new name, and then its folder if that can be done. A rename is retried for a
+  second, as virus scanners hold new files open.
+- **Private files** have an access list of their user and the system alone. A journal that all users can open is refused, as on Unix.
+- **Forbidden names,** such as `nul.txt`, `a:b` and `..\x`, are fetched with look-alikes from Unicode's private range, as Cygwin does. Saving
+  the folder again gives the same link. Refusing them would have let one name make a whole collection unfetchable.
+- **Reading at an offset.** The library that `bao-tree` uses maps the file on Windows, where a bad sector would end the process. We pass it plain reads.
+
+## What has been run
+
+`dist/test` has each program join six Linux nodes, become an elder, fetch and save a folder of awkward names, serve a read while all others are
+frozen, survive a kill and leave. It needs three release builds, so `.ci/run` leaves it out, and a change can break the Windows build unnoticed.
+
+**Never run:** real Windows, so nothing is known of NTFS after a power cut, its firewall or its virus scanner; a real ARM machine; an old Linux;
+the `Dockerfile`, for want of an engine; and macOS.
