@@ -42,6 +42,13 @@ folders in memory, a debug build, and the machine overloaded about four times ov
 
 So it takes at most 0.41 s more. It was not measured on home links, where its dozen or so round trips would cost more.
 
+## Under faults
+
+    lab run --parameters "--elders 7 --split-at 10 --merge-at 8" --nodes 24 --rounds 2 --storm 45 --rate 10 --name-rate 3
+
+At 43b0475 that had 39 faults, 7 splits and 5 merges. 77 versions were decided, 50 races lost, 34 publishers killed, and names moved to another section 15 times. The checker found no violation.
+Nor did `sim names` in 210 seeds, from 500 and from 1000.
+
 ## What failed
 
 **A decided version's record could not be read** (`SIM_SEED=102` and 107, in `s49` at f74e87c). That scenario's publishers do not save their records, which the commands always do. The elders

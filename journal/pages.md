@@ -26,6 +26,8 @@ overloaded twice over (`cargo test -p sectionstore --features system-tests --tes
 | filtered | 73, 122 | 3.9 kB |
 | a record in the middle | 96, 124 | 3.8 kB |
 
+The first page from a warm gateway took `curl` 76 to 110 ms in six tries, and was 5.0 kB.
+
 At that rate a folder of about 250,000 files misses the aim, and an index would then be worth its cost.
 
 A page is named by its first entry (`?from=`), so there is no "page 17". The filter is the way to jump.

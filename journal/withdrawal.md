@@ -33,6 +33,11 @@ that a holder refuses it.
 
 **A grant's chunks are found by asking for stamps,** of only those chunks that no collection uses. A list of grants in the notice would be shorter, but a stamp says who wrote a chunk and not who needs it.
 
+## How long it takes
+
+On loopback, with a debug build on a busy machine, a gateway answered 451 about a second after `steward withdraw` had begun. It asks every 3 s. Withdrawing one file from a collection of
+10 million (`lab large --dir`) took 11 s and 38 MiB, as all manifests are read to find what to spare.
+
 ## Tests
 
 `takedowns` in the simulator's scenarios, with churn, a split and nodes that hear late, and in the system tests, which follow [docs/takedowns.md](../docs/takedowns.md).

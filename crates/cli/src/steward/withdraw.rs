@@ -8,16 +8,16 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::cover::{Cover, Line, Outcome};
-use sectionstore_client::{Client, Grant, Link, Reference, Root, audit};
+use sectionstore_client::{Client, Link, Reference, Root, audit};
 use sectionstore_protocol::notice::{List, Takedown};
 use sectionstore_protocol::{Address, PublicKey};
 use serde_json::json;
 
 use super::folder::{Folder, RootKey, Steward, lock};
+use super::ledger;
 use super::withdrawals::{Withdrawal, Withdrawals};
 use crate::access::Access;
 use crate::console::{self, Console, count, note, program};
-use crate::words;
 
 /// What stands for chunks in the notice of which the steward's folder has no record.
 const UNRECORDED: &str = "chunks that were withdrawn with another copy of this folder";
@@ -41,7 +41,7 @@ pub struct Withdraw {
 struct Action {
     /// A link, NAME or NAME@VERSION, each with a /path if need be, or a gateway's URL
     what: Vec<Reference>,
-    /// All that this grant has written and no collection uses. Give the grant, its file or its key
+    /// All that this grant has written and no collection uses. Give the grant, its file, its label, or its key as `log` shows it
     #[arg(long, value_name = "GRANT")]
     written_by: Option<String>,
     /// Show the withdrawals with their numbers
@@ -189,21 +189,48 @@ impl Withdraw {
                 ..blank.clone()
             });
         }
-        if let Some(given) = &self.action.written_by {
-            let grant = || words::parse("grant", given).map(|grant: Grant| grant.public());
-            let publisher: PublicKey = given.parse().or_else(|_| grant())?;
-            // A stamp says who has written a chunk, and not who needs it. So the list is of addresses.
-            let stored = [Line::of_chunks(audit::stored(client).await?)];
-            let Cover { mut lines, unread } = client.cover(&stored, &self.spare).await?;
-            if let Some(cause) = unread {
-                bail!("cannot tell what the collections use: {cause}");
-            }
-            let withdrawn = client.stamped_by(publisher, lines.remove(0).covered).await?;
-            let what = format!("what grant {publisher} has written and no collection uses");
-            all.push(Withdrawal { what, withdrawn: withdrawn.into_iter().collect(), ..blank });
+        let Some(given) = &self.action.written_by else { return Ok(all) };
+        let issued = ledger::read(&self.common.folder.dir)?;
+        let mut grants = ledger::find(&issued, client.network(), given)?;
+        grants.retain(|entry| entry.kind != "invite");
+        ensure!(!grants.is_empty(), "that is an invite, which writes nothing: give a grant");
+        // A stamp says who has written a chunk, and not who needs it. So the list is of addresses.
+        let stored = [Line::of_chunks(audit::stored(client).await?)];
+        let Cover { lines, unread } = client.cover(&stored, &self.spare).await?;
+        if let Some(cause) = unread {
+            bail!("cannot tell what the collections use: {cause}");
+        }
+        for grant in grants {
+            let publisher = PublicKey(grant.item());
+            warn_of_what_stays(client, &grant).await?;
+            let withdrawn = client.stamped_by(publisher, lines[0].covered.clone()).await?;
+            all.push(Withdrawal {
+                what: format!("what grant {publisher} has written and no collection uses"),
+                withdrawn: withdrawn.into_iter().collect(),
+                ..blank.clone()
+            });
         }
         Ok(all)
     }
+}
+
+/// Says which of the two steps that should come first has been left out.
+async fn warn_of_what_stays(client: &Client, grant: &ledger::Entry) -> Result<()> {
+    let (publisher, program) = (PublicKey(grant.item()), program());
+    if grant.revoked.is_none() {
+        note(format_args!(
+            "Careful: this folder has not revoked that grant. To stop it: {program} steward revoke {publisher}"
+        ));
+    }
+    for (name, head) in client.sections().await?.iter().flat_map(|section| &section.names) {
+        if client.reader().version(head.record).await?.publisher() == publisher {
+            note(format_args!(
+                "Careful: that grant has published the newest version of {name}, which spares all that is in it. \
+                 If a thief has made it, see `{program} log {name}` and restore an earlier one first."
+            ));
+        }
+    }
+    Ok(())
 }
 
 async fn list(client: &Client, withdrawals: &Withdrawals, console: Console) -> Result<()> {

@@ -134,3 +134,39 @@ fn what_a_thief_has_written_is_purged_but_for_what_a_collection_uses() -> Result
     archive.gives("451", &[&format!("/a/{loot}/junk"), "/c/letters/box-17/scan"])?;
     archive.network.await_repair("a sound audit", || archive.shell.run("audit")).map(drop)
 }
+
+#[test]
+fn a_stolen_grant_is_revoked_its_version_undone_and_its_files_withdrawn() -> Result<()> {
+    let mut archive = Archive::new()?;
+    let shell = &archive.shell;
+    shell.write("loot", shell.run("steward grant --name letters --label stolen-grant")?);
+    shell.script("head -c 9000 /dev/urandom > junk; echo more > more")?;
+    shell.run("put junk --into letters/box-18 --grant loot")?;
+    let bare = format!("/a/{}", shell.run("put more --grant loot")?);
+    archive.gives("200", &["/c/letters/box-18/junk", &bare])?;
+    let said = shell.script("! sectionstore steward withdraw --written-by stolen-grant 2>&1")?;
+    for words in ["has not revoked", "the newest version of letters", "covers 1 chunk."] {
+        assert!(said.contains(words), "{said}");
+    }
+
+    archive.follow("steward revoke")?;
+    let thief = archive.follow("log letters")?.split_whitespace().nth(3).unwrap().to_owned();
+    wait_until("the revocation", || {
+        let said =
+            archive.shell.script("date +%s%N > new; ! sectionstore put new --grant loot 2>&1");
+        Ok(said.is_ok_and(|said| said.contains("revoked")))
+    })?;
+    let said = archive.shell.script("! sectionstore rm letters/box-17 --grant loot --yes 2>&1")?;
+    assert!(said.contains("has been revoked"), "{said}");
+    archive.shell.write("new-grant", archive.shell.run("steward grant --name letters")?);
+    archive.follow("restore letters")?;
+    let listed = format!("! sectionstore steward withdraw --written-by {thief} --json");
+    let listed: serde_json::Value = serde_json::from_str(&archive.shell.script(&listed)?)?;
+    let listed = listed["withdrawals"][0]["withdrawn"].as_array().unwrap();
+    assert!(archive.chunks("junk")?.iter().all(|chunk| listed.contains(&chunk.to_string().into())));
+    assert!(archive.follow("--written-by")?.contains(&format!("covers {} chunks", listed.len())));
+    archive.gives("451", &["/c/letters@3/box-18/junk", &bare])?;
+    archive.gives("200", &["/c/letters/box-18/scan", "/c/letters@2/box-17/scan"])?;
+    assert_eq!(archive.shell.run("log letters")?.lines().count(), 4);
+    archive.shell.script("sectionstore get letters -o back && diff -r box-18 back/box-18").map(drop)
+}
