@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::io::Source;
 use crate::wire::{Response, custody};
 
-/// Less would be little more than [`IN_FLIGHT_BYTES`], and is surely a slip.
+/// Less would be little more than `IN_FLIGHT_BYTES`, and is surely a slip.
 pub const LEAST_BYTES: u64 = 100_000_000;
 /// Kept back for what is on its way when the node stops: the replies that the transport has
 /// room for, and the chunks that repair has asked for.
