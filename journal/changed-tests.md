@@ -421,3 +421,8 @@ The default changed on purpose ([nineteen-elders.md](nineteen-elders.md)). No te
 |---|---|
 | `a_gateway_reports_a_lost_quorum_and_missing_copies` | It keeps `/network` open. `/` has become the collection's page, which does not hurry the count of members. |
 | `a_volunteer_follows_the_guide` | It still waits until the node stores megabytes. That line of `node status` now goes on with the default capacity. |
+
+## Names: not yet checked
+
+`serve_behind_https` in `cli/tests/system/staff.rs` now waits until the listing has its entry, where it demanded that of the first answer. The guide now asks for
+the listing by name, and a gateway that has just started answers that with a redirect until a quorum has confirmed the name.
