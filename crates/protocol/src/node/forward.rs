@@ -5,8 +5,10 @@
 //!
 //! Anyone may ask, so what a stranger can make the node do is bounded:
 //!
-//! - One request causes one call, no larger than itself, and only to a holder of the chunk or to an
-//!   elder. A chunk must bear a stamp.
+//! - A request goes only to a holder of the chunk or to an elder. A chunk must bear a stamp, and is sent
+//!   only once the holder has told this node that it lacks it.
+//! - A source's requests are rationed, unless they get chunks stored. The holder takes them for a
+//!   member's, so they could otherwise use up its [allowance](crate::allowance).
 //! - What waits here is limited, and one source gets a quarter of it.
 //! - A holder is sent one write at a time. It keeps room for that and for one request of this
 //!   node's own, so strangers cannot make it look to this node as if it refused.
@@ -16,7 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::chunk::footprint;
-use crate::io::{CallId, CallResult, Context, Origin, RequestId};
+use crate::io::{CallId, CallResult, Context, Origin, RequestId, Source};
 use crate::wire::{Confirmation, Forwarded, Receipt, Refusal, Reply, Response};
 use crate::{Address, PublicKey, Time};
 
@@ -28,6 +30,13 @@ const MAX_BYTES: usize = 16 << 20;
 const SHARES: usize = 4;
 /// An inquiry makes about one attempt in this time, so more complaints would add nothing.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(8);
+/// A source may have so many requests passed on at once, and then one in this time. Through all members
+/// of a section together that takes about 20 MB an hour from one holder.
+const RATION: (u32, Duration) = (1024, Duration::from_secs(8));
+/// What a chunk that gets stored earns back: its own requests, and those to confirm it.
+const EARNED_BY_A_CHUNK: u32 = 32;
+/// Further sources share one ration.
+const MAX_SOURCES: usize = 1024;
 
 const NO_ANSWER: Response = Response::Refused(Refusal::NoAnswer);
 
@@ -39,6 +48,8 @@ struct Open {
     request: Forwarded,
     /// None while a write waits for its turn.
     call: Option<CallId>,
+    /// Whether the holder has said that it lacks the chunk, and has room for it.
+    is_invited: bool,
 }
 
 impl Open {
@@ -47,7 +58,12 @@ impl Open {
     }
 
     fn send(&mut self, cx: &mut Context) {
-        self.call = Some(cx.call(self.to, self.request.clone().into(), self.request.timeout()));
+        let mut request = self.request.clone();
+        if let Forwarded::Write { chunk, .. } = &mut request {
+            chunk.take_if(|_| !self.is_invited);
+        }
+        let timeout = request.timeout();
+        self.call = Some(cx.call(self.to, request.into(), timeout));
     }
 }
 
@@ -56,6 +72,35 @@ pub(super) struct Forwarder {
     /// Oldest first.
     open: Vec<Open>,
     complained: BTreeMap<PublicKey, Time>,
+    rations: Rations,
+}
+
+/// When each source's ration will be whole again: the generic cell rate algorithm.
+#[derive(Debug, Default)]
+struct Rations(BTreeMap<Source, Time>);
+
+impl Rations {
+    fn take(&mut self, now: Time, source: Source) -> Result<(), Refusal> {
+        let whole_at = self.of(now, source);
+        if *whole_at - now >= RATION.1 * RATION.0 {
+            return Err(Refusal::Busy);
+        }
+        *whole_at = now.max(*whole_at) + RATION.1;
+        Ok(())
+    }
+
+    fn earn(&mut self, now: Time, source: Source) {
+        let whole_at = self.of(now, source);
+        whole_at.0 = whole_at.0.saturating_sub(RATION.1 * EARNED_BY_A_CHUNK);
+    }
+
+    fn of(&mut self, now: Time, source: Source) -> &mut Time {
+        if self.0.len() >= MAX_SOURCES {
+            self.0.retain(|_, whole_at| *whole_at > now);
+        }
+        let has_own = self.0.len() < MAX_SOURCES || self.0.contains_key(&source);
+        self.0.entry(if has_own { source } else { Source::of(None) }).or_default()
+    }
 }
 
 impl Forwarder {
@@ -68,8 +113,9 @@ impl Forwarder {
         to: PublicKey,
         request: Forwarded,
     ) {
-        let mut new = Open { id, from, to, request, call: None };
-        if let Err(refusal) = self.admit(cx, &new) {
+        let mut new = Open { id, from, to, request, call: None, is_invited: false };
+        let admitted = self.admit(cx, &new);
+        if let Err(refusal) = admitted.and_then(|()| self.rations.take(cx.now, from.source())) {
             return cx.out.reply(id, Response::Refused(refusal));
         }
         if !(new.is_write_to(&to) && self.open.iter().any(|open| open.is_write_to(&to))) {
@@ -117,11 +163,25 @@ impl Forwarder {
         result: CallResult,
     ) -> Option<(Address, Address)> {
         let at = self.open.iter().position(|open| open.call == Some(id))?;
-        let Open { id, to, request, .. } = self.open.remove(at);
-        let answered = result.is_ok();
+        let (open, answered) = (&mut self.open[at], result.is_ok());
         let mut reply = result.unwrap_or(Reply { mark: cx.out.mark, response: NO_ANSWER });
+        if let (Forwarded::Write { chunk: Some(chunk), .. }, false) =
+            (&open.request, open.is_invited)
+            && let Response::Lacks { room, makes_room } = reply.response
+        {
+            if room >= footprint(chunk.bytes.len() as u32) {
+                open.is_invited = true;
+                open.send(cx);
+                return None;
+            }
+            reply.response =
+                Response::Refused(if makes_room { Refusal::Busy } else { Refusal::Full });
+        }
+        let Open { id, from, to, request, is_invited, .. } = self.open.remove(at);
         if !is_answer(cx, &to, &request, &reply.response) {
             reply.response = NO_ANSWER;
+        } else if is_invited && matches!(reply.response, Response::Receipt(_)) {
+            self.rations.earn(cx.now, from.source());
         }
         let is_willing = match reply.response {
             Response::Lacks { room, .. } => {

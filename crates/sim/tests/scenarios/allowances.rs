@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::allowance::{Allowance, Level};
 use sectionstore_protocol::wire::custody::{self, Need};
-use sectionstore_protocol::wire::{Refusal, Request, Response};
+use sectionstore_protocol::wire::{Forwarded, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{HostId, Op, Setup, World, millis, secs};
 
@@ -156,4 +156,43 @@ fn no_one_source_can_use_up_the_readers_share_and_so_hide_a_record() {
         assert!(used(&world).iter().zip(before).all(|(now, before)| now - before < budget));
         world.run_for(secs(hour * 3600 + 2) - world.now().0);
     }
+}
+
+#[test]
+fn nor_can_it_by_having_members_pass_its_requests_on() {
+    let mut world = World::grown(heavy(Setup::new(4).one_section(4)), 7);
+    let (publisher, (address, chunk)) = (world.add_client(), world.new_chunk(CHUNK));
+    world.write(publisher, (address, chunk.clone())).unwrap();
+    let (holder, stranger) = (world.holders(&address)[0], world.add_client_in(100));
+    let member = world.holders(&address)[1];
+    world.run_for(secs(60));
+    let passed_on = world.record(move |e| {
+        e.to == holder && matches!(e.message.request(), Some(Request::Write { .. }))
+    });
+    let request = Forwarded::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+    let forward = Request::Forward { to: world.key(holder), request };
+    for _ in 0..2000 {
+        world.inject_call(stranger, member, forward.clone());
+        world.run_for(millis(200));
+    }
+    let passed_on = passed_on.take();
+    assert!((1024..1100).contains(&passed_on.len()), "{}", passed_on.len());
+    assert!(passed_on.iter().all(|write| write.message.chunk_bytes() == 0));
+
+    // Chunks that get stored are not rationed.
+    let (publisher, mut stored) = (world.add_client_in(101), 0);
+    let receipts = world.record(move |e| {
+        e.to == publisher && matches!(e.message.response(), Some(Response::Receipt(_)))
+    });
+    while stored < 1200 {
+        let (address, chunk) = world.new_chunk(16);
+        if world.holders(&address).contains(&holder) {
+            let request = Forwarded::Write { address, nonce: Hash([0; 32]), chunk: Some(chunk) };
+            let forward = Request::Forward { to: world.key(holder), request };
+            world.inject_call(publisher, member, forward);
+            world.run_for(millis(300));
+            stored += 1;
+        }
+    }
+    assert_eq!(receipts.count(), stored);
 }
