@@ -4,9 +4,11 @@ use std::sync::{Arc, Mutex};
 
 use sectionstore_protocol::{PublicKey, wire};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::config::Config;
+use crate::meter::RELAY_BYTES;
 use crate::pacer::Pacer;
 use crate::peers::dialler::Dialler;
 use crate::peers::line::Line;
@@ -44,6 +46,7 @@ pub struct Hub {
     pub notes: TaskTracker,
     /// The bytes are only those of closed connections.
     pub counted: Mutex<Stats>,
+    meter_read_at: Mutex<Instant>,
 }
 
 impl Hub {
@@ -75,6 +78,7 @@ impl Hub {
             scope: Scope::default(),
             notes: TaskTracker::new(),
             counted: Mutex::default(),
+            meter_read_at: Mutex::new(Instant::now()),
             config,
         };
         Ok((hub.into(), queues))
@@ -83,6 +87,9 @@ impl Hub {
     /// Brings the meter up to date.
     pub fn read_meter(&self) {
         self.peers.lines().iter().for_each(|line| self.meter_line(line));
+        let since = std::mem::replace(&mut *lock(&self.meter_read_at), Instant::now()).elapsed();
+        let rate = RELAY_BYTES * self.relays.list().len() as u64;
+        self.config.meter.count(None, (rate as f64 * since.as_secs_f64()) as u64);
         self.config.meter.end_reading();
     }
 

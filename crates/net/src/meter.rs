@@ -12,6 +12,9 @@ use tokio::sync::watch;
 const READ_EVERY: u64 = 1 << 20;
 /// What a handshake that comes to no connection is taken to cost, with its repeated packets.
 pub(crate) const HANDSHAKE_BYTES: u64 = 10_000;
+/// What staying in touch with one relay costs each second, outside any connection. Two were measured
+/// at 530 together, and we do not know how that is divided.
+pub(crate) const RELAY_BYTES: u64 = 600;
 
 /// Clones share the count, and it outlasts a transport. The default has no limit.
 #[derive(Clone, Debug, Default)]
