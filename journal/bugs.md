@@ -63,6 +63,8 @@ sibling has room, and its leavers wait. See [custody-review.md](custody-review.m
 
 ### Under load
 
+**A member, or a crawler behind a gateway, can use up what a monthly allowance leaves for others**, and nodes that run out in the same month were never simulated beyond a tenth. See [allowance.md](allowance.md#limits).
+
 **Repair misses its 3 minutes after a large loss.** At full size and with the default of 4 spares, some section is late after one in six to one in
 four drops of 5% of the nodes, and after under 1% of the drops of 2% ([custody.md](custody.md)).
 

@@ -86,7 +86,7 @@ fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<Problem>> 
 fn resting(rest: Rest) -> Problem {
     match rest {
         Rest::Paused => {
-            problem("The node is paused.", "Resume it on its page, or with `node resume`.")
+            problem("The node is paused.", "Press Resume on its page, or run `node resume`.")
         }
         Rest::NoTraffic => {
             problem("The node has used this month's traffic, and rests.", MORE_TRAFFIC)
@@ -218,8 +218,10 @@ impl Report {
             writeln!(text, "Runs:       sectionstore {}", custody.release)?;
         }
         let (chunks, stored) = (count(custody.chunks, "chunk"), size(custody.bytes));
-        let most = size(custody.capacity.unwrap_or(self.status.capacity));
-        writeln!(text, "Stores:     {chunks}, {stored} of the {most} allowed")?;
+        let most = size(self.status.capacity);
+        let less = self.lesser_room().map(|room| format!("; the disk can spare {}", size(room)));
+        let less = less.unwrap_or_default();
+        writeln!(text, "Stores:     {chunks}, {stored} of the {most} allowed{less}")?;
         let (served, up) = (size(net.messages_sent.reader), self.status.seconds_up);
         let up = HumanDuration(Duration::from_secs(up));
         writeln!(text, "Served:     {served} to readers, in the {up} since it started")?;
@@ -229,6 +231,12 @@ impl Report {
         let most = limit.map_or("no limit".into(), |most| format!("{} allowed", size(most)));
         writeln!(text, "This month: {} of traffic, with {most}", size(month.used))?;
         Ok(text)
+    }
+
+    /// What the node can use of its disk, if that is less than it is allowed.
+    pub fn lesser_room(&self) -> Option<u64> {
+        let Status { custody, capacity, rest, .. } = &self.status;
+        custody.capacity.filter(|room| room < capacity && rest.is_none())
     }
 
     pub fn role(&self) -> String {

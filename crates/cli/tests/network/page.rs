@@ -1,4 +1,4 @@
-//! A node's local page, asked by hand. `system/volunteers.rs` has it in a browser.
+//! A node's local page, asked by hand. `system/own_page.rs` has it in a browser.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

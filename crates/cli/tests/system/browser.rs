@@ -13,7 +13,7 @@ const FLAGS: [&str; 5] = [
     "--no-sandbox",
     "--disable-background-networking",
     "--disable-component-update",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    "--host-resolver-rules=MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 ];
 const HOSTILE_NAME: &str = "<img src=x onerror=\"document.title='owned'\">.txt";
 const SCRIPT: &str = "<script>document.documentElement.setAttribute('ran', 1)</script>";

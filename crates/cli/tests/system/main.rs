@@ -10,6 +10,7 @@ mod guide;
 mod internet;
 mod mirrors;
 mod nat;
+mod own_page;
 mod reading;
 mod readme;
 mod second_year;

@@ -50,6 +50,17 @@ fn a_volunteer_follows_the_guide() -> Result<()> {
         assert!(guide.mentions(&format!("`{name}`")), "the guide lacks {name}");
     }
 
+    let url = node.machine.run(&guide.take("node page"))?;
+    assert!(node.machine.run(&format!("curl -s {url}"))?.contains("All is well"));
+    node.machine.run(&guide.take("node capacity"))?;
+    await_status(&node.machine, &status, 0, "of the 200.0 GB allowed")?;
+    node.machine.run(&guide.take("node limit"))?;
+    await_status(&node.machine, &status, 0, "with 300.0 GB allowed")?;
+    node.machine.run(&guide.take("pause"))?;
+    await_status(&node.machine, &status, 1, "The node is paused")?;
+    node.machine.run(&guide.take("resume"))?;
+    await_status(&node.machine, &status, 0, "it stores chunks")?;
+
     let progress = node.machine.run(&format!("{} 2>&1", guide.take("leave")))?;
     assert!(progress.contains("Leaving: ") && progress.contains("has left"), "{progress}");
     await_status(&node.machine, &status, 1, "The node has left")?;

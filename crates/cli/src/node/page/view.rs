@@ -57,9 +57,9 @@ pub fn front(site: &Site) -> Result<Markup> {
             p.well role="status" { strong { "All is well." } " There is nothing that you need to do." }
         }
         @for problem in &report.problems {
-            p role="alert" { strong { (problem.what) } " " (problem.advice) }
+            p role="alert" { strong { (problem.what) } " " (with_commands(&problem.advice)) }
         }
-        (figures(status))
+        (figures(&report))
         nav {
             a.button href="limits" { "Change limits" }
             @if paused {
@@ -79,16 +79,27 @@ pub fn front(site: &Site) -> Result<Markup> {
     Ok(frame("Your node", true, &body))
 }
 
-fn figures(status: &Status) -> Markup {
-    let Status { custody, capacity, traffic: Traffic { limit, level, month }, .. } = status;
-    let room = custody.capacity.filter(|_| status.rest.is_none()).unwrap_or(*capacity);
+/// Advice is written for a terminal, with its commands in backticks.
+fn with_commands(text: &str) -> Markup {
+    html! {
+        @for (number, part) in text.split('`').enumerate() {
+            @if number % 2 == 1 { code { (part) } } @else { (part) }
+        }
+    }
+}
+
+fn figures(report: &Report) -> Markup {
+    let Status { custody, capacity, traffic: Traffic { limit, level, month }, .. } = &report.status;
     html! {
         section {
             div {
                 h2 { "Disk" }
-                strong { (size(custody.bytes)) } " of " (size(room))
-                meter aria-label="Disk" value=(custody.bytes) max=(room) {}
-                small { (count(custody.chunks, "chunk")) " of the archive." }
+                strong { (size(custody.bytes)) } " of " (size(*capacity))
+                meter aria-label="Disk" value=(custody.bytes) max=(capacity) {}
+                small {
+                    (count(custody.chunks, "chunk")) " of the archive."
+                    @if let Some(room) = report.lesser_room() { " The disk can spare " (size(room)) "." }
+                }
             }
             div {
                 h2 { "Traffic this month" }

@@ -1,0 +1,96 @@
+//! A volunteer's page in a real browser, and its count of traffic against the network card's.
+
+use anyhow::Result;
+use rustix::process::Signal;
+use sectionstore_lab::{Network, wait_for};
+use sectionstore_node::{Limit, Month, is_paused};
+
+use crate::BINARY;
+use crate::browser::Browser;
+use crate::internet::Nat;
+use crate::shell::{Shell, free_port};
+use crate::village::Village;
+
+/// A form that the browser may load anew at any moment is clicked in one step.
+fn click(browser: &Browser, text: &str) -> Result<()> {
+    let find = format!(
+        "[...document.querySelectorAll('a, button')].find(it => it.textContent == {text:?})"
+    );
+    wait_for(text, || browser.eval(&format!("{find}.click()")).map(drop))
+}
+
+#[test]
+fn a_volunteer_uses_the_page_and_another_site_cannot_even_with_its_address() -> Result<()> {
+    let (network, shell) = (Network::start(BINARY, "--nodes 5 --elders 4")?, Shell::new());
+    network.fill(30, 1 << 20, 5)?;
+    let dir = network.nodes()?.remove(4).dir;
+    let url = network.run(&["node", "page", "--dir", dir.to_str().unwrap()])?.trim().to_owned();
+    let browser = Browser::new(900, 560)?;
+    browser.open(&url)?;
+    click(&browser, "Change limits")?;
+    browser.shows("is now unlimited")?;
+    browser.look("node-limits")?;
+    browser.eval("document.querySelector('[name=capacity]').value = '100 MB'")?;
+    browser.eval("document.querySelector('[name=monthly-traffic]').value = '500 GB'")?;
+    click(&browser, "Save")?;
+    browser.shows("of 500.0 GB")?;
+    browser.shows("All is well")?;
+    browser.look("node-page")?;
+    click(&browser, "Pause")?;
+    browser.shows("The node is paused")?;
+    let phone = Browser::new(360, 740)?;
+    phone.open(&url)?;
+    phone.look("node-paused")?;
+    click(&browser, "Resume")?;
+    browser.shows("All is well")?;
+
+    let port = free_port();
+    let _site =
+        shell.start(shell.bash(&format!("python3 -m http.server -b 127.0.0.1 {port}")), "log");
+    wait_for("the other site", || shell.script(&format!("curl -s http://127.0.0.1:{port}/")))?;
+    browser.open(&format!("http://127.0.0.1:{port}/"))?;
+    let read = format!("fetch('{url}').then(it => it.text(), () => 'refused')");
+    assert_eq!(browser.eval(&read)?, "refused");
+    browser.eval(&format!(
+        "fetch('{url}pause', {{ method: 'POST', mode: 'no-cors' }}).catch(() => 0)"
+    ))?;
+    let form =
+        format!("<form method=post action={url}limits><input name=capacity value=1GB></form>");
+    browser.eval(&format!("(document.body.innerHTML = '{form}', document.forms[0].submit())"))?;
+    browser.shows("To open this node's page")?;
+
+    // After rebinding, the site's scripts have the page's origin as far as the browser can tell.
+    browser.open(&url.replace("127.0.0.1", "rebound.example"))?;
+    browser.shows("To open this node's page")?;
+    browser.eval(
+        "(document.body.innerHTML = '<form method=post action=pause>', document.forms[0].submit())",
+    )?;
+    browser.until("location.pathname.endsWith('pause')")?;
+    browser.shows("To open this node's page")?;
+    assert!(!is_paused(&dir) && Limit::Capacity.get(&dir)? == Some(100_000_000));
+    Ok(())
+}
+
+#[test]
+fn the_months_count_is_no_less_than_what_has_crossed_the_network_card() -> Result<()> {
+    for nat in [Nat::Preserving, Nat::Random] {
+        let village = Village::found(nat)?;
+        village.founder.machine.run(
+            "sectionstore steward grant > grant; head -c 20M /dev/urandom > scans
+             sectionstore put scans --ticket ticket --grant grant",
+        )?;
+        let home = village.start_home("SECTIONSTORE_NODE_MONTHLY_TRAFFIC=500GB")?;
+        home.await_adult()?;
+        assert!(home.job.end(Signal::TERM)?.success());
+        let counted: u64 =
+            Month::all(&home.machine.shell.path("node"))?.values().map(|it| it.used).sum();
+        let crossed: u64 =
+            home.machine.run("awk '/eth:/ { print $2 + $10 }' /proc/net/dev")?.parse()?;
+        eprintln!("behind {nat:?}: {counted} bytes counted, and {crossed} crossed");
+        // A hundredth of every allowance is kept back for what is not counted.
+        assert!(
+            crossed > 10_000_000 && (crossed / 100 * 99..crossed / 100 * 125).contains(&counted)
+        );
+    }
+    Ok(())
+}
