@@ -21,7 +21,8 @@ use crate::sync::lock;
 pub const HOME_RATE: f64 = 2_500_000.0;
 /// A shorter round trip does not leave the house, so it neither loads the uplink nor shows its queue.
 pub const NEAR: Duration = Duration::from_millis(5);
-/// 4 Mbit/s. A slower link is overfilled unless its owner sets a limit.
+/// 4 Mbit/s. Delay alone cannot tell a slower link from a fast one with jitter, so the rate goes below
+/// this only if the [`Speed`] of packet trains does.
 const LEAST_RATE: f64 = 500_000.0;
 /// More than a round trip on most paths, so that one look shows the effect of the one before last.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -43,6 +44,8 @@ const IN_USE: f64 = 0.9;
 /// Each look without a queue adds this much more than the last: back at the link's speed after
 /// 1.2 s, and at ten times that after 5 s.
 const GROWTH: f64 = 0.002;
+/// The most that a look adds near a slow link's speed. The queue is then under 25 ms when it shows.
+const CREEP: f64 = 0.005;
 /// A path's best round trip is forgotten after one or two of these, so that a longer route, or a
 /// queue that is not ours, slows us only for that long.
 const REMEMBER: Duration = Duration::from_secs(10);
@@ -115,7 +118,7 @@ struct Look {
 impl Default for Gauge {
     fn default() -> Self {
         let (last, look) = (Look::default(), Count::new(Instant::now()));
-        let (rate, least_rate) = (HOME_RATE, LEAST_RATE);
+        let (rate, least_rate) = (HOME_RATE, 0.0);
         let (peaks, spell, speed, loss) = ([0.0; 2], look, Speed::new(HOME_RATE), HOME_LOSS);
         Self(
             State { rate, least_rate, peaks, clear_looks: 0, last, look, spell, speed, loss }
@@ -156,7 +159,7 @@ impl Gauge {
             count.late += if delay >= QUEUED { bytes } else { 0 };
         }
         if let Some((spell, delivered)) = state.spell.take_after(now, SPELL) {
-            let before = if spell.overflows() { LEAST_RATE } else { state.least_rate };
+            let before = if spell.overflows() { 0.0 } else { state.least_rate };
             state.least_rate = before.max(delivered / 2.0);
             state.peaks = [state.peaks[1], 0.0];
         }
@@ -178,19 +181,27 @@ impl State {
     /// It takes two looks to be sure, as acknowledgments come in bunches.
     fn adjust(&mut self, look: Look) {
         let last = std::mem::replace(&mut self.last, look);
-        if look.is_queued && last.is_queued {
+        let slow_link = Some(self.speed.rate.max(BURST_RATES.0)).filter(|rate| *rate < LEAST_RATE);
+        if let (true, Some(link)) = (look.is_queued, slow_link) {
+            // Here the trains are the second witness, and what waits in QUIC's buffers takes seconds
+            // to drain. So the rate falls at once, and goes on falling while the queue lasts.
+            (self.rate, self.clear_looks) = (BACK_OFF * self.rate.min(link), 0);
+        } else if look.is_queued && last.is_queued {
             let link = look.delivered.max(last.delivered);
             self.rate = (BACK_OFF * link).clamp(self.rate / 2.0, self.rate);
             self.clear_looks = 0;
         } else if !look.is_queued && look.delivered >= IN_USE * self.rate {
             self.clear_looks += 1;
-            self.rate *= (1.0 + GROWTH * f64::from(self.clear_looks)).min(1.25);
+            let is_close = slow_link.is_some_and(|link| self.rate >= BACK_OFF * link);
+            let most = if is_close { CREEP } else { 0.25 };
+            self.rate *= 1.0 + most.min(GROWTH * f64::from(self.clear_looks));
         }
         let seen = look.proved.min(last.proved);
         self.peaks[1] = self.peaks[1].max(seen);
         // Under jitter the rate has fallen before the first spell is over, so this much counts sooner.
         self.least_rate = self.least_rate.max(seen.min(HOME_RATE) / 2.0);
-        self.rate = self.rate.max(self.least_rate).max(KEPT * self.peaks[0].max(self.peaks[1]));
+        let kept = LEAST_RATE.max(KEPT * self.peaks[0].max(self.peaks[1]));
+        self.rate = self.rate.max(self.least_rate).max(slow_link.map_or(kept, |link| link / 2.0));
     }
 }
 
@@ -221,6 +232,7 @@ impl BestTrip {
 mod tests {
     use std::collections::VecDeque;
 
+    use super::super::speed::Train;
     use super::*;
 
     const STEP: Duration = Duration::from_millis(10);
@@ -234,10 +246,17 @@ mod tests {
         acks: fn(u32) -> usize,
         /// The longest queue that the router keeps.
         buffer: Duration,
+        /// Whether packet trains are measured.
+        trains: bool,
     }
 
-    const HOME: Way =
-        Way { link: |_| HOME_RATE, delay: |_| Duration::ZERO, acks: |_| 4, buffer: SPELL };
+    const HOME: Way = Way {
+        link: |_| HOME_RATE,
+        delay: |_| Duration::ZERO,
+        acks: |_| 4,
+        buffer: SPELL,
+        trains: false,
+    };
 
     /// Sends at the gauge's rate for a minute. Gives the share of the link that was used in the
     /// last 20 s, and the longest queue then.
@@ -245,6 +264,7 @@ mod tests {
         let (gauge, start) = (Gauge::default(), Instant::now());
         let (mut best, mut under_way) = (BestTrip::new(start), VecDeque::new());
         let (mut queued, mut used, mut longest) = (0.0, 0.0, Duration::ZERO);
+        let mut train = Train::new(start, start);
         for step in 0..6000 {
             let link = (way.link)(step);
             queued += gauge.rate() * STEP.as_secs_f64();
@@ -258,6 +278,8 @@ mod tests {
             for (bytes, sent) in under_way.drain(..due) {
                 let trip = now - sent;
                 gauge.acknowledged(now, bytes as u64, trip - best.after(now, trip));
+                let sample = train.extend(now, sent..=sent, bytes as u64).filter(|_| way.trains);
+                sample.into_iter().for_each(|sample| gauge.measured(sample));
             }
             if step >= 4000 {
                 (used, longest) = (used + passed / link / 20.0, longest.max(wait));
@@ -279,6 +301,21 @@ mod tests {
             let delay = |step| 10 * STEP * u32::from(step > 500);
             assert_full_without_a_queue(Way { link, delay, ..HOME });
         }
+    }
+
+    #[test]
+    fn a_link_of_2_mbit_queues_for_under_30_ms_and_jitter_does_not_stop_its_repair() {
+        let slow = Way { link: |_| 250_000.0, trains: true, ..HOME };
+        let (used, longest) = fill(Way { ..slow });
+        assert!(used > 0.75 && longest < 3 * STEP, "{used}, {longest:?}");
+        let (used, _) = fill(Way { delay: |step| STEP * (step % 7), ..slow });
+        assert!(used > 0.45, "{used}");
+    }
+
+    #[test]
+    fn a_link_that_is_slow_no_more_is_filled_again() {
+        let link = |step| if step < 1000 { 250_000.0 } else { HOME_RATE };
+        assert_full_without_a_queue(Way { link, trains: true, ..HOME });
     }
 
     #[test]
