@@ -28,6 +28,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [agreement.md](agreement.md) | Deciding one entry with Malachite, and its traps. |
 | [elders.md](elders.md) | Why not seven, who they are, and replacing the dead in time. |
 | [nineteen-elders.md](nineteen-elders.md) | The odds of a captured section in a year, and what better odds cost. |
+| [zones.md](zones.md) | One zone for each provider, from a public table. |
 | [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
 | [merges.md](merges.md) | Merging without rollback. |

@@ -32,7 +32,7 @@ impl Client {
         self.look(|driver| driver.takedowns().clone()).await
     }
 
-    /// Asks a few adults of some section for the newest notices, and for all lists that those name.
+    /// Asks a few adults of some section for the newest notices, and for the lists that a client needs.
     pub async fn fetch_notices(&self) -> Result<(), Error> {
         let anywhere = Address(entropy()?);
         let adults = self.locate(anywhere).await?.closest(&anywhere, ASKED.0);
@@ -40,7 +40,7 @@ impl Client {
         let asks = FuturesUnordered::from_iter(adults.into_iter().map(|(_, key)| pull(key)));
         let sources: Vec<_> = asks.filter_map(std::future::ready).take(ASKED.1).collect().await;
         for source in &sources {
-            while self.notices().await?.missing().next().is_some()
+            while self.notices().await?.missing_for_client().is_some()
                 && self.pull_notices(*source).await == Some(true)
             {}
         }
@@ -50,7 +50,8 @@ impl Client {
     /// Whether `source` has given anything new. None if it has not answered.
     async fn pull_notices(&self, source: PublicKey) -> Option<bool> {
         let mut notices = self.notices().await.ok()?;
-        let request = Request::Notices(Swap { pulls: true, ..notices.swap(None) }.into());
+        let lacks = notices.missing_for_client();
+        let request = Request::Notices(Swap { pulls: true, lacks, ..notices.swap(None) }.into());
         let reply = self.call(source, Call { known: Default::default(), request }, TIMEOUT).await;
         let Response::Notices(theirs) = reply.ok()?.response else { return None };
         let is_news = notices.merge(self.network(), &theirs.gives);

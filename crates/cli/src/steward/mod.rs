@@ -11,6 +11,7 @@ mod revoke;
 mod root;
 mod withdraw;
 mod withdrawals;
+mod zones;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
@@ -49,6 +50,8 @@ pub enum Command {
     Announce(announce::Announce),
     /// Name all of the network's relays, and print a ticket that spreads the news
     Relays(NameRelays),
+    /// Make one zone of each large provider, from a public table of addresses
+    Zones(zones::Args),
     /// Have all nodes and gateways refuse a record to readers. This can be undone
     Withdraw(withdraw::Withdraw),
     /// Have all nodes delete what has been withdrawn, for good. This needs the root key
@@ -133,6 +136,7 @@ pub struct NameRelays {
 impl Command {
     pub async fn run(self, console: Console) -> Result<()> {
         match self {
+            Self::Zones(args) => args.run(console).await,
             Self::Refound(args) => args.run(console).await,
             Self::Withdraw(args) => args.run(console).await,
             Self::Purge(args) => args.run(console).await,

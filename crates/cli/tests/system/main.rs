@@ -21,5 +21,6 @@ mod staff;
 mod takedowns;
 mod village;
 mod volunteers;
+mod zones;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sectionstore");

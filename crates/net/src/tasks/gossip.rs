@@ -51,7 +51,7 @@ pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
     if theirs.has.is_ahead_of(ours().versions()) {
         let _turn = hub.pulls.acquire().await;
         if theirs.has.is_ahead_of(ours().versions()) {
-            theirs = call(&hub, &peer, Swap { pulls: true, ..ours().swap(None) }).await?;
+            theirs = call(&hub, &peer, pull(&hub, &ours())).await?;
         }
     }
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
@@ -72,7 +72,7 @@ pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
 /// whom old tickets name. No checkpoint would move it afterwards.
 pub async fn seek_checkpoint(hub: Arc<Hub>, peers: Vec<Peer>) {
     let ask = async |peer| {
-        let ours = Swap { pulls: true, ..hub.relays.latest().swap(None) };
+        let ours = pull(&hub, &hub.relays.latest());
         call(&hub, &peer, ours).await.is_some()
     };
     let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
@@ -107,7 +107,7 @@ pub async fn spread(hub: Arc<Hub>) {
 pub async fn fetch_lists(hub: Arc<Hub>) {
     let (mut changes, mut pause, mut turn) = (hub.relays.changes(), RETRY.0, 0);
     loop {
-        let ask = Swap { pulls: true, ..changes.borrow_and_update().swap(None) };
+        let ask = pull(&hub, &changes.borrow_and_update());
         if ask.lacks.is_none() {
             _ = changes.changed().await;
             continue;
@@ -128,6 +128,15 @@ pub async fn fetch_lists(hub: Arc<Hub>) {
             (pause, turn) = ((pause + pause / 4).min(RETRY.1), turn + 1);
         }
     }
+}
+
+/// Asks for later notices than `ours`, or else for a piece that this party needs.
+fn pull(hub: &Hub, ours: &Notices) -> Swap {
+    let lacks = match hub.config.role {
+        Role::Node => ours.missing().next(),
+        Role::Client => ours.missing_for_client(),
+    };
+    Swap { pulls: true, lacks, ..ours.swap(None) }
 }
 
 async fn call(hub: &Arc<Hub>, peer: &Peer, ours: Swap) -> Option<Swap> {

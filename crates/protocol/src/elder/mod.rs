@@ -218,7 +218,7 @@ impl Elder {
             return Err(Refusal::Invalid(Invalid::Stale));
         }
         let address = cx.section.joiner(cx.network, &join).map_err(Refusal::Invalid)?;
-        let observed = Zone::of_ip(from.ip);
+        let observed = Zone::observed(from.ip, cx.notices);
         if from.key != join.key {
             return Err(Refusal::Invalid(Invalid::Forged));
         } else if revocations::is_live(cx, join.invitation.credential(cx.network)) == Some(false) {

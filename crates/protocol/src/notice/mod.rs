@@ -260,6 +260,11 @@ impl Notices {
         self.named().filter(|hash| self.piece(hash).is_none())
     }
 
+    /// The first of those that a client has a use for. The table of zones is megabytes, and only for elders.
+    pub fn missing_for_client(&self) -> Option<Hash> {
+        self.missing().find(|piece| !self.steward().zones.pieces().contains(piece))
+    }
+
     /// The items of `list` in order, as far as its pieces are at hand.
     pub fn items(&self, list: &List) -> impl Iterator<Item = &Item> {
         self.pieces_of(list).flat_map(Piece::items)

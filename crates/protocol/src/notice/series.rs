@@ -79,6 +79,8 @@ pub struct StewardNotice {
     pub revoked: List,
     /// The chunks that nodes keep, but refuse to readers.
     pub withdrawn: List,
+    /// The table from addresses to providers, as [`Block`](crate::zone::Block)s.
+    pub zones: List,
 }
 
 impl StewardNotice {
@@ -99,7 +101,7 @@ impl Series for StewardNotice {
     }
 
     fn lists(&self) -> Vec<&List> {
-        vec![&self.withdrawn, &self.revoked]
+        vec![&self.withdrawn, &self.revoked, &self.zones]
     }
 }
 

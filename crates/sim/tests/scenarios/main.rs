@@ -41,3 +41,4 @@ mod upgrades;
 mod words;
 mod writes;
 mod years;
+mod zones;

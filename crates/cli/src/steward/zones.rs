@@ -1,0 +1,193 @@
+//! `steward zones`: makes the network's table of providers from a public one.
+//!
+//! A public table has half a million rows, and every node must hold the network's, as any may become
+//! an elder. Only a provider that many volunteers share matters, so only large ones are kept, and
+//! their ranges are joined. None of a large provider's addresses is dropped: each one that fell back
+//! to its /16 could take a seat beyond the provider's share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use ipnet::IpNet;
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::zone::Block;
+
+use super::announce::Announcement;
+use crate::console::{Console, count, quoted};
+
+/// Other networks in a gap of up to a /16 (a /32 in IPv6) between two ranges of one provider count as
+/// that provider's. That costs their few nodes some rank, and saves a third of the rows.
+const GAP_V4: u128 = 1 << 16;
+const GAP_V6: u128 = 1 << 96;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Addresses and their AS numbers: ip2asn-combined.tsv of iptoasn.com, or the CSV files of
+    /// GeoLite2 ASN or DB-IP ASN Lite, unpacked. They replace the network's whole table
+    #[arg(value_name = "FILE", required_unless_present = "none")]
+    files: Vec<PathBuf>,
+    /// Keep only providers with at least this many IPv4 addresses
+    #[arg(long, value_name = "COUNT", default_value_t = 1 << 18)]
+    least_addresses: u64,
+    /// Use no table any more
+    #[arg(long, conflicts_with = "files")]
+    none: bool,
+    #[command(flatten)]
+    announcement: Announcement,
+}
+
+impl Args {
+    pub async fn run(self, console: Console) -> Result<()> {
+        let mut rows = Vec::new();
+        for file in &self.files {
+            let name = quoted(file);
+            let bytes = std::fs::read(file).with_context(|| format!("cannot read {name}"))?;
+            rows.extend(
+                parse(&String::from_utf8_lossy(&bytes)).with_context(|| format!("in {name}"))?,
+            );
+        }
+        let (read, blocks) = (rows.len(), condense(rows, self.least_addresses));
+        ensure!(
+            self.none || !blocks.is_empty(),
+            "no provider is that large: lower --least-addresses"
+        );
+        let (zones, pieces) = List::new(blocks.iter().map(Block::item));
+        let fits = zones.pieces().len() <= List::MAX_PIECES;
+        ensure!(fits, "{} ranges are too many: raise --least-addresses", blocks.len());
+        let signed = self.announcement.sign(|steward| {
+            let (network, key) = (&steward.network, &steward.key.secret);
+            steward.notices.amend_steward(network, key, |notice| notice.zones = zones)?;
+            steward.notices.add_pieces(&pieces);
+            Ok(())
+        });
+        let providers = BTreeSet::from_iter(blocks.iter().map(|block| block.provider));
+        let (providers, ranges) =
+            (count(providers.len(), "provider"), count(blocks.len(), "range"));
+        signed.await?.report(
+            console,
+            format!(
+                "The table has {providers} in {ranges}, from {}. Each node gets its zone when it is \
+                 next admitted.",
+                count(read, "row")
+            ),
+        )
+    }
+}
+
+/// A row begins `FIRST LAST NUMBER` or `NETWORK/BITS NUMBER`, with tabs or commas between. The first
+/// may be a heading. Number 0 stands for addresses that are not routed.
+fn parse(text: &str) -> Result<Vec<Block>> {
+    let row = |line: &str| {
+        let mut fields = line.split(['\t', ',']).map(str::trim);
+        let start = fields.next()?;
+        let (first, last): (IpAddr, IpAddr) = match start.parse::<IpNet>() {
+            Ok(network) => (network.network(), network.broadcast()),
+            Err(_) => (start.parse().ok()?, fields.next()?.parse().ok()?),
+        };
+        let provider = fields.next()?.trim_start_matches("AS").parse().ok()?;
+        (first.is_ipv4() == last.is_ipv4() && first <= last).then_some(Block {
+            first,
+            last,
+            provider,
+        })
+    };
+    let mut blocks = Vec::new();
+    for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
+        let block = row(line);
+        ensure!(
+            block.is_some() || number == 1,
+            "line {number} begins neither with two addresses and an AS number nor with a network and one"
+        );
+        blocks.extend(block.filter(|block| block.provider != 0));
+    }
+    ensure!(!blocks.is_empty(), "there is no row with an AS number");
+    Ok(blocks)
+}
+
+/// The ranges of the providers that have the `least` IPv4 addresses or more, in order and without
+/// overlaps. Where rows overlap, the one that begins first wins.
+fn condense(mut rows: Vec<Block>, least: u64) -> Vec<Block> {
+    let mut sizes = BTreeMap::<u32, u128>::new();
+    for row in rows.iter().filter(|row| row.first.is_ipv4()) {
+        *sizes.entry(row.provider).or_default() += bits(row.last) - bits(row.first) + 1;
+    }
+    rows.retain(|row| sizes.get(&row.provider).copied().unwrap_or(0) >= least.into());
+    rows.sort_by_key(|row| row.first);
+    let mut blocks: Vec<Block> = Vec::new();
+    for mut row in rows {
+        let gap = if row.first.is_ipv4() { GAP_V4 } else { GAP_V6 };
+        match blocks.last_mut().filter(|before| before.first.is_ipv4() == row.first.is_ipv4()) {
+            Some(before) if row.last <= before.last => {}
+            Some(before)
+                if before.provider == row.provider
+                    && bits(row.first).saturating_sub(bits(before.last)) <= gap =>
+            {
+                before.last = row.last;
+            }
+            before => {
+                row.first = row.first.max(before.map_or(row.first, |before| after(before.last)));
+                blocks.push(row);
+            }
+        }
+    }
+    blocks
+}
+
+fn bits(ip: IpAddr) -> u128 {
+    match ip {
+        IpAddr::V4(ip) => ip.to_bits().into(),
+        IpAddr::V6(ip) => ip.to_bits(),
+    }
+}
+
+/// The caller knows of a later address, so this one is not the last.
+fn after(ip: IpAddr) -> IpAddr {
+    match ip {
+        IpAddr::V4(ip) => IpAddr::V4((ip.to_bits() + 1).into()),
+        IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() + 1).into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn table(text: &str, least: u64) -> Vec<String> {
+        let show = |Block { first, last, provider }| format!("{first} {last} {provider}");
+        condense(parse(text).unwrap(), least).into_iter().map(show).collect()
+    }
+
+    #[test]
+    fn three_public_formats_give_the_same_table() {
+        let formats = [
+            "1.0.0.0\t1.0.0.255\t7\tUS\tA, Inc.\n1.0.1.0\t1.0.3.255\t0\tNone\tNot routed\n\
+             2001:db8::\t2001:db8:ffff:ffff:ffff:ffff:ffff:ffff\t7\tUS\tA\n",
+            "1.0.0.0,1.0.0.255,7,\"A, Inc.\"\r\n\r\n2001:db8::,2001:db8:ffff:ffff:ffff:ffff:ffff:ffff,7,A",
+            "network,autonomous_system_number,autonomous_system_organization\n\
+             2001:db8::/32,7,A\n1.0.0.0/24,7,\"A, Inc.\"\n",
+        ];
+        for text in formats {
+            let ipv6 = "2001:db8:: 2001:db8:ffff:ffff:ffff:ffff:ffff:ffff 7";
+            assert_eq!(table(text, 0), ["1.0.0.0 1.0.0.255 7", ipv6]);
+        }
+    }
+
+    #[test]
+    fn a_bad_row_is_named_and_an_empty_table_refused() {
+        for bad in ["1.0.0.9,1.0.0.1,7", "1.0.0.0,::1,7", "1.0.0.0/24,x", "1.0.0.0"] {
+            let error = parse(&format!("1.0.0.0/24,7\n{bad}")).unwrap_err();
+            assert!(error.to_string().starts_with("line 2 "), "{bad}");
+        }
+        assert!(parse("<html>").is_err());
+    }
+
+    #[test]
+    fn small_providers_are_dropped_and_a_large_one_keeps_every_address() {
+        let rows = "1.0.0.0/16,7\n1.1.0.0/24,8\n1.1.1.0/24,7\n1.9.0.0/16,7\n1.9.9.0/24,9\n\
+                    1.9.255.0,1.11.255.255,9\n2001:db8::/32,8";
+        let kept = ["1.0.0.0 1.1.1.255 7", "1.9.0.0 1.9.255.255 7", "1.10.0.0 1.11.255.255 9"];
+        assert_eq!(table(rows, 1 << 16), kept);
+    }
+}

@@ -1,0 +1,86 @@
+//! The steward's table makes one zone of all of a provider's addresses.
+
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::zone::Block;
+use sectionstore_protocol::{Hash, Notices, Zone};
+use sectionstore_sim::{HostId, Setup, World};
+
+use crate::words::*;
+
+const PROVIDER: u32 = 64500;
+/// Of twenty zones it has the addresses of the first eight, of which the even ones have labels.
+const ZONES: u16 = 20;
+
+fn table(world: &World) -> Notices {
+    let (first, last) = ("3fff::".parse().unwrap(), "3fff:7:ffff::".parse().unwrap());
+    let (list, pieces) = List::new([Block { first, last, provider: PROVIDER }.item()]);
+    let (mut notices, key) = (Notices::default(), &world.cast().steward().secret);
+    notices.amend_steward(world.network(), key, |notice| notice.zones = list).unwrap();
+    notices.add_pieces(&pieces);
+    notices
+}
+
+fn is_customer(number: usize) -> bool {
+    [1, 3, 5, 7].contains(&(number % usize::from(ZONES)))
+}
+
+/// Grows the section to 60. Gives the provider's fifth of them, who are the best in rank.
+fn grow(world: &mut World) -> Vec<HostId> {
+    let add = |number| {
+        let node = world.add_node_where(|a| (Hash::of("rank", a).0[0] < 8) == is_customer(number));
+        is_customer(number).then_some(node)
+    };
+    let customers = (1..60).filter_map(add).collect();
+    world.calm_down();
+    customers
+}
+
+fn zone_of(world: &World, node: HostId) -> Zone {
+    root(world).members[&world.address(node)].zone
+}
+
+#[test]
+fn s38_a_provider_of_many_ranges_takes_no_quorum_with_it_once_the_table_names_it() {
+    for seats in [13, 19] {
+        let setup = Setup { zones: ZONES, ..Setup::new(38).one_section(seats) };
+        let seated = |world: &World, nodes: &[HostId]| {
+            nodes.iter().filter(|node| world.is_elder(**node)).count()
+        };
+        let mut world = World::new(setup);
+        let customers = grow(&mut world);
+        assert_eq!(seated(&world, &customers), 12);
+
+        let mut world = World::new(setup);
+        world.announce(&table(&world));
+        let customers = grow(&mut world);
+        assert_eq!(seated(&world, &customers), usize::from(seats / 3));
+        for node in world.nodes() {
+            let is_listed = zone_of(&world, node) == Zone::Provider(PROVIDER);
+            assert_eq!(is_listed, customers.contains(&node));
+        }
+        customers.iter().for_each(|node| world.cut_power(*node));
+        await_removal(&mut world, &customers);
+        assert_works(&mut world);
+    }
+}
+
+#[test]
+fn a_member_gets_its_providers_zone_when_it_is_next_admitted() {
+    let mut world = World::new(Setup { zones: ZONES, ..Setup::new(1).one_section(7) });
+    let customer = grow(&mut world)[0];
+    world.announce(&table(&world));
+    remove(&mut world, &[customer]);
+    assert!(root(&world).members.values().all(|m| m.zone != Zone::Provider(PROVIDER)));
+    world.restart(customer);
+    world.calm_down();
+    assert_eq!(zone_of(&world, customer), Zone::Provider(PROVIDER));
+}
+
+#[test]
+fn a_table_that_never_arrives_keeps_nobody_out() {
+    let mut world = World::new(Setup { zones: ZONES, ..Setup::new(1).one_section(7) });
+    world.announce(&table(&world).brief());
+    for customer in grow(&mut world) {
+        assert!(world.is_adult(customer) && matches!(zone_of(&world, customer), Zone::V6(_)));
+    }
+}
