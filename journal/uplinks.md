@@ -59,7 +59,7 @@ data. We changed several things at once, so what each gave is not known:
 
 **Jitter would have stopped repair.** We saw that only on reading the code again: delay that never goes away cut the rate to its
 least. In the unit test it used a fifth of the link. The rate was then kept above half of the best ever delivered, and above 4 Mbit/s
-(34045b8). So a slower link is not protected without a limit, and a node that has only ever known jitter may stay at 4 Mbit/s.
+(34045b8). So a slower link was not protected without a limit ([now it is](#uplinks-under-4-mbits)), and a node that has only ever known jitter may stay at 4 Mbit/s.
 "Ever" was a bug of its own: see [storms.md](storms.md#reads-that-took-seconds).
 
 ## What it came to
@@ -82,3 +82,23 @@ A new gateway for each read seemed the honest way to measure cold connections (p
 network as it starts. Those figures were dropped. Since a21da10 it no longer does, and `home-fleet.sh cold` measures that way.
 
 Not measured: a household's own uploads beside ours, round trips that differ, and links that are faster than a home's.
+
+## Uplinks under 4 Mbit/s
+
+Delay cannot tell a slow link from a fast one with jitter, which is why the rate had a floor. But [packet trains](bursts.md) can. Where they show under 4 Mbit/s the floor is
+half of their speed, one late look is enough to cut the rate, and near their speed it rises by only 0.5% a look.
+
+`MB=60 LENGTH=40 crates/lab/household.sh --up 2 --down 20` has three newcomers fetch from seven nodes, with no limit set, and samples all ten routers' queues (100 ms at most).
+The machine was busy. Each figure is one run.
+
+| 2 Mbit/s up | queue, median ms | 95th percentile | MB between nodes |
+|---|---|---|---|
+| before | 67 | 100 | 69 |
+| only a lower floor | 2; 2 | 70; 87 | 63; 62 |
+| **and the quick fall and slow rise** | 0; 0 | **10; 11** | 57; 56 |
+
+The lower floor was not enough. A trace showed that a node starts at 20 Mbit/s, and puts half a megabyte into QUIC's buffers before the first acknowledgment; at 80% of the link
+that took ten seconds to drain. Now the rate goes on falling while the queue lasts. With 20 Mbit/s up nothing changed: 641 MB against 642, and 22 ms both times.
+
+Still missed: those first seconds after each start; 1 Mbit/s up (94 ms), where a look has too few packets; and a *downlink* that a newcomer fills from faster nodes (77 ms at
+20 Mbit/s, and 92 before), for which there is only `--download-limit`. Readers are never held back, so they can fill any link that has no `--upload-limit`.
