@@ -1,6 +1,6 @@
 # Forgetting history
 
-A node keeps its section's last 4,096 entries, and the proof since a daily checkpoint, but at least 512 steps of it.
+A node keeps its section's last 3,072 entries, and the proof since a daily checkpoint, but at least 512 steps of it.
 The checkpoint is signed by an online key, so it moves only a party that no proof can bring to the present.
 A rival past by elders who retired before it is logged, and stops nothing.
 

@@ -18,7 +18,7 @@ use crate::history::{Generation, Header, Section};
 use crate::notice::{Checkpoint, Epoch, Point};
 use crate::{Address, Hash, Notices, Prefix};
 
-/// A term that ended this many generations ago is as old as what nodes drop. That stands in for a
+/// A term that ended this many generations ago is older than what nodes keep. That stands in for a
 /// checkpoint in a network that has no service.
 const LONG_AGO: Generation = 4096;
 

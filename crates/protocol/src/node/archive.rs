@@ -19,8 +19,8 @@ use crate::wire::{MAX_CONTROL_BYTES, Refusal, Reply, Request, Response};
 use crate::{Hash, Peer, PublicKey, Time};
 
 /// How many of its section's latest entries a node keeps. With 4% of the nodes leaving or joining
-/// each hour, that is about five weeks.
-pub const KEEP_ENTRIES: u32 = 4096;
+/// each hour, that is about four weeks.
+pub const KEEP_ENTRIES: u32 = 3072;
 
 /// Most gaps are an entry or two, so pages start small and grow.
 const FIRST_PAGE_BYTES: u32 = 2 * 1024;

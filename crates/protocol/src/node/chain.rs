@@ -16,8 +16,8 @@ use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
 const OTHER_HALF: usize = 2;
-/// One entry in eleven is a step. So this keeps a proof for somewhat longer than its entries.
-pub const ENTRIES_PER_STEP: u32 = 8;
+/// With 19 elders, one entry in seven is a step. So this keeps a proof for a little longer than its entries.
+pub const ENTRIES_PER_STEP: u32 = 6;
 
 /// Who the node is and what it has verified: all that goes into a [`Context`].
 pub struct Chain {
