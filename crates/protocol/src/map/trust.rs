@@ -38,6 +38,8 @@ pub struct Correction {
 /// How a term that was trusted ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct End {
+    /// When the term that ended it had begun. A rival step may lie anywhere after that.
+    pub since: Generation,
     pub generation: Generation,
     pub entry: Hash,
     pub cause: Cause,
@@ -154,9 +156,9 @@ impl Map {
         self.fresh_steps.len()
     }
 
-    /// The generation before the earliest step accepted. No rival can be told from before it.
+    /// Where the earliest term that is remembered began. No rival can be told from before it.
     pub(crate) fn start(&self) -> Option<Generation> {
-        self.ended.values().map(|end| end.generation.saturating_sub(1)).min()
+        self.ended.values().map(|end| end.since).min()
     }
 
     /// Whether two certified histories have been seen for `address`.
@@ -323,7 +325,8 @@ impl Map {
         verify()?;
         check_outcomes(header)?;
         self.advance(certified, header.authority.id(), hash);
-        let end = End { generation, entry: hash, cause: Cause::Refounding };
+        let since = generation.saturating_sub(1);
+        let end = End { since, generation, entry: hash, cause: Cause::Refounding };
         let earlier = self.ended.iter_mut().filter(|((part, _), _)| prefix.contains(*part));
         earlier.for_each(|(_, earlier)| *earlier = end);
         self.ended.insert(number, end);
@@ -376,7 +379,8 @@ impl Map {
                 .flat_map(|outcome| self.overlapping(outcome.prefix))
                 .map(|(prefix, anchor)| (*prefix, anchor.authority))
                 .collect();
-            let end = |cause| End { generation, entry: head, cause };
+            let since = header.authority.since.min(generation.saturating_sub(1));
+            let end = |cause| End { since, generation, entry: head, cause };
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
                 self.ended.insert((prefix, term), end(Cause::Absorb));

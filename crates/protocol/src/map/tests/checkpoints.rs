@@ -153,6 +153,18 @@ fn s46_a_rival_by_elders_who_retired_before_the_checkpoint_is_only_logged() {
 }
 
 #[test]
+fn a_lookup_finds_a_rival_that_has_ended_the_first_term_sooner() {
+    let (mut past, rival) = (Past::new(), Past::invented(2));
+    past.sections = [(ROOT, Section::genesis(past.network()))].into();
+    past.steps.clear();
+    (0..3).for_each(|_| past.idle(ROOT));
+    past.grow(ROOT);
+    past.age(ROOT, 1);
+    assert!(rival.steps[0].header.generation < past.steps[0].header.generation);
+    assert_eq!(look_up(past.map(), &rival, ROOT.first()).0, Err(LookupError::Fork));
+}
+
+#[test]
 fn s46_without_a_service_a_rival_is_only_logged_once_its_elders_are_long_retired() {
     let (past, rival) = (Past::new(), Past::invented(1));
     for (later, expected) in [(4095, Rejected::Rival), (4096, Rejected::Retired)] {
