@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_net::{Config, Transport};
+use sectionstore_net::{Config, Touring, Transport};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{
     Client as Machine, OpId, Outcome, Proof, ReadError, WriteError, WriteOptions,
@@ -69,8 +69,9 @@ pub struct Client {
     network: Network,
     commands: mpsc::UnboundedSender<Command>,
     /// Whom a client without a map asks for a checkpoint, before its first operation.
-    first_peers: Arc<[Peer]>,
+    first_peers: Option<Arc<[Peer]>>,
     has_asked: Arc<OnceCell<()>>,
+    pub(crate) touring: Touring,
 }
 
 impl Client {
@@ -99,15 +100,16 @@ impl Client {
         let mut config =
             Config::client(network.clone(), key.unwrap_or(entropy()?.into()), &ticket.peers);
         config.notices = machine.notices().clone();
+        let touring = config.touring.clone();
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..endpoints {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
         }
-        let first_peers = if machine.map().is_blank() { &ticket.peers[..] } else { &[] }.into();
+        let first_peers = machine.map().is_blank().then(|| ticket.peers[..].into());
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), Proofs::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
-        Ok(Self { network, commands, first_peers, has_asked: Arc::default() })
+        Ok(Self { network, commands, first_peers, has_asked: Arc::default(), touring })
     }
 
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
@@ -215,6 +217,7 @@ impl Client {
     /// that they confirm is no older than this call, here and in whatever this client gives later.
     /// One that has no quorum costs five seconds.
     pub async fn confirmed_survey(&self) -> Result<Survey, Error> {
+        let _tour = self.touring.begin();
         let (mut fresh, mut failed) = Default::default();
         let (mut asked, mut confirmed) = (BTreeSet::new(), BTreeSet::new());
         // Elders may tell of splits and merges, and then there are more sections to fetch.
@@ -309,7 +312,11 @@ impl Client {
         self.look(move |driver| driver.endpoints.any().learn(&notices)).await?;
         // A section that does not answer must not keep the notice from the rest.
         let mut survey = self.survey().await?;
-        let peers = self.spread_of(&survey.sections).await?;
+        let mut peers = self.spread_of(&survey.sections).await?;
+        if peers.is_empty() {
+            // Under a false or voided checkpoint a new client gets no map, and this may be the cure.
+            peers = self.directions().await?.peers;
+        }
         let swaps = self.look(|driver| {
             Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))
         });
@@ -372,12 +379,9 @@ impl Client {
     }
 
     async fn seek_checkpoint(&self) -> Result<(), Error> {
-        if !self.first_peers.is_empty() {
-            let peers = self.first_peers.to_vec();
-            self.look(|driver| driver.endpoints.any().seek_checkpoint(peers)).await?.await;
-            self.look(|driver| _ = driver.notices()).await?;
-        }
-        Ok(())
+        let Some(peers) = self.first_peers.as_deref().map(Vec::from) else { return Ok(()) };
+        let answer = self.look(|driver| driver.endpoints.any().seek_checkpoint(peers)).await?.await;
+        self.look(|driver| driver.follow_directions(answer.unwrap_or_default())).await
     }
 
     /// Starts work on the driver, and cancels it if this future is dropped.

@@ -95,10 +95,7 @@ impl Driver {
                 incoming = self.endpoints.next() => self.receive(incoming),
                 Ok(()) = self.notices.changed() => self.follow_notices(),
                 Some(answer) = self.asking.join_next() => {
-                    let answer = answer.expect("asking does not panic");
-                    self.endpoints.any().learn(&answer.notices);
-                    self.follow_notices();
-                    self.machine.handle_directions(self.now(), answer);
+                    self.follow_directions(answer.expect("asking does not panic"));
                 }
                 () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
                     self.machine.handle_timeout(self.now());
@@ -180,6 +177,13 @@ impl Driver {
     pub fn takedowns(&mut self) -> &Takedowns {
         self.follow_notices();
         &self.takedowns
+    }
+
+    /// Takes a stable contact's answer.
+    pub fn follow_directions(&mut self, answer: Directions) {
+        self.endpoints.any().learn(&answer.notices);
+        self.follow_notices();
+        self.machine.handle_directions(self.now(), answer);
     }
 
     fn follow_notices(&mut self) {

@@ -1,6 +1,8 @@
 //! What a transport is made from.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use sectionstore_protocol::{Network, Notices, Peer, Release, SecretKey};
 
@@ -16,6 +18,31 @@ pub enum Role {
     Node,
     /// It only asks. It keeps its connections warm for longer, with wide windows.
     Client,
+}
+
+/// Whether a client is going round the whole network. It then keeps no new connection for later, as
+/// those to all elders would take 500 MB. Clones share the answer.
+#[derive(Clone, Debug, Default)]
+pub struct Touring(Arc<AtomicUsize>);
+
+struct Tour(Touring);
+
+impl Drop for Tour {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Touring {
+    /// It is, until the result is dropped.
+    pub fn begin(&self) -> impl Send + use<> {
+        self.0.fetch_add(1, Relaxed);
+        Tour(self.clone())
+    }
+
+    pub(crate) fn is_on(&self) -> bool {
+        self.0.load(Relaxed) > 0
+    }
 }
 
 /// The settings of a [`Transport`](crate::Transport).
@@ -45,6 +72,8 @@ pub struct Config {
     pub meter: Meter,
     /// After accepting this many, we pause for about a second to forget the keys that we have seen.
     pub handshakes: usize,
+    /// For a client.
+    pub touring: Touring,
 }
 
 impl Config {
@@ -64,6 +93,7 @@ impl Config {
             download: None,
             meter: Meter::default(),
             handshakes,
+            touring: Touring::default(),
         }
     }
 

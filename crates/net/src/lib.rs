@@ -61,7 +61,7 @@ mod tls;
 mod transport;
 mod turns;
 
-pub use config::{Config, Role, listen_near};
+pub use config::{Config, Role, Touring, listen_near};
 pub use meter::{Books, Meter};
 pub use quic::endpoint::BindError;
 pub use stats::{Stats, Tally};

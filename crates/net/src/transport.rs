@@ -130,8 +130,12 @@ impl Transport {
         self.hub.relays.learn(notices);
     }
 
-    /// Asks `peers` for a checkpoint, for a party that has no map. It ends within a few seconds.
-    pub fn seek_checkpoint(&self, peers: Vec<Peer>) -> impl Future<Output = ()> + use<> {
+    /// Asks the stable contacts and `peers` for a checkpoint, for a party that has no map. It ends
+    /// within a few seconds, with a contact's answer if there is one.
+    pub fn seek_checkpoint(
+        &self,
+        peers: Vec<Peer>,
+    ) -> impl Future<Output = Option<Directions>> + use<> {
         gossip::seek_checkpoint(self.hub.clone(), peers)
     }
 

@@ -1,9 +1,9 @@
 //! Networks whose history is longer than what their nodes keep.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{Network, wait_for};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::by_hand::{await_adults, join};
 use crate::shell::{Job, Shell, free_port};
@@ -77,12 +77,14 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
             .bash(&format!("cp -r {:?} . && sectionstore status --json", away.path(".cache")))
             .output()?;
         ensure!(output.status.success(), "{output:?}");
-        let status: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        let status: Value = serde_json::from_slice(&output.stdout)?;
         ensure!(status["sections"][0]["from_checkpoint"] == true, "{status}");
         Ok(())
     })?;
     for reader in [&away, &Shell::of(&network)] {
         assert_eq!(reader.run(&format!("get {link} -o -"))?, "a scan");
+        // A read needs no current map, so only this shows that it can have one.
+        assert_eq!(reader.json("status")?["sections"][0]["from_checkpoint"], true);
     }
 
     // Someone else signs with the same key.
@@ -90,7 +92,20 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
         Shell::of(&network).run(&format!("checkpoint --once --key {}", key.display()))?;
         ensure!(service.count("the key is stolen") > 0, "it goes on");
         Ok(())
-    })
+    })?;
+    // The root's word must get through, although no new client can now make a map.
+    let steward = network.dir().join("steward");
+    staff.run(&format!("steward replace-key service --yes --dir {}", steward.display()))?;
+    let sign = format!("checkpoint --once --key {}", key.display());
+    wait_for("the old checkpoint to be void", || {
+        let error = Shell::of(&network).run(&sign).err().context("it has signed")?.to_string();
+        ensure!(error.contains("a copy of a gateway's map"), "{error}");
+        Ok(())
+    })?;
+    away.run(&format!("{sign} --trust-map"))?;
+    let read = wait_for("a new reader", || Shell::of(&network).run(&format!("get {link} -o -")))?;
+    assert_eq!(read, "a scan");
+    Ok(())
 }
 
 /// Two networks with one genesis: the true one, and one that a copy of the founder's key has grown.
@@ -146,6 +161,17 @@ impl Twins {
         Ok(String::from_utf8(output.stderr)?)
     }
 
+    /// Waits until every true node has a checkpoint by the key of this `epoch`.
+    fn await_checkpoint(&self, epoch: u32) -> Result<()> {
+        let has_one = |number| {
+            let status = std::fs::read(self.shell.path(&format!("founder{number}/status.json")))?;
+            let service = &serde_json::from_slice::<Value>(&status)?["notices"]["service"];
+            ensure!(service["epoch"] == epoch && service["number"] != 0, "{service}");
+            Ok(())
+        };
+        wait_for("a checkpoint", || (1..=5).try_for_each(has_one))
+    }
+
     fn put(&self, publisher: &Shell, text: &str) -> Result<String> {
         publisher.write("scan", text);
         let grant = self.shell.path("grant");
@@ -168,7 +194,8 @@ fn s46_the_founders_rival_past_stops_nothing_after_a_checkpoint_and_only_the_roo
         await_adults(shell, ticket, 5)?;
     }
     for shell in [staff, &early] {
-        assert!(twins.show_rival(shell)?.contains("FORK"));
+        let warnings = twins.show_rival(shell)?;
+        assert!(warnings.contains("FORK"), "{warnings}");
     }
     staff.refuses(&checkpoint, "has a fork alarm");
     assert!(twins.put(&early, "refused").is_err());
@@ -184,4 +211,58 @@ fn s46_the_founders_rival_past_stops_nothing_after_a_checkpoint_and_only_the_roo
     let warnings = twins.show_rival(&late)?;
     assert!(warnings.contains("it is ignored") && !warnings.contains("FORK"), "{warnings}");
     wait_for("a write", || twins.put(&late, "saved too")).map(drop)
+}
+
+#[test]
+fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_them_back()
+-> Result<()> {
+    let mut twins = Twins::grow()?;
+    let (thief, publisher, reader) = (Shell::new(), Shell::new(), Shell::new());
+    let [ticket, false_ticket] = &twins.tickets.clone();
+    let sign = |folder: &str, ticket: &str| {
+        let key = twins.shell.path(folder).join("service-key");
+        format!("checkpoint --once --key {} --ticket {ticket}", key.display())
+    };
+    let (false_checkpoint, true_checkpoint) =
+        (sign("thief", false_ticket), sign("steward", ticket));
+    let adults = await_adults(&publisher, ticket, 5)?.adults();
+    let link = twins.put(&publisher, "saved")?;
+
+    // The thief signs for its own network. Its client brings that to the true one.
+    wait_for("the false checkpoint", || thief.run(&false_checkpoint))?;
+    twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::STOP))?;
+    let visit = thief.spawn(&format!("gateway --listen 127.0.0.1:0 --ticket {ticket}"), "log");
+    twins.await_checkpoint(0)?;
+    drop(visit);
+    twins.nodes[..8].iter().try_for_each(|node| node.signal(Signal::CONT))?;
+
+    twins.nodes.pop();
+    twins.nodes.push(twins.shell.spawn("node --dir founder5", "founder5.log"));
+    wait_for("a write", || twins.put(&publisher, "saved under a false checkpoint"))?;
+    assert_eq!(await_adults(&publisher, ticket, 5)?.adults(), adults);
+    assert!(Shell::new().run(&format!("status --ticket {ticket}")).is_err());
+    assert!(await_adults(&reader, false_ticket, 8)?.adults().is_disjoint(&adults));
+    let misled = twins.join("steward", "misled", &format!("--ticket {false_ticket}"))?;
+    await_adults(&reader, false_ticket, 9)?;
+
+    twins.shell.run(&format!("steward replace-key service --yes --ticket {ticket}"))?;
+    let announce = format!("steward announce {}", twins.shell.path("steward/notice").display());
+    reader.run(&format!("{announce} --ticket {false_ticket}"))?;
+    reader.refuses(&true_checkpoint, "--trust-map");
+    wait_for("a true checkpoint", || publisher.run(&true_checkpoint))?;
+    twins.await_checkpoint(1)?;
+
+    // A thief would not pass that on, so the misled hear of it from a stable contact.
+    let contact = format!("127.0.0.1:{}", free_port());
+    let _gateway = publisher.spawn(&format!("gateway --listen {contact} --ticket {ticket}"), "log");
+    twins.shell.run(&format!("steward contacts {contact} --ticket {ticket}"))?;
+    wait_for("the false nodes", || thief.run(&format!("{announce} --ticket {false_ticket}")))?;
+    misled.says("had followed a false checkpoint")?;
+    drop(misled);
+    let _back = twins.shell.spawn("node --dir misled", "back.log");
+    assert!(await_adults(&publisher, ticket, 6)?.adults().is_superset(&adults));
+    let ticket = publisher.run(&format!("status --fresh-ticket --ticket {ticket}"))?;
+    assert!(await_adults(&reader, &ticket, 6)?.adults().is_superset(&adults));
+    assert_eq!(reader.run(&format!("get {link} -o - --ticket {ticket}"))?, "saved");
+    Ok(())
 }

@@ -42,6 +42,7 @@ const SECTIONS_AT_ONCE: usize = 8;
 
 /// Fetches every section's entries since the last audit in `records`, and replays them.
 pub async fn histories(client: &Client, records: &Records) -> Result<Histories, Error> {
+    let _tour = client.touring.begin();
     let heads = client.sections().await?;
     check_histories(client, client.network(), (&client.map().await?, &heads), records).await
 }

@@ -5,10 +5,12 @@
 //! network. Lists are pulled afterwards, one piece at a time and from one peer at a time. Only a
 //! client pushes them, as the steward's is gone before anyone could ask it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Swap;
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Notices, Peer, PublicKey};
@@ -17,6 +19,7 @@ use tracing::debug;
 
 use super::outbound;
 use crate::config::Role;
+use crate::contacts;
 use crate::hub::Hub;
 
 /// A lost swap is made up for by the next connection's.
@@ -27,7 +30,7 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_
 
 /// A party without a map waits no longer than this for a checkpoint.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
-/// Nor longer than this after the first peer that had none.
+/// Nor longer than this after the first peer that had none, or for the stable contacts after the peers.
 const GRACE: Duration = Duration::from_secs(1);
 /// So many peers without a checkpoint show that the network has none.
 const ENOUGH: usize = 3;
@@ -66,14 +69,42 @@ pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
     Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_none())
 }
 
-/// Asks `peers` for their notices, until there is a checkpoint or it seems that the network has none.
+/// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer.
 ///
 /// A party that took a proof from the genesis first could be shown any past by the founder alone,
-/// whom old tickets name. No checkpoint would move it afterwards.
-pub async fn seek_checkpoint(hub: Arc<Hub>, peers: Vec<Peer>) {
+/// whom old tickets name. No checkpoint would move it afterwards. So the peers' word is enough only
+/// if the contacts are slow or down.
+pub async fn seek_checkpoint(hub: Arc<Hub>, peers: Vec<Peer>) -> Option<Directions> {
+    let (network, is_local) = (&hub.config.network, hub.config.listen.ip().is_loopback());
+    let ask = |contact| contacts::ask(network.clone(), contact, is_local);
+    let named = hub.relays.latest().root().contacts.clone();
+    let mut answers = FuturesUnordered::from_iter(named.into_iter().map(ask));
+    let mut first = pin!(async {
+        while let Some(answer) = answers.next().await {
+            if !answer.peers.is_empty() {
+                hub.relays.learn(&answer.notices);
+                return Some(answer);
+            }
+        }
+        None
+    });
+    let mut from_peers = pin!(ask_for_checkpoint(&hub, peers));
+    tokio::select! {
+        answer = &mut first => {
+            if answer.is_none() {
+                from_peers.await;
+            }
+            answer
+        }
+        () = &mut from_peers => timeout(GRACE, first).await.ok().flatten(),
+    }
+}
+
+/// Ends once there is a checkpoint, or it seems that the network has none.
+async fn ask_for_checkpoint(hub: &Arc<Hub>, peers: Vec<Peer>) {
     let ask = async |peer| {
-        let ours = pull(&hub, &hub.relays.latest());
-        call(&hub, &peer, ours).await.is_some()
+        let ours = pull(hub, &hub.relays.latest());
+        call(hub, &peer, ours).await.is_some()
     };
     let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
     let (mut deadline, mut answered) = (Instant::now() + FIRST_WAIT, 0);

@@ -25,6 +25,8 @@ const CLIENT_LINGER: Duration = Duration::from_secs(300);
 /// Unless it has only asked the way, or how the node is. That goes round all of the network, and
 /// this ends the connection before its first keep-alive.
 const GLANCE_LINGER: Duration = Duration::from_secs(4);
+/// On a [tour](crate::Touring), which makes a thousand connections a second.
+const TOUR_LINGER: Duration = Duration::from_secs(1);
 /// Closing is left to the side that dialled. This is for one that never does.
 const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
 
@@ -66,6 +68,7 @@ async fn serve(hub: Arc<Hub>, link: Arc<Link>, line: Arc<Line>) {
     let linger = || match (dialled, hub.config.role) {
         (true, Role::Node) => NODE_LINGER,
         (true, Role::Client) if link.is_worth_keeping.load(Relaxed) => CLIENT_LINGER,
+        (true, Role::Client) if hub.config.touring.is_on() => TOUR_LINGER,
         (true, Role::Client) => GLANCE_LINGER,
         (false, _) => ACCEPTED_LINGER,
     };
