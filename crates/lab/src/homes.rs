@@ -11,11 +11,11 @@ use std::collections::{BinaryHeap, HashMap};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
@@ -145,24 +145,48 @@ pub(crate) struct Links {
 impl Homes {
     /// Runs the command to its end.
     pub fn run(&self, binary: &Path) -> Result<Carried> {
+        let (detour, network) =
+            (Detour::new(self.link)?, Network::attach(binary, self.dir.clone()));
+        let mut child = Command::new(&self.command[0]).args(&self.command[1..]).spawn()?;
+        detour.carry(|links| match child.try_wait()? {
+            Some(status) if !status.success() => bail!("the command has failed"),
+            Some(_) => Ok(false),
+            None => links.find_nodes(&network).map(|()| true),
+        })
+    }
+}
+
+impl HomeLink {
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_millis(self.round_trip)
+    }
+}
+
+/// The device through which all local UDP goes. Packets get through only while it carries them.
+pub(crate) struct Detour {
+    link: HomeLink,
+    device: Arc<SyncDevice>,
+    packets: Mutex<mpsc::Receiver<Sent>>,
+}
+
+impl Detour {
+    pub fn new(link: HomeLink) -> Result<Self> {
         let devices = fs::read_to_string("/proc/net/dev")?.matches(':').count();
         ensure!(devices == 1, "run this under `unshare --net --map-root-user`, with the network");
         let device = Arc::new(DeviceBuilder::new().name("homes").mtu(MTU).build_sync()?);
         ensure!(Command::new("sh").args(["-c", DETOUR]).status()?.success(), "cannot set routes");
         let (sender, packets) = backlog();
         listen(device.clone(), sender);
-        let network = Network::attach(binary, self.dir.clone());
-        let mut links = Links::new(self.link, ports);
-        let mut child = Command::new(&self.command[0]).args(&self.command[1..]).spawn()?;
-        loop {
-            if let Some(status) = child.try_wait()? {
-                ensure!(status.success(), "the command has failed");
-                return Ok(links.carried);
-            }
-            links.find_nodes(&network)?;
+        Ok(Self { link, device, packets: packets.into() })
+    }
+
+    /// Carries packets for as long as `goes_on` says so. That also tells the links of new homes.
+    pub fn carry(&self, mut goes_on: impl FnMut(&mut Links) -> Result<bool>) -> Result<Carried> {
+        let (mut links, packets) = (Links::new(self.link, ports), crate::lock(&self.packets));
+        while goes_on(&mut links)? {
             let end = Instant::now() + LOOK_EVERY;
             while Instant::now() < end {
-                let next = links.deliver(|packet| device.send(packet).map(drop))?;
+                let next = links.deliver(|packet| self.device.send(packet).map(drop))?;
                 let next = next.map_or(end, |due| due.min(end));
                 match packets.recv_timeout(next.saturating_duration_since(Instant::now())) {
                     Ok((at, packet)) => links.send(at, packet),
@@ -171,6 +195,7 @@ impl Homes {
                 }
             }
         }
+        Ok(links.carried)
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! A command prints its figures as JSON. It fails if a promise is broken, but not if it is slow.
 
+#[cfg(target_os = "linux")]
+mod aged;
 mod crowded;
 mod flood;
 mod large;
@@ -39,6 +41,9 @@ pub enum Figure {
     SlowReaders(SlowReaders),
     /// Measures reads and writes on 16 nodes, calm and with frozen ones, or those of another store
     Loopback(Box<loopback::Loopback>),
+    /// Makes years of history, and measures what a reader, a gateway, a node and an audit pay for them
+    #[cfg(target_os = "linux")]
+    Aged(aged::Aged),
 }
 
 impl Figure {
@@ -53,6 +58,8 @@ impl Figure {
             Self::Flood(flood) => on(binary, &flood.dev, |n| flood.measure(n)),
             Self::SlowReaders(slow) => on(binary, &slow.dev, |n| slow.measure(n)),
             Self::Loopback(loopback) => loopback.measure(binary),
+            #[cfg(target_os = "linux")]
+            Self::Aged(aged) => aged.measure(binary),
         }
     }
 }

@@ -14,7 +14,7 @@ pub(crate) mod walk;
 
 pub use contacts::Directions;
 pub(crate) use contacts::StableContacts;
-pub(crate) use lineage::Lineage;
+pub use lineage::Lineage;
 pub use navigator::LookupError;
 pub(crate) use navigator::Navigator;
 pub(crate) use table::RoutingTable;
