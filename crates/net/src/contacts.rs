@@ -41,7 +41,9 @@ async fn fetch(network: &Network, contact: &str, local: bool) -> Result<Directio
         .timeout(TIMEOUT)
         .build()?;
     let url = format!("http://{contact}{}", Directions::path(network));
-    let (mut response, mut body) = (http.get(url).send().await?.error_for_status()?, Vec::new());
+    let sent = http.get(url).send().await.and_then(reqwest::Response::error_for_status);
+    // A script takes the first URL that a gateway prints for the gateway's own.
+    let (mut response, mut body) = (sent.map_err(reqwest::Error::without_url)?, Vec::new());
     while let Some(part) = response.chunk().await? {
         body.extend_from_slice(&part);
         if body.len() > MAX_CONTROL_BYTES {
