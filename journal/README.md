@@ -31,6 +31,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [zones.md](zones.md) | One zone for each provider, from a public table. |
 | [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
+| [notice.md](notice.md) | Three keys, revocation, and tickets that last. |
 | [merges.md](merges.md) | Merging without rollback. |
 | [missed-splits.md](missed-splits.md) | A child that never heard of its split. |
 | [forks.md](forks.md) | Telling a rival from an old entry. |

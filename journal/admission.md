@@ -45,12 +45,12 @@ backup, so `init` says to keep none.
 
 A publisher holds a grant, which is a key that the steward has signed, and signs each chunk's address with it. Checking a
 token only at the time of writing would be smaller, but then any one node could feed junk to its neighbours as repair. So the
-stamp, 160 bytes, is stored with the chunk and checked wherever it is copied. A grant has no quota and cannot be taken back.
+stamp, 160 bytes, is stored with the chunk and checked wherever it is copied. A grant has no quota, but can be [revoked](notice.md).
 
 ## Tickets grow old
 
 The steward is offline, so the first ticket can name only the founder, and invites carry a ticket. `status --fresh-ticket`
-makes a new one, and `steward invite --ticket` takes it up.
+makes a new one, and `steward invite --ticket` takes it up. Since 0.3.0, [stable contacts](notice.md) keep the old ones working.
 
 A wrong guess: fresh tickets first named *elders*, as the members most likely to matter. The test that founds a network by
 hand made one just after the fifth volunteer became an adult, then let the founder leave, and hung. The handover had not

@@ -10,6 +10,8 @@ The worst come first. [docs/promises.md](../docs/promises.md#where-they-end) say
 
 ### Wrong answers and missed alarms
 
+**A thief of the steward's key can destroy a record,** by surrounding it and filling the honest disks. That is outside the promises. [SECURITY.md](../SECURITY.md#the-stewards-key) has this and what else replacing the key does not undo.
+
 **A captured section whose prefix ends in 0 can take over its sibling** in the map of whoever asks it, as a proof has an absorb's header and not the seal.
 It can repeat that for each 0 at the end of its prefix. The real sibling's entries then pass for those before its seal, so no alarm need come. It takes a quorum of lying elders, so it is
 outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entries`, which has no seal.
@@ -35,9 +37,12 @@ from the publisher ([write-path.md](write-path.md#limits)). One lying elder can 
 
 **Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
 
-**Two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
-sweep gives that ticket only to a node that is alone, so a seed can fail for this. So do nodes that died together long ago and come back
-together, if all others that they knew have left: they confirm each other's old view (`sim exodus --seed 118` at `d8d2519`).
+**Without a stable contact, two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
+sweep has no contact, and gives that ticket only to a node that is alone, so a seed can fail for this. So do nodes that come back together after all others that they
+knew have left. A contact mends that: see [notice.md](notice.md#stranded-nodes).
+
+**A chunk under a revoked grant is not handed over between sections,** by reading. A holder that does not know that it lacks one takes it only from its own section's members. So if its only copies
+are in the other half of a split, it stays unreadable, and their nodes may wait to leave.
 
 **An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. For a step, that now
 takes those who voted on it too. No promise depends

@@ -21,7 +21,6 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     let mut setup = Setup { detail, ..Setup::new(seed).sections(4, 12 + seed as u16 % 3 * 8, 7) };
     setup.params.spares = (seed / 3 % 3) as u8;
     let mut world = World::grown(setup, 30);
-    world.name_contact();
     let client = world.add_client();
     let chunks = world.save(client, CHUNKS);
     let mut exodus = Exodus { world, filters: Vec::new(), leavers: Vec::new(), dead: Vec::new() };
@@ -43,6 +42,8 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     }
     let Exodus { mut world, filters, dead, .. } = exodus;
     filters.into_iter().for_each(|filter| world.unfilter(filter));
+    // Nothing else leads back a node whose acquaintances have all gone. Until here there was none.
+    world.name_contact();
     dead.into_iter().for_each(|node| world.restart(node));
     world.nodes().into_iter().for_each(|node| world.fill_disk(node, None));
     world.await_repair();

@@ -5,6 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use sectionstore_lab::{wait_for, wait_for_repair, wait_until};
+use sectionstore_protocol::Ticket;
 use serde_json::Value;
 
 use crate::guide::Guide;
@@ -23,7 +24,9 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
         (internet.home(Nat::Preserving)?, internet.server()?, internet.server()?);
     guide.fill("192.0.2.7", first.ip);
     guide.fill("192.0.2.8", relay.ip);
-    for part in ["steward init", "tar -czf", "mkdir trial"] {
+    let server = internet.server()?;
+    guide.fill("archive.example:80", format!("{}:80", server.ip));
+    for part in ["steward init", "mv steward/root-key", "tar -czf", "mkdir trial"] {
         office.run(&guide.take(part))?;
     }
 
@@ -53,8 +56,10 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     wait_for("every copy", || office.run(&audit))?;
     office.run(&guide.take("sha256sum"))?;
     guide.fill("LINK", office.run("cat link")?);
-    serve_behind_https(&mut guide, &office, &internet.server()?)?;
+    serve_behind_https(&mut guide, &office, &server)?;
     crate::second_year::follow(&mut guide, &office)?;
+
+    take_keys_back(&mut guide, &office)?;
 
     assert!(office.run(&guide.take("--version"))?.contains("protocol"));
     let Host { job, machine } = nodes.pop().unwrap();
@@ -73,6 +78,18 @@ fn the_guide_leads_from_nothing_to_an_archive_and_through_a_lost_quorum() -> Res
     wait_for_repair("every copy", refounded, || office.run(&audit))?;
     guide.finish();
     Ok(())
+}
+
+/// All that follows in the test then runs on invites and a grant of the old key.
+fn take_keys_back(guide: &mut Guide, office: &Machine) -> Result<()> {
+    let lost = office.run(&guide.take("--label Ada"))?;
+    assert!(office.run(&guide.take("ledger Ada"))?.starts_with("invite"));
+    assert_ne!(office.run(&guide.take("reissue"))?, lost);
+    office.run("umask 077; sectionstore steward grant > stolen-grant")?;
+    office.run(&guide.take("steward revoke"))?;
+    let said = office.run(&format!("{{ {}; }} 2>&1", guide.take("replace-key")))?;
+    assert!(said.contains(", 0 are not among those"), "{said}");
+    office.run(&guide.take("replace-key")).map(drop)
 }
 
 /// `copy` is `cp FILE` or `mv FILE`.
@@ -113,6 +130,12 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     })?;
     office.run(&format!("{list}page | cmp - scans/page"))?;
     office.run(&format!("{list}private"))?;
+
+    let mut aged: Ticket = office.run("cat ticket")?.parse()?;
+    // No node has this key, so only the contact can show the way.
+    aged.peers.truncate(1);
+    aged.peers[0].key = aged.genesis.root;
+    office.run(&format!("sectionstore status --ticket {aged} --map-dir blank"))?;
 
     send(server, "cp token", office)?;
     let saved: Value = serde_json::from_str(&office.run(&guide.take("/upload"))?)?;

@@ -124,6 +124,25 @@ fn revoked_adults_go_one_at_a_time_and_never_below_the_floor_and_come_back_if_fo
 }
 
 #[test]
+fn a_used_invite_lets_a_thief_take_a_sleepers_place_until_it_is_revoked() {
+    let mut world = one_section(8, 4, 8);
+    let invite = Invite { ticket: world.ticket(), ..world.cast().invite(1_000_000, None) };
+    let volunteer = world.add_node_with(invite.clone());
+    world.calm_down();
+    remove(&mut world, &[volunteer]);
+    let thief = world.add_node_with(invite);
+    world.run_until("the thief is in", secs(120), |w| w.is_adult(thief));
+    world.restart(volunteer);
+    world.run_for(secs(120));
+    assert!(world.is_member(thief) && !world.is_member(volunteer));
+
+    let address = world.address(thief);
+    revoke(&mut world, [address.0]);
+    world.run_for(secs(120));
+    assert_eq!(members(&world, &[thief, volunteer]), 0);
+}
+
+#[test]
 fn an_invite_that_names_its_node_is_of_no_use_to_a_thief() {
     let mut world = one_section(4, 4, 8);
     let (network, steward) = (world.network().clone(), world.cast().steward().clone());
