@@ -9,11 +9,11 @@ use sectionstore_protocol::Notices;
 use sectionstore_protocol::chunk::{self, Chunk, Slice};
 use sectionstore_protocol::client::{Client, Saved};
 use sectionstore_protocol::map::Map;
+use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::{self, Call, Note, Priority, Reply};
-use sectionstore_protocol::notice::{Checkpoint, Point};
 use sectionstore_protocol::{
     Address, Grant, Invite, Network, Prefix, PublicKey, Ticket, Time, Zone, codec,
 };
@@ -22,7 +22,7 @@ use sectionstore_sim::Message;
 use crate::private::file::Shape;
 use crate::private::folder::{self, Page, Run};
 use crate::private::frame::{self, Frame, Header};
-use crate::private::place::Place;
+use crate::private::reference::Reference;
 use crate::private::{chunk_file, range};
 use crate::stage::{STAGE, Task};
 use crate::{Entry, FileLink, Link, manifest::Manifest, pick};
@@ -192,11 +192,11 @@ fn deny_list(input: &[u8]) -> Option<()> {
     // A mutation would never keep a word's checksum, so `@` stands for a link.
     let link = Link::File(FileLink { bytes: 1, top: vec![DATA.0] }).to_string();
     let text = str::from_utf8(input).ok()?.replace('@', &link);
-    let check = |line: Place| {
-        let served = Place::pasted(&line.url()).unwrap();
+    let check = |line: Reference| {
+        let served: Reference = line.url().parse().unwrap();
         assert!(served == line);
     };
-    Place::listed(&text).filter_map(|(line, _)| line.ok()).map(check).reduce(|(), ()| ())
+    text.lines().filter_map(|line| line.parse().ok()).map(check).reduce(|(), ()| ())
 }
 
 /// Each sample, for every decoder that takes it. Every decoder must take one.

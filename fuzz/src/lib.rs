@@ -26,10 +26,10 @@ mod private {
     pub mod link;
     #[path = "client/src/manifest.rs"]
     pub mod manifest;
-    #[path = "gateway/src/place.rs"]
-    pub mod place;
     #[path = "gateway/src/content/range.rs"]
     pub mod range;
+    #[path = "client/src/reference.rs"]
+    pub mod reference;
 }
 extern crate self as sectionstore_client;
 use private::error::{Error, Flaw};

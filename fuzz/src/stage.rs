@@ -10,8 +10,8 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{Outcome, Proof};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::history::{Entry, Section};
-use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::notice::ServiceNotice;
+use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, Hash, Network, PublicKey, SecretKey, Signature, Ticket};
 use sectionstore_sim::{Disk, HostId, Kind, Message, Setup, World, millis, secs};
 
