@@ -29,6 +29,7 @@ mod steward;
 mod transfer;
 mod words;
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -38,14 +39,21 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tokio::runtime;
 
 use crate::console::{Console, LogFormat};
+use crate::node::welcome;
 
 /// Threads for the disk take turns, so with the usual ten seconds a trickle keeps a whole burst's.
 const IDLE_THREAD: Duration = Duration::from_secs(1);
 
+const FIRST_STEPS: &str = if cfg!(unix) {
+    "To volunteer, start it with no arguments.\nTo try it all on this machine: sectionstore dev"
+} else {
+    "To volunteer, start it with no arguments."
+};
+
 /// Keeps files on volunteers' machines, and gives readers exactly the bytes that were saved.
 #[derive(Parser)]
 #[command(name = "sectionstore", version = version())]
-#[cfg_attr(unix, command(after_help = "To try it all on this machine: sectionstore dev"))]
+#[command(after_help = FIRST_STEPS)]
 struct Cli {
     /// Print results as JSON
     #[arg(long, global = true, display_order = 100)]
@@ -180,8 +188,22 @@ fn run(Cli { json, log_format, command, .. }: Cli) -> Result<()> {
 
 fn main() -> ExitCode {
     sectionstore_os::use_built_in_lookups();
-    let parsed = match settings::apply(Cli::command()) {
-        Ok(cli) => cli.try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches)),
+    let args = Vec::from_iter(std::env::args_os());
+    if !welcome::is_wanted(&args) {
+        return obey(&args);
+    }
+    let outcome = match welcome::greet() {
+        Ok(Some(node)) => obey(&[args, node].concat()),
+        Ok(None) => ExitCode::SUCCESS,
+        Err(error) => console::failure(&error),
+    };
+    welcome::let_them_read();
+    outcome
+}
+
+fn obey(args: &[OsString]) -> ExitCode {
+    let parsed = match settings::apply(Cli::command(), args) {
+        Ok(cli) => cli.try_get_matches_from(args).and_then(|found| Cli::from_arg_matches(&found)),
         Err(error) => return console::failure(&error),
     };
     match parsed {

@@ -5,6 +5,7 @@
 //! already, such as `--ticket`, keep it. The file's values become clap's defaults, so they are
 //! checked like any others.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -17,9 +18,9 @@ use crate::secret;
 const SERVICES: [&str; 3] = ["node", "gateway", "relay"];
 const SECRETS: [&str; 3] = ["invite", "grant", "token"];
 
-/// `cli` with the variables, and with the values of the file that `--config` names.
-pub fn apply(mut cli: Command) -> Result<Command> {
-    let mut file = path(&cli).map(|path| read(&path)).transpose()?.unwrap_or_default();
+/// `cli` with the variables, and with the values of the file that `--config` names in `args`.
+pub fn apply(mut cli: Command, args: &[OsString]) -> Result<Command> {
+    let mut file = path(&cli, args).map(|path| read(&path)).transpose()?.unwrap_or_default();
     for service in SERVICES {
         let table = match file.remove(service) {
             Some(Value::Table(table)) => table,
@@ -35,8 +36,8 @@ pub fn apply(mut cli: Command) -> Result<Command> {
 }
 
 /// Looks for `--config` alone. Whatever else is wrong is said once the file has had its say.
-fn path(cli: &Command) -> Option<PathBuf> {
-    let lenient = cli.clone().ignore_errors(true).try_get_matches().ok()?;
+fn path(cli: &Command, args: &[OsString]) -> Option<PathBuf> {
+    let lenient = cli.clone().ignore_errors(true).try_get_matches_from(args).ok()?;
     lenient.get_one("config").cloned()
 }
 

@@ -122,6 +122,16 @@ impl Status {
         Ok(serde_json::from_slice(&fs::read(dir.join(FILE))?)?)
     }
 
+    /// Deletes it, as if the node in `dir` had never run.
+    pub fn forget(dir: &Path) -> io::Result<()> {
+        fs::remove_file(dir.join(FILE))
+    }
+
+    /// Whether it has left as its owner asked, and has not just stepped aside until next month.
+    pub fn has_left_for_good(&self) -> bool {
+        self.standing == Standing::Left && self.leaving
+    }
+
     /// How long ago it was written.
     pub fn age(dir: &Path) -> io::Result<Duration> {
         Ok(fs::metadata(dir.join(FILE))?.modified()?.elapsed().unwrap_or_default())

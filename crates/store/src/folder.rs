@@ -12,6 +12,7 @@ use crate::{Chunks, JournalFile, StoreError, files};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
+const JOURNAL: &str = "journal.redb";
 
 /// An open folder. No other node can open it while either of its parts is alive.
 #[derive(Debug)]
@@ -86,6 +87,11 @@ impl Store {
         self.journal.set_identity(&self.identity)
     }
 
+    /// Whether `dir` holds a node. It may be running.
+    pub fn is_set_up(dir: &Path) -> bool {
+        dir.join(JOURNAL).exists()
+    }
+
     /// The port that the node listened on last.
     pub fn port(&mut self) -> Result<Option<u16>, StoreError> {
         self.journal.port()
@@ -128,7 +134,12 @@ impl Folder {
             .truncate(false)
             .open(&path)
             .map_err(StoreError::at(&path))?;
-        lock.try_lock().map_err(|error| match error {
+        // On Windows, whoever asks whether a node runs holds the lock for an instant.
+        let again = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            lock.try_lock()
+        };
+        lock.try_lock().or_else(again).map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::InUse(dir.into()),
             TryLockError::Error(error) => StoreError::at(&path)(error),
         })?;
@@ -136,7 +147,7 @@ impl Folder {
     }
 
     fn journal(&self) -> PathBuf {
-        self.dir.join("journal.redb")
+        self.dir.join(JOURNAL)
     }
 
     fn reserved_key(&self) -> Result<Option<SecretKey>, StoreError> {

@@ -4,10 +4,13 @@
 //! asked for with `node leave`, or on Unix with SIGUSR1.
 
 mod contact;
+mod home;
 mod leave;
 mod metrics;
 mod page;
+mod service;
 mod status;
+pub mod welcome;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -73,6 +76,18 @@ enum Command {
     Key(Folder),
     /// Have a running node hand its chunks over, give up its place, and stop
     Leave(Folder),
+    /// Run the node in the background, and start it with the machine. Run it again after an upgrade
+    Install {
+        #[command(flatten)]
+        folder: Folder,
+        #[arg(from_global)]
+        config: Option<PathBuf>,
+    },
+    /// Stop that node, and no longer start it with the machine. Its folder stays
+    Uninstall,
+    /// What the system runs after `node install`
+    #[command(hide = true)]
+    Service(Folder),
     /// Change how much disk a node may use. One that runs makes room at once, and loses no chunk by it
     Capacity {
         /// Such as 500GB or 2TiB
@@ -101,7 +116,7 @@ fn limit_names() -> impl TypedValueParser<Value = Limit> {
 #[derive(clap::Args)]
 struct Folder {
     /// The node's folder
-    #[arg(long)]
+    #[arg(long, default_value_os_t = home::default_dir())]
     dir: PathBuf,
 }
 
@@ -120,6 +135,12 @@ impl Args {
             Some(Command::Page(Folder { dir })) => return page::show(dir, console),
             Some(Command::Pause(Folder { dir })) => return set_paused(dir, true),
             Some(Command::Resume(Folder { dir })) => return set_paused(dir, false),
+            Some(Command::Install { folder: Folder { dir }, config }) => {
+                config.iter().try_for_each(|config| service::ensure_reads(config, dir))?;
+                return service::install(dir);
+            }
+            Some(Command::Uninstall) => return service::uninstall(),
+            Some(Command::Service(Folder { dir })) => return service::run(dir),
             None => {}
         }
         let Limits { capacity, upload_limit: upload, download_limit: download, .. } = self.limits;

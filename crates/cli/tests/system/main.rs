@@ -8,6 +8,7 @@ mod alerts;
 mod browser;
 mod guide;
 mod internet;
+mod joining;
 mod mirrors;
 mod nat;
 mod own_page;

@@ -8,7 +8,7 @@ mod view;
 
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +36,9 @@ const SECRET_BYTES: usize = 16;
 /// A browser opens up to six before it has anything to ask.
 const CONNECTIONS: usize = 8;
 const FORM_BYTES: usize = 4096;
+/// Together, the time that a node is given to start.
+const OPEN_TRIES: u32 = 30;
+const OPEN_EVERY: Duration = Duration::from_millis(500);
 
 /// Where the page is.
 struct Url {
@@ -71,6 +74,20 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
         note("Open that in a browser on this machine.");
     }
     Ok(())
+}
+
+/// Opens the page of a node that runs or is about to, once it answers. A node may have none.
+pub fn open_when_ready(dir: &Path) {
+    for _ in 0..OPEN_TRIES {
+        let is_running = Status::read(dir).is_ok_and(|status| signals::runs_on(status.pid, dir));
+        let answers = |url: &Url| TcpStream::connect((Ipv4Addr::LOCALHOST, url.port)).is_ok();
+        if let Some(url) = Url::read(dir).filter(|url| is_running && answers(url)) {
+            note(format_args!("The node's page is at {url}"));
+            // Without a browser, the address is all that can be offered.
+            return drop(open::that_detached(url.to_string()));
+        }
+        std::thread::sleep(OPEN_EVERY);
+    }
 }
 
 /// What the page knows of its node.

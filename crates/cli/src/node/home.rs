@@ -1,0 +1,44 @@
+//! Where a user's node is, for a volunteer who names no folder.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use crate::secret;
+
+/// This user's own place for the program's files.
+pub fn home() -> PathBuf {
+    dirs::data_local_dir().unwrap_or_default().join("sectionstore")
+}
+
+/// The folder that was chosen at the first start, if one was.
+pub fn chosen() -> Option<PathBuf> {
+    let line = fs::read_to_string(home().join("folder")).ok()?;
+    Some(line.trim_end_matches(['\r', '\n']).into())
+}
+
+pub fn default_dir() -> PathBuf {
+    chosen().unwrap_or_else(|| home().join("node"))
+}
+
+/// The settings of a node that nobody gives flags to.
+pub fn settings(dir: &Path) -> PathBuf {
+    dir.join("settings.toml")
+}
+
+/// The arguments that start such a node.
+pub fn node_arguments(dir: &Path) -> Vec<OsString> {
+    let mut words = vec!["node".into(), "--dir".into(), dir.into()];
+    if settings(dir).exists() {
+        words.extend(["--config".into(), settings(dir).into()]);
+    }
+    words
+}
+
+/// Makes `dir`, which is absolute, the default.
+pub fn choose(dir: &Path) -> Result<()> {
+    secret::create_dir(&home())?;
+    secret::replace(&home().join("folder"), dir.to_str().context("the folder's name is not UTF-8")?)
+}
