@@ -11,7 +11,7 @@ use std::time::Duration;
 use windows_sys::Win32::Foundation::{
     ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION,
 };
-use windows_sys::Win32::Storage::FileSystem::FILE_FLAG_BACKUP_SEMANTICS;
+use windows_sys::Win32::Storage::FileSystem::{FILE_FLAG_BACKUP_SEMANTICS, FILE_SHARE_DELETE};
 
 /// What to do about a file that is not [private](is_private).
 pub const HOW_TO_MAKE_PRIVATE: &str =
@@ -66,9 +66,11 @@ pub fn create_private_dir(dir: &Path) -> io::Result<()> {
     acl::make_private(dir)
 }
 
-/// Makes a new file that only this user can open. Until it is private, nobody else can have it open.
+/// Makes a new file that only this user can open. While it is open, others can only rename it, so none
+/// gets in before it is private.
 pub fn create_private_file(path: &Path) -> io::Result<File> {
-    let file = File::options().write(true).create_new(true).share_mode(0).open(path)?;
+    let file =
+        File::options().write(true).create_new(true).share_mode(FILE_SHARE_DELETE).open(path)?;
     // In a folder that has been made private, it inherits the folder's list. So a volunteer can open
     // what the service makes in the node's folder.
     let folder = path.parent().and_then(|folder| acl::describe(folder).ok());
