@@ -25,10 +25,25 @@ those, and builds the library with `-Zbuild-std`, which is unstable and needs `R
   the folder again gives the same link. Refusing them would have let one name make a whole collection unfetchable.
 - **Reading at an offset.** The library that `bao-tree` uses maps the file on Windows, where a bad sector would end the process. We pass it plain reads.
 
+## Starting with the machine
+
+`node install` uses `service-manager` for systemd and launchd. We write systemd's unit ourselves, as the library's does not quote a path. On Windows that
+library either registers a program that must already speak to the system, or needs WinSW beside it. So there we use `windows-service`.
+
+| choice | why |
+|---|---|
+| An ordinary user on Linux gets a service of their own, with lingering. | It needs no password, and `sudo` would look for the folder in root's home. |
+| Windows's runs as `LocalService`. | `LocalSystem` would need no change to the folder's rights, but a program that strangers talk to should not own the machine. |
+| It is a service, and no entry under "Run". | That would need no administrator, but runs only after a login, and in a window. |
+| It runs a copy of the program. | Downloads get deleted. Installing again is then the way to upgrade. |
+| It does not start a node that has left. | A start by hand joins again, and a reboot must not. One that only rests until next month is started. |
+
 ## What has been run
 
 `dist/test` has each program join six Linux nodes, become an elder, fetch and save a folder of awkward names, serve a read while all others are
-frozen, survive a kill and leave. It needs three release builds, so `.ci/run` leaves it out, and a change can break the Windows build unnoticed.
+frozen, survive a kill and leave. Windows's then joins by its questions in a console, and its service is killed, installed again, rebooted, left and
+uninstalled. The script needs three release builds, so `.ci/run` leaves it out, and a change can break the Windows build unnoticed.
 
-**Never run:** real Windows, so nothing is known of NTFS after a power cut, its firewall or its virus scanner; a real ARM machine; an old Linux;
+**Never run:** real Windows, so nothing is known of NTFS after a power cut, its firewall, its virus scanner or the rights of `LocalService`, which
+Wine does not enforce; a unit under a running systemd; a real ARM machine; an old Linux;
 the `Dockerfile`, for want of an engine; and macOS.
