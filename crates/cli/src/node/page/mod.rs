@@ -103,8 +103,10 @@ pub fn serve(config: &Config, wanted: bool) {
     let site = Site { dir: config.dir.clone(), given };
     tokio::spawn(async move {
         // Until this process has the folder, the file may be another's.
+        let mut pause = Duration::from_millis(20);
         while !Status::read(&site.dir).is_ok_and(|status| status.pid == std::process::id()) {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(pause).await;
+            pause = Duration::from_secs(2).min(pause * 3 / 2);
         }
         if !wanted {
             fs::remove_file(site.dir.join(FILE)).ok();

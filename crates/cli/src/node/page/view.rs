@@ -197,3 +197,26 @@ pub fn failure(error: &anyhow::Error) -> Markup {
     };
     frame("That did not work", false, &body)
 }
+
+#[cfg(test)]
+mod tests {
+    use sectionstore_protocol::release::Outdated;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_too_old_says_so_and_a_peers_words_are_only_text() {
+        let dir = tempfile::tempdir().unwrap();
+        let status = Status {
+            outdated: Outdated::find(&Default::default(), [u32::MAX], false),
+            refusal: Some("<img src=x>".into()),
+            ..Status::default()
+        };
+        std::fs::write(dir.path().join("status.json"), serde_json::to_vec(&status).unwrap())
+            .unwrap();
+        let page =
+            front(&Site { dir: dir.path().into(), given: Vec::new() }).unwrap().into_string();
+        assert!(page.contains("too old") && page.contains("Install the newest"), "{page}");
+        assert!(page.contains("&lt;img") && !page.contains("All is well"), "{page}");
+    }
+}
