@@ -4,9 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use sectionstore_client::{Client, Root};
+use anyhow::{Context, Result, bail, ensure};
+use sectionstore_client::{Client, Error, Root};
 use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
+use sectionstore_protocol::{Grant, Network};
 
 use crate::access::Access;
 use crate::console::{Console, note};
@@ -94,10 +95,6 @@ impl Args {
         let listener = self.bind()?;
         let url = format!("http://{}", listener.local_addr()?);
         let serve = async |client: &Client| {
-            if let Some(uploads) = &config.uploads {
-                // A foreign grant is refused before any script is told that the gateway is up.
-                client.publisher(uploads.grant.clone())?;
-            }
             console.word("url", &url)?;
             note(format_args!("Serving files at {url}/a/LINK and {url}/c/NAME. Ctrl-C stops it."));
             if config.uploads.is_none() {
@@ -111,7 +108,11 @@ impl Args {
     fn uploads(&self) -> Result<Option<Uploads>> {
         let (Some(token), Some(grant)) = (&self.token, &self.grant) else { return Ok(None) };
         let token = words::token(token)?;
-        Ok(Some(Uploads { token, grant: words::parse("grant", grant)? }))
+        let grant: Grant = words::parse("grant", grant)?;
+        // Before anything is logged, or any script is told that the gateway is up.
+        let network = Network::new(self.access.ticket()?.genesis)?;
+        ensure!(grant.verify(&network), Error::ForeignGrant);
+        Ok(Some(Uploads { token, grant }))
     }
 
     fn bind(&self) -> Result<tokio::net::TcpListener> {
