@@ -3,12 +3,13 @@
 #
 #     crates/lab/home-links.sh calm ranges slow crowd faults storm
 #     LINKS=--mixed crates/lab/home-links.sh calm faults
+#     LINKS=--mixed LENGTH=60 crates/lab/home-links.sh calm publish
 #     crates/lab/home-links.sh links paths turns    # or any other figure of readers.sh
 #
 # Needs Linux with /dev/net/tun, iproute2, curl and jq, and 15 GB in $TMPDIR for the storm.
 set -eu
 : "${BIN:=$PWD/target/release}" "${READER:=$BIN/sectionstore}" "${NODES:=60}" "${DEV:=}" "${LINKS:=}"
-: "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=310}" "${GATEWAYS:=1}" "${STORM_MB:=1500}"
+: "${RECORDS:=300}" "${RATE:=10}" "${LENGTH:=310}" "${GATEWAYS:=1}" "${STORM_MB:=1500}" "${PUT_MB:=$((12 * LENGTH))}"
 PATH=$BIN:$PATH
 
 # Options: which gateways, then those of `lab load`.
@@ -26,6 +27,13 @@ disturb() {
     until sectionstore audit --quick --json --ticket "$DIR/net/dev.json" --map-dir "$DIR/map" 2>/dev/null |
         jq -e '.copies.short == []' >/dev/null || ((SECONDS > 600)); do sleep 2; done
     echo "seconds from the last round to five holders: $SECONDS"
+}
+
+# Saves as much as a terabyte a day comes to while the reads last, and as fast as `put` can.
+publish() {
+    local TIMEFORMAT="seconds to put $PUT_MB MB: %R"
+    time "$READER" put "$DIR/scans" --ticket "$DIR/net/dev.json" --grant "$DIR/net/dev.json" \
+        --map-dir "$DIR/map" >/dev/null 2>&1
 }
 
 # Runs one figure behind the links, through gateways that have never seen loopback's speed.
@@ -46,6 +54,7 @@ measure() {
         load "$urls" --ranges $ranges --rate "$RATE" --seed 2 --phases calm:10 | sed -n 's/^calm  /warmup/p'
         [ "$1" = faults ] && { disturb kill=2:20,freeze=2:20,add=2:20 & faults=$!; }
         [ "$1" = storm ] && { disturb kill=3:10,add=3:20,kill=3:10,add=3:20 & faults=$!; }
+        [ "$1" = publish ] && { publish & faults=$!; }
         load "$urls" --ranges $ranges --rate "$RATE" --phases "calm:$LENGTH" ${SAMPLES:+--samples "$SAMPLES/$1.csv"}
     fi
     for port in $ports; do curl -s "127.0.0.1:$port/metrics"; done |
@@ -62,8 +71,9 @@ case $1 in
     DIR=$(mktemp -d) && export DIR
     trap 'sectionstore dev down --dir "$DIR/net" 2>/dev/null; rm -rf "$DIR"' EXIT
     ip link set lo up
+    # The emulator goes first and the nodes last. If it waits for a core, its own delays are what gets measured.
     # shellcheck disable=SC2086
-    sectionstore dev --detach --dir "$DIR/net" --nodes "$NODES" --cache-mib 0 $DEV >/dev/null 2>&1
+    nice -n 19 sectionstore dev --detach --dir "$DIR/net" --nodes "$NODES" --cache-mib 0 $DEV >/dev/null 2>&1
     TICKET=$DIR/net/dev.json && uploads=$(jq -r '.gateways[0].url' "$TICKET") token=$(jq -r .token "$TICKET")
     for figure in "${@:2}"; do
         if [ "$figure" = storm ]; then
@@ -71,7 +81,8 @@ case $1 in
             sectionstore put "$DIR/ballast" --ticket "$DIR/net/dev.json" --grant "$DIR/net/dev.json" \
                 --map-dir "$DIR/map" >/dev/null 2>&1
         fi
-        if [[ $figure =~ ^(calm|ranges|slow|crowd|faults|storm)$ ]]; then
+        [ "$figure" = publish ] && head -c "${PUT_MB}MB" /dev/urandom >"$DIR/scans"
+        if [[ $figure =~ ^(calm|ranges|slow|crowd|faults|storm|publish)$ ]]; then
             command=("$0" --measure)
             [ -e "$DIR/records" ] || SECTIONSTORE_TOKEN=$token load "$uploads" --phases calm:0 >/dev/null
         else
@@ -82,7 +93,7 @@ case $1 in
         echo "== $figure"
         links=$LINKS && [ "$figure" = slow ] && links="--fifth-up 5"
         # shellcheck disable=SC2086
-        lab homes --dir "$DIR/net" $links -- "${command[@]}" "$figure"
+        lab homes --dir "$DIR/net" $links -- nice -n 15 "${command[@]}" "$figure"
     done
     ;;
 *) exec unshare --net --map-root-user "$0" --inside "$@" ;;

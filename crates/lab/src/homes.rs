@@ -7,10 +7,12 @@
 //! It changes the routes, so it runs only in a network namespace that has nothing but loopback.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use crate::Network;
+use crate::load::percentile;
 
 /// What a home router buffers.
 const QUEUE: Duration = Duration::from_millis(100);
@@ -27,6 +30,11 @@ const QUEUE: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A packet that we deliver later than this spoils a measurement.
 const LATE: Duration = Duration::from_millis(10);
+/// Packets are moved this often. Waking for each would take most of a core.
+const TICK: Duration = Duration::from_micros(100);
+/// Threads that deliver packets. The kernel does the receiver's part of the work on them, and one alone
+/// falls behind at 50 MB/s.
+const WRITERS: usize = 4;
 /// Packets that wait for this process. Beyond them the kernel holds some, and then drops.
 const BACKLOG: usize = 65_536;
 pub(crate) const MTU: u16 = 1500;
@@ -90,6 +98,9 @@ pub struct Carried {
     packets_dropped_by_full_queues: u64,
     /// Unless these are few, the machine was too busy.
     pub(crate) packets_delivered_late: u64,
+    /// What a household's own packets would have waited in its router, both ways together: the median
+    /// and the 95th percentile, by the uplink's Mbit/s.
+    queue_ms: BTreeMap<u32, [u128; 2]>,
 }
 
 /// One direction of one node's link.
@@ -148,6 +159,8 @@ impl Homes {
         let (detour, network) =
             (Detour::new(self.link)?, Network::attach(binary, self.dir.clone()));
         let mut child = Command::new(&self.command[0]).args(&self.command[1..]).spawn()?;
+        // Not sooner, or the command would inherit it.
+        go_first();
         detour.carry(|links| match child.try_wait()? {
             Some(status) if !status.success() => bail!("the command has failed"),
             Some(_) => Ok(false),
@@ -183,19 +196,30 @@ impl Detour {
     /// Carries packets for as long as `goes_on` says so. That also tells the links of new homes.
     pub fn carry(&self, mut goes_on: impl FnMut(&mut Links) -> Result<bool>) -> Result<Carried> {
         let (mut links, packets) = (Links::new(self.link, ports), crate::lock(&self.packets));
+        let (late, mut queues) = (Arc::new(AtomicU64::new(0)), BTreeMap::<u32, Vec<_>>::new());
+        let writers = [(); WRITERS].map(|()| write(self.device.clone(), late.clone()));
         while goes_on(&mut links)? {
+            for wires in links.wires.values() {
+                let waits = wires.iter().map(|wire| wire.free.duration_since(Instant::now()));
+                queues.entry(wires[0].mbit as u32).or_default().push(waits.sum());
+            }
             let end = Instant::now() + LOOK_EVERY;
             while Instant::now() < end {
-                let next = links.deliver(|packet| self.device.send(packet).map(drop))?;
-                let next = next.map_or(end, |due| due.min(end));
-                match packets.recv_timeout(next.saturating_duration_since(Instant::now())) {
-                    Ok((at, packet)) => links.send(at, packet),
-                    Err(mpsc::RecvTimeoutError::Timeout) => {}
-                    Err(error) => return Err(error).context("cannot read the device"),
+                packets.try_iter().take(BACKLOG).for_each(|(at, packet)| links.send(at, packet));
+                let mut batches = [const { Vec::new() }; WRITERS];
+                links.deliver(|due, packet| {
+                    let to = ports(&packet).map_or(0, |[_, to]| usize::from(to));
+                    batches[to % WRITERS].push((due, packet));
+                    Ok(())
+                })?;
+                for (writer, batch) in writers.iter().zip(batches).filter(|it| !it.1.is_empty()) {
+                    writer.send(batch).ok().context("cannot write to the device")?;
                 }
+                thread::sleep(TICK);
             }
         }
-        Ok(links.carried)
+        let queue_ms = queues.into_iter().map(|(mbit, waits)| (mbit, summary(waits))).collect();
+        Ok(Carried { queue_ms, packets_delivered_late: late.load(Relaxed), ..links.carried })
     }
 }
 
@@ -260,7 +284,7 @@ impl Links {
     /// Moves on the packets that are due, and says when the next one is.
     pub fn deliver(
         &mut self,
-        hand_over: impl Fn(&[u8]) -> io::Result<()>,
+        mut hand_over: impl FnMut(Instant, Vec<u8>) -> io::Result<()>,
     ) -> Result<Option<Instant>> {
         let now = Instant::now();
         while self.under_way.peek().is_some_and(|first| first.0.0 <= now)
@@ -274,11 +298,17 @@ impl Links {
                 }
             } else {
                 self.carried.packets_delivered_late += u64::from(now - at > LATE);
-                hand_over(&packet)?;
+                hand_over(at, packet)?;
             }
         }
         Ok(self.under_way.peek().map(|first| first.0.0))
     }
+}
+
+/// The median and the 95th percentile, in ms.
+fn summary(mut waits: Vec<Duration>) -> [u128; 2] {
+    waits.sort_unstable();
+    [500, 950].map(|rank| percentile(&waits, waits.len(), rank).unwrap_or_default().as_millis())
 }
 
 /// The uplink and downlink of the mixed home with this number, and what it adds each way.
@@ -294,6 +324,12 @@ fn mixed_home(index: usize) -> ([f64; 2], (Duration, Duration, f64)) {
     ([up, (5.0 * up).clamp(20.0, 200.0)], extra)
 }
 
+/// Gives the calling thread a core before all others, so that packets are not late. Only root may.
+/// Anyone else gets the same by running the nodes under `nice`.
+pub(crate) fn go_first() {
+    rustix::process::setpriority_process(None, -20).ok();
+}
+
 /// A queue for [`listen`].
 pub(crate) fn backlog() -> (mpsc::SyncSender<Sent>, mpsc::Receiver<Sent>) {
     mpsc::sync_channel(BACKLOG)
@@ -302,11 +338,25 @@ pub(crate) fn backlog() -> (mpsc::SyncSender<Sent>, mpsc::Receiver<Sent>) {
 /// Passes on the packets that are routed to `device`, in the background.
 pub(crate) fn listen(device: Arc<SyncDevice>, sender: mpsc::SyncSender<Sent>) {
     thread::spawn(move || {
+        go_first();
         let mut buffer = [0; MTU as usize];
         while let Ok(len) = device.recv(&mut buffer)
             && sender.send((Instant::now(), buffer[..len].to_vec())).is_ok()
         {}
     });
+}
+
+/// Writes packets to `device` in the background. Each comes with when it was due, and may count as `late`.
+fn write(device: Arc<SyncDevice>, late: Arc<AtomicU64>) -> mpsc::SyncSender<Vec<Sent>> {
+    let (sender, batches) = mpsc::sync_channel::<Vec<Sent>>(BACKLOG);
+    thread::spawn(move || {
+        go_first();
+        batches.into_iter().flatten().try_for_each(|(due, packet)| {
+            late.fetch_add(u64::from(due.elapsed() > LATE), Relaxed);
+            device.send(&packet).map(drop)
+        })
+    });
+    sender
 }
 
 /// The source and destination of an IPv4 packet without options.

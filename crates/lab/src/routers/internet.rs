@@ -45,6 +45,7 @@ impl Internet {
         let state = Arc::new(Mutex::new(State { links, is_slow: false, devices, flows }));
         let ((sender, packets), shared) = (homes::backlog(), state.clone());
         thread::spawn(move || {
+            homes::go_first();
             let mut wait = Duration::MAX;
             loop {
                 let sent = match packets.recv_timeout(wait) {
@@ -109,7 +110,7 @@ impl State {
                 hand_over(&packet)?;
             }
         }
-        self.links.deliver(hand_over)
+        self.links.deliver(|_, packet| hand_over(&packet))
     }
 }
 
