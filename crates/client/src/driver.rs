@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use sectionstore_net::Incoming;
+use sectionstore_net::{Incoming, Reports};
 use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
-use sectionstore_protocol::io::{CallId, CallResult, NetOp};
+use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Takedowns;
-use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -23,6 +23,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(10);
 
 /// A write is saved at four holders. Waiting this long for the fifth spares the network a repair.
 const LINGER: Duration = Duration::from_secs(2);
+
+/// Reports of progress that may wait: a quarter of a second's, at 250 reads a second.
+const REPORTS: usize = 4096;
 
 /// Something to do on the driver's task. Each waiting future queues at most two of them.
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
@@ -45,6 +48,7 @@ pub(crate) struct Driver {
     epoch: Instant,
     ops: HashMap<OpId, oneshot::Sender<Outcome>>,
     calls: HashMap<CallId, oneshot::Sender<CallResult>>,
+    reports: (Reports, mpsc::Receiver<(CallId, Progress)>),
     /// Counts down from the top, as the machine's own calls count up.
     last_call: u64,
     map_file: Option<MapFile>,
@@ -72,6 +76,7 @@ impl Driver {
             epoch: Instant::now(),
             ops: HashMap::new(),
             calls: HashMap::new(),
+            reports: mpsc::channel(REPORTS),
             last_call: u64::MAX,
             map_file,
             saved_proof_bytes: 0,
@@ -96,6 +101,9 @@ impl Driver {
                 Ok(()) = self.notices.changed() => self.follow_notices(),
                 Some(answer) = self.asking.join_next() => {
                     self.follow_directions(answer.expect("asking does not panic"));
+                }
+                Some((id, progress)) = self.reports.1.recv() => {
+                    self.machine.handle_progress(self.now(), id, progress);
                 }
                 () = sleep_until(timeout.map_or(next_save, |t| t.min(next_save))) => {
                     self.machine.handle_timeout(self.now());
@@ -194,6 +202,10 @@ impl Driver {
     }
 
     fn receive(&mut self, incoming: Incoming) {
+        // A call's last report must not come after its result.
+        while let Ok((id, progress)) = self.reports.1.try_recv() {
+            self.machine.handle_progress(self.now(), id, progress);
+        }
         match incoming {
             Incoming::Result(id, result) => match self.calls.remove(&id) {
                 Some(done) => answer(done, result),
@@ -217,7 +229,9 @@ impl Driver {
             if let NetOp::Call { id, to, call, timeout } = op {
                 let (verify, proofs) = (verify_ahead(&call.request), self.proofs.clone());
                 let then = async move |response| verify(proofs.verify_ahead(response).await);
-                self.endpoints.towards(&to.key).call(id, to, call, timeout, then);
+                let is_read = matches!(call.request, Request::Read { .. });
+                let reports = is_read.then(|| self.reports.0.clone());
+                self.endpoints.towards(&to.key).call(id, to, call, timeout, reports, then);
             } else {
                 self.endpoints.execute(op);
             }

@@ -50,6 +50,7 @@ mod meter;
 mod pacer;
 mod parity;
 mod peers;
+mod progress;
 mod quic;
 mod relays;
 mod stats;
@@ -63,6 +64,7 @@ mod turns;
 
 pub use config::{Config, Role, Touring, listen_near};
 pub use meter::{Books, Meter};
+pub use progress::Reports;
 pub use quic::endpoint::BindError;
 pub use stats::{Stats, Tally};
 pub use transport::{Incoming, Transport};

@@ -12,6 +12,7 @@ use crate::fault::{ABANDONED, Fault};
 use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
 use crate::pacer::{Pacer, Transfer};
 use crate::parity::{Decoder, Encoder};
+use crate::progress::Watch;
 use crate::quic::copies;
 use crate::sync::Scope;
 use crate::turns::Initiator;
@@ -161,11 +162,11 @@ impl Drop for Sender {
 }
 
 /// The receiving half of our own call. Dropping it tells the peer to stop.
-pub struct ReplyReceiver(UnorderedRecvStream);
+pub struct ReplyReceiver<'a>(UnorderedRecvStream, Option<&'a Watch>);
 
-impl ReplyReceiver {
-    pub fn new(stream: RecvStream) -> Self {
-        Self(stream.into_unordered())
+impl<'a> ReplyReceiver<'a> {
+    pub fn new(stream: RecvStream, watch: Option<&'a Watch>) -> Self {
+        Self(stream.into_unordered(), watch)
     }
 
     /// Reads a reply of this `priority` and at most `max_bytes`, as fast as `pacer` allows. It may
@@ -203,15 +204,17 @@ impl ReplyReceiver {
 
     async fn read(&mut self, decoder: &mut Decoder, max: usize) -> Result<(), Fault> {
         let chunk = self.0.read_chunk(max).await?.ok_or(Fault::Malformed)?;
+        self.1.inspect(|watch| watch.count(chunk.bytes.len()));
         decoder.insert(chunk.offset, &chunk.bytes)
     }
 
     /// Lets the rest of the stream arrive in the background. Stopping it would cost more packets,
     /// and the peer would take the call to have failed.
-    pub fn drain(mut self, scope: &Scope) {
+    pub fn drain(self, scope: &Scope) {
+        let mut stream = self.0;
         let mut rest = Box::pin(async move {
             let mut left = DRAINED_BYTES;
-            while let Ok(Some(chunk)) = self.0.read_chunk(left).await {
+            while let Ok(Some(chunk)) = stream.read_chunk(left).await {
                 left -= chunk.bytes.len();
                 if left == 0 {
                     break;

@@ -23,6 +23,7 @@ use crate::contacts;
 use crate::hub::Hub;
 use crate::peers::Queues;
 use crate::peers::crowd::{Asker, Delivery};
+use crate::progress::{Reports, Watch};
 use crate::quic::endpoint::BindError;
 use crate::relays::{self, Known};
 use crate::stats::Stats;
@@ -160,7 +161,7 @@ impl Transport {
     /// Starts `op`. It never waits.
     pub fn execute(&mut self, op: NetOp) {
         match op {
-            NetOp::Call { id, to, call, timeout } => self.call(id, to, call, timeout, ready),
+            NetOp::Call { id, to, call, timeout } => self.call(id, to, call, timeout, None, ready),
             NetOp::Cancel(id) => {
                 if let Some(task) = self.calls.remove(&id) {
                     task.abort();
@@ -180,16 +181,19 @@ impl Transport {
     }
 
     /// Starts a [`NetOp::Call`] whose response passes through `then`, on a task of the caller's runtime.
+    /// If it is a reader's, and the callee is far, `reports` hears how the reply is arriving.
     pub fn call<F: Future<Output = Response> + Send>(
         &mut self,
         id: CallId,
         to: Peer,
         call: Call,
         timeout: Duration,
+        reports: Option<Reports>,
         then: impl FnOnce(Response) -> F + Send + 'static,
     ) {
         lock(&self.hub.counted).calls += 1;
-        let called = outbound::call(self.hub.clone(), to, call, timeout);
+        let watch = reports.map(|reports| Watch::new(id, reports));
+        let called = outbound::call(self.hub.clone(), to, call, timeout, watch);
         let called = AbortOnDropHandle::new(self.runtime.spawn(called));
         let finished = async move {
             let Reply { mark, response } = called.await.unwrap_or_else(|error| {

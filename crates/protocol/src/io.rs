@@ -126,6 +126,21 @@ pub enum CallError {
 /// How a call ended.
 pub type CallResult = Result<Reply, CallError>;
 
+/// How far the reply to a call has got. A driver may report this, and reads are faster if it does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// How long the call waited for a connection.
+    pub dialling: Duration,
+    /// The time since it then left.
+    pub age: Duration,
+    /// How many bytes have come. None of them has been verified.
+    pub bytes: u32,
+    /// The time from the first of them to the latest.
+    pub spread: Duration,
+    /// The time since the latest.
+    pub idle: Duration,
+}
+
 /// What the callee said, without its mark.
 pub(crate) fn said(result: CallResult) -> Result<Response, CallError> {
     result.map(|reply| reply.response)

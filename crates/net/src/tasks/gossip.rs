@@ -172,7 +172,7 @@ fn pull(hub: &Hub, ours: &Notices) -> Swap {
 
 async fn call(hub: &Arc<Hub>, peer: &Peer, ours: Swap) -> Option<Swap> {
     let call = Call { known: Default::default(), request: Request::Notices(ours.into()) };
-    match outbound::call(hub.clone(), peer.clone(), call, TIMEOUT).await {
+    match outbound::call(hub.clone(), peer.clone(), call, TIMEOUT, None).await {
         Ok(Reply { response: Response::Notices(theirs), .. }) => {
             hub.relays.learn(&theirs.gives);
             Some(*theirs)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use sectionstore_protocol::Peer;
 use sectionstore_protocol::codec;
 use sectionstore_protocol::io::{CallError, CallResult, Origin};
@@ -21,6 +22,7 @@ use crate::hub::Hub;
 use crate::peers::crowd::Delivery;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
+use crate::progress::Watch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
 use crate::stream::{ReplyReceiver, Sender};
 use crate::sync::lock;
@@ -31,8 +33,14 @@ const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// One connection may be dead and the next be closed as unused just as we pick it.
 const CONNECTIONS_TRIED: usize = 3;
 
-/// Makes a call.
-pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallResult {
+/// Makes a call. The `watch` follows it if it is a far reader's.
+pub async fn call(
+    hub: Arc<Hub>,
+    to: Peer,
+    call: Call,
+    limit: Duration,
+    watch: Option<Watch>,
+) -> CallResult {
     let mark = call.known;
     let replied = async {
         if to.key == hub.key {
@@ -41,7 +49,7 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
             deliver_own(&hub, request).await?;
             answer.await.map_err(|_| Fault::Abandoned)
         } else {
-            call_peer(&hub, &to, call).await
+            call_peer(&hub, &to, call, watch.as_ref()).await
         }
     };
     match timeout(limit, replied).await.unwrap_or(Err(Fault::Slow)) {
@@ -54,7 +62,12 @@ pub async fn call(hub: Arc<Hub>, to: Peer, call: Call, limit: Duration) -> CallR
     }
 }
 
-async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault> {
+async fn call_peer(
+    hub: &Arc<Hub>,
+    to: &Peer,
+    call: Call,
+    watch: Option<&Watch>,
+) -> Result<Reply, Fault> {
     let glances = is_glance(&call.request);
     let (call, priority, len) = (&call, call.request.priority(), codec::encoded_len(&call));
     let link = hub.peers.link(to.key);
@@ -66,7 +79,8 @@ async fn call_peer(hub: &Arc<Hub>, to: &Peer, call: Call) -> Result<Reply, Fault
         }
         turns.push(link.streams.acquire().await);
     }
-    exchange(hub, &link, to, |line| async move { converse(hub, &line, call.clone()).await }).await
+    exchange(hub, &link, to, |line| async move { converse(hub, &line, call.clone(), watch).await })
+        .await
 }
 
 fn is_glance(request: &Request) -> bool {
@@ -76,20 +90,32 @@ fn is_glance(request: &Request) -> bool {
     )
 }
 
-async fn converse(hub: &Hub, line: &Line, call: Call) -> Result<Reply, Fault> {
+async fn converse(
+    hub: &Hub,
+    line: &Line,
+    call: Call,
+    watch: Option<&Watch>,
+) -> Result<Reply, Fault> {
     let frame = &Frame::new(line.protocol, call.request.priority(), call);
     let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
-    let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from));
     let (priority, us) = (frame.header.priority, Initiator::Member(hub.key));
     let is_far_reader = line.is_far_reader(priority);
+    let watch = watch.filter(|_| is_far_reader).inspect(|watch| watch.start());
+    let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from, watch));
     if !is_far_reader {
         to.send(frame, &hub.upload, us).await?;
     } else if !to.send_with_copies(frame, &hub.upload, us, &line.connection).await? {
         line.tail.expect();
     }
     let _batching = is_far_reader.then(|| hub.batching.begin());
-    let reply =
-        from.reply(line.protocol, priority, hub.max_message_bytes, &hub.download, us).await?;
+    let reply = from.reply(line.protocol, priority, hub.max_message_bytes, &hub.download, us);
+    let followed = OptionFuture::from(watch.map(|watch| watch.follow(line.rtt())));
+    let reply = tokio::select! {
+        biased;
+        reply = reply => reply?,
+        Some(never) = followed => match never {},
+    };
+    watch.inspect(|watch| watch.report());
     from.drain(&hub.scope);
     // A peer may answer a long call that it never reads, and we would keep its bytes.
     if frame.header.len() <= SMALL_BYTES {

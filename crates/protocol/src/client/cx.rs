@@ -126,9 +126,9 @@ impl Shared {
     }
 
     /// An operation no longer waits for this call.
-    fn end_call(&mut self, id: CallId, sent: Sent) {
+    fn end_call(&mut self, id: CallId, sent: Sent) -> Sent {
         self.callers.remove(&id);
-        self.speeds.end(sent.to, sent.load);
+        Sent { load: self.speeds.end(sent.to, sent.load), ..sent }
     }
 
     fn rounds(&mut self) -> (&mut Rounds, Line<'_>) {
@@ -221,7 +221,7 @@ impl Cx<'_> {
         let known = self.map().mark(&self.op.address);
         let peer = self.shared.navigator.book().peer(to);
         let id = self.shared.out.call(peer, known, request, timeout);
-        let load = self.shared.speeds.begin(self.shared.now, to, len);
+        let load = self.shared.speeds.begin(self.shared.now, to, id, len);
         self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
         self.shared.callers.insert(id, self.id);
         id
@@ -240,8 +240,7 @@ impl Cx<'_> {
 
     fn end_call(&mut self, id: CallId) -> Sent {
         let sent = self.op.calls.remove(&id).expect("a call belongs to its operation");
-        self.shared.end_call(id, sent);
-        sent
+        self.shared.end_call(id, sent)
     }
 
     /// Ends a call. If the reply shows that the map is behind, the map is refreshed in the background.

@@ -1,7 +1,8 @@
 //! What a reader has learnt of one node's link: a round trip, and a time for each KiB.
 //!
-//! A call shows only their sum, so a Kalman filter tells them apart: short reads mostly teach the round
-//! trip, and long ones the rate. Both vary by factors and not by amounts, so it works on their logarithms.
+//! A call's time shows only their sum, so a Kalman filter tells them apart: short reads mostly teach the
+//! round trip, and long ones the rate. How far apart a reply's bytes arrive shows the rate alone.
+//! Both vary by factors and not by amounts, so it works on their logarithms.
 
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use std::time::Duration;
 const FIRST_VARIANCES: [f64; 2] = [0.25, 1.0];
 /// The variance of one delivery's time around the truth: about a quarter either way.
 const NOISE: f64 = 0.05;
+/// When bytes arrived is known to about this, as packets are taken in batches.
+const BLUR: Duration = Duration::from_millis(2);
 /// The standard deviations that a cautious estimate adds.
 const CAUTION: f64 = 2.0;
 /// No run of wild samples takes an estimate beyond these.
@@ -26,6 +29,10 @@ pub(super) struct Link {
 impl Link {
     pub fn guess(trip: Duration, per_kib: Duration) -> Self {
         Self { times: [trip, per_kib], variances: FIRST_VARIANCES, covariance: 0.0 }
+    }
+
+    pub fn trip(&self) -> Duration {
+        self.times[0]
     }
 
     pub fn per_kib(&self) -> Duration {
@@ -58,11 +65,23 @@ impl Link {
     pub fn learn(&mut self, kib: u32, took: Duration) {
         let expected = self.time(kib);
         let trip_share = self.times[0].div_duration_f64(expected);
-        let shares = [trip_share, 1.0 - trip_share];
+        self.correct([trip_share, 1.0 - trip_share], took.div_duration_f64(expected), NOISE);
+    }
+
+    /// So many `bytes` of a reply have arrived within `spread`.
+    pub fn learn_rate(&mut self, bytes: u32, spread: Duration) {
+        let spread = spread.max(BLUR / 4);
+        let expected = self.per_kib().mul_f64(f64::from(bytes) / 1024.0);
+        let blur = BLUR.div_duration_f64(spread);
+        self.correct([0.0, 1.0], spread.div_duration_f64(expected), NOISE + blur * blur);
+    }
+
+    /// Something took `ratio` times what was expected, in which the two times had these `shares`.
+    fn correct(&mut self, shares: [f64; 2], ratio: f64, noise: f64) {
         let gains =
             [0, 1].map(|at| self.variances[at] * shares[at] + self.covariance * shares[1 - at]);
-        let spread = gains[0] * shares[0] + gains[1] * shares[1] + NOISE;
-        let error = log(took.div_duration_f64(expected));
+        let spread = gains[0] * shares[0] + gains[1] * shares[1] + noise;
+        let error = log(ratio);
         for (at, gain) in gains.into_iter().enumerate() {
             let time = self.times[at].mul_f64(exp(error * gain / spread));
             self.times[at] = time.clamp(BOUNDS.0, BOUNDS.1);

@@ -5,6 +5,7 @@
 //! share is a map with its lookups, the rounds of confirmation, and what is known of each node's
 //! speed. An event costs the same however many operations are in flight.
 
+mod backlog;
 mod confirm;
 mod credit;
 mod cx;
@@ -40,7 +41,7 @@ pub use write::WriteOptions;
 use crate::chunk::Chunk;
 use crate::contact::Book;
 use crate::crypto::Nonces;
-use crate::io::{CallId, CallResult, NetOp, earliest};
+use crate::io::{CallId, CallResult, NetOp, Progress, earliest};
 use crate::lookup::{Directions, Navigator};
 use crate::map::{Map, tiles};
 use crate::names::StampedVersion;
@@ -206,6 +207,16 @@ impl Client {
     /// The newest notices that the client has seen.
     pub fn notices(&self) -> &Notices {
         &self.notices
+    }
+
+    /// Takes a report of how far the reply to a call has got.
+    pub fn handle_progress(&mut self, now: Time, id: CallId, progress: Progress) {
+        self.shared.now = now;
+        let Some(&op) = self.shared.callers.get(&id) else { return };
+        if self.ops.get(&op).is_some_and(|op| op.report(&mut self.shared, id, progress)) {
+            self.step(op, Input::Wake);
+            self.settle();
+        }
     }
 
     /// Does what is due.

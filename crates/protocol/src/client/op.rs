@@ -7,6 +7,7 @@ use super::outcome::{OpId, Outcome, WriteError};
 use super::publish::Publish;
 use super::read::Read;
 use super::write::Write;
+use crate::io::{CallId, Progress};
 use crate::lookup::LookupError;
 use crate::map::Map;
 use crate::{Address, Time};
@@ -35,6 +36,14 @@ impl Op {
 
     pub fn due(&self) -> Option<Time> {
         self.common.due
+    }
+
+    /// Notes how far one of its calls has got. Says whether it should be woken for that.
+    pub fn report(&self, shared: &mut Shared, id: CallId, progress: Progress) -> bool {
+        let Some(sent) = self.common.calls.get(&id) else { return false };
+        shared.speeds.report(shared.now, sent.to, id, progress);
+        let end = || shared.now - sent.at + shared.speeds.remaining(shared.now, &sent.to, id);
+        matches!(&self.kind, Kind::Read(read) if read.is_behind(id, end()))
     }
 
     /// See [`Client::held_up_by`](super::Client::held_up_by).

@@ -119,6 +119,11 @@ impl Read {
         outcome.or((cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable)))
     }
 
+    /// Whether call `id` is for a stripe that will be late if it takes so long in all.
+    pub fn is_behind(&self, id: CallId, takes: Duration) -> bool {
+        self.stripes.as_ref().is_some_and(|stripes| stripes.is_behind(id, takes))
+    }
+
     /// Goes on without stripes. Those who have said "not here" are not asked again in this pass.
     fn begin_plain(&mut self, cx: &mut Cx) -> Option<Result<Bytes, ReadError>> {
         let lacking = self.stripes.take().map(|stripes| stripes.lacking).unwrap_or_default();

@@ -1,6 +1,6 @@
 //! How fast each node serves us: whom a read asks, and when it asks another.
 //!
-//! Each node has an estimate of its [`Link`], and a count of what it owes us. One that has never delivered
+//! Each node has an estimate of its [`Link`], and a [`Backlog`] of what it owes us. One that has never delivered
 //! is taken to be typical. One that has been left out is probed now and then, and the older its
 //! estimate is, the less that counts against a new sample.
 //!
@@ -10,14 +10,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::backlog::{Backlog, LEAST_KIB};
 use super::link::Link;
+use crate::io::{CallId, Progress};
 use crate::{PublicKey, Time};
 
 /// The round trip and a KiB's time before anything is measured: a home link, and a new connection.
 const FIRST_LINK: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(1));
-/// A read counts as at least this much of what a node owes, so that short reads also go round a node
-/// that has many of them.
-const LEAST_OWED_KIB: u32 = 32;
 /// The same for a read from one node: a new connection and a few hundred KiB.
 const FIRST_LATENCY: Duration = Duration::from_millis(250);
 /// A MiB at 100 Mbit/s. From nodes that are faster than this, stripes would only cost CPU.
@@ -32,6 +31,8 @@ const FADE: Duration = Duration::from_secs(300);
 /// It is still a better guess than the typical one, as a home's link seldom changes. In a large network
 /// most nodes are asked seldom.
 const MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// A client's transport closes a connection that has been unused for this long.
+const CONNECTED: Duration = Duration::from_secs(300);
 /// A node that was overtaken is taken to have needed this many times as long as it was given.
 const OVERTAKEN: f64 = 1.5;
 /// The least time between two calls to a node of which the second is a probe, and the same if it is
@@ -62,11 +63,16 @@ const SLACK: usize = 256;
 /// What a call adds to a node's work.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
+    id: CallId,
     kib: u32,
     /// What the node had yet to send for earlier calls.
     queued_kib: u32,
     /// What it had delivered in all.
     delivered_kib: u32,
+    /// How long the call waited for a connection, if that is known.
+    dialling: Duration,
+    /// What the node sent first for later calls.
+    overtaken_kib: u32,
 }
 
 /// Where a node stands in a chunk's order.
@@ -81,14 +87,12 @@ pub(super) enum Place {
 
 #[derive(Debug, Default)]
 struct Node {
-    owed_kib: u32,
-    /// When it last answered, or began to owe.
-    moved: Time,
+    backlog: Backlog,
+    /// Until when there is a connection to it, as far as we know.
+    connected_until: Time,
     delivered_kib: u32,
     link: Option<Link>,
     measured: Time,
-    /// When it will have sent all that it owes, and when it was last asked.
-    free_at: Time,
     asked_at: Option<Time>,
     /// Its recent copies less its recent misses, as a spare and beyond.
     hits: [i8; 2],
@@ -102,6 +106,8 @@ pub(super) struct Speeds {
     sweep_at: usize,
     /// The link of the nodes that have lately delivered, as if they were one.
     typical: Link,
+    /// What a new connection has lately taken.
+    dialling: Option<Duration>,
     /// Moving averages over the reads from one node, as TCP keeps them for round trips.
     latency: Duration,
     deviation: Duration,
@@ -115,6 +121,7 @@ impl Default for Speeds {
             nodes: BTreeMap::new(),
             sweep_at: SLACK,
             typical: Link::guess(FIRST_LINK.0, FIRST_LINK.1),
+            dialling: None,
             latency: FIRST_LATENCY,
             deviation: FIRST_LATENCY / 4,
             credit: MAX_CREDIT,
@@ -141,16 +148,27 @@ impl Speeds {
     }
 
     fn time_over(&self, link: Link, now: Time, key: &PublicKey, bytes: u32) -> Duration {
-        let load = self.load(now, key, bytes);
-        let owed_kib = self.nodes.get(key).map_or(0, |node| node.owed_kib);
-        let overdue = self.silence(now, key).saturating_sub(link.time(owed_kib));
-        link.time(load.queued_kib + load.kib) + 2 * overdue
+        let queued = self.nodes.get(key).map(|node| node.backlog.remaining(now, &link, None));
+        let starts = queued.unwrap_or_default().max(self.dialling(now, key) + link.trip());
+        starts + link.per_kib() * bytes.div_ceil(1024)
+    }
+
+    /// How much longer the reply of `key` to call `id` will take.
+    pub fn remaining(&self, now: Time, key: &PublicKey, id: CallId) -> Duration {
+        let link = self.link(now, key);
+        self.nodes.get(key).map_or(Duration::ZERO, |n| n.backlog.remaining(now, &link, Some(id)))
+    }
+
+    /// How long a call to `key` would wait for a connection.
+    fn dialling(&self, now: Time, key: &PublicKey) -> Duration {
+        let is_connected = self.nodes.get(key).is_some_and(|node| now < node.connected_until);
+        self.dialling.filter(|_| !is_connected).unwrap_or_default()
     }
 
     /// For how long `key` has owed us bytes and said nothing.
     pub fn silence(&self, now: Time, key: &PublicKey) -> Duration {
-        let owing = self.nodes.get(key).filter(|node| node.owed_kib > 0);
-        owing.map_or(Duration::ZERO, |node| now - node.moved)
+        let owing = self.nodes.get(key).filter(|node| !node.backlog.is_empty());
+        owing.map_or(Duration::ZERO, |node| now - node.backlog.moved())
     }
 
     /// When a read from one node is late.
@@ -214,33 +232,47 @@ impl Speeds {
     }
 
     /// `key` is asked for `bytes`. The load must be given back to [`Self::end`].
-    pub fn begin(&mut self, now: Time, key: PublicKey, bytes: u32) -> Load {
+    pub fn begin(&mut self, now: Time, key: PublicKey, id: CallId, bytes: u32) -> Load {
         if self.nodes.len() > self.sweep_at {
             self.nodes.retain(|_, node| {
                 let is_recent = node.asked_at.is_some_and(|at| now - at < MEMORY);
-                node.owed_kib > 0 || is_recent || now < node.suspected_until.max(node.banned_until)
+                let is_marked = now < node.suspected_until.max(node.banned_until);
+                !node.backlog.is_empty() || is_recent || is_marked
             });
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }
-        let (load, per_kib) = (self.load(now, &key, bytes), self.link(now, &key).per_kib());
+        let (load, dialling) = (self.load(now, &key, id, bytes), self.dialling(now, &key));
         let node = self.node(key);
-        if node.owed_kib == 0 {
-            (node.moved, node.free_at) = (now, now);
-        }
-        node.owed_kib += load.kib.max(LEAST_OWED_KIB);
-        (node.free_at, node.asked_at) =
-            (node.free_at.max(now) + per_kib * load.kib.max(LEAST_OWED_KIB), Some(now));
+        node.backlog.begin(now, id, load.kib, dialling);
+        node.asked_at = Some(now);
         load
     }
 
-    pub fn end(&mut self, key: PublicKey, load: Load) {
-        self.node(key).owed_kib -= load.kib.max(LEAST_OWED_KIB);
+    /// Gives the call's `load` back, with what has been reported of it.
+    pub fn end(&mut self, key: PublicKey, load: Load) -> Load {
+        let (dialling, overtaken_kib) = self.node(key).backlog.end(load.id);
+        Load { dialling, overtaken_kib, ..load }
+    }
+
+    /// The reply of `key` to call `id` has got this far.
+    pub fn report(&mut self, now: Time, key: PublicKey, id: CallId, progress: Progress) {
+        let node = self.node(key);
+        let sample = node.backlog.report(now, id, progress);
+        let was_connected = now < std::mem::replace(&mut node.connected_until, now + CONNECTED);
+        if !was_connected && progress.dialling >= MIN_HEDGE {
+            self.dialling =
+                Some(average(self.dialling.unwrap_or(progress.dialling), progress.dialling));
+        }
+        if let Some((bytes, spread)) = sample {
+            self.revise(now, key, |link| link.learn_rate(bytes, spread));
+        }
     }
 
     /// `key` has answered a call, with anything.
     pub fn answered(&mut self, now: Time, key: PublicKey) {
         let node = self.node(key);
-        (node.moved, node.suspected_until) = (now, now);
+        node.backlog.answered(now);
+        (node.suspected_until, node.connected_until) = (now, now + CONNECTED);
     }
 
     /// `key` has delivered so many right `bytes`.
@@ -252,10 +284,11 @@ impl Speeds {
         bytes: usize,
         took: Duration,
     ) {
-        let own = bytes.div_ceil(1024) as u32;
+        let (own, took) = (bytes.div_ceil(1024) as u32, took.saturating_sub(load.dialling));
         let kib = self.waited_for(key, load) + own;
         let node = self.node(key);
         node.delivered_kib = node.delivered_kib.wrapping_add(own);
+        node.backlog.delivered(load.id, own);
         self.learn(now, key, kib, took);
         self.typical = self.typical.faded(DRIFT.1);
         self.typical.learn(kib, took);
@@ -271,15 +304,15 @@ impl Speeds {
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
     pub fn overtaken(&mut self, now: Time, key: PublicKey, load: Load, waited: Duration) {
         let kib = self.waited_for(key, load) + load.kib;
-        self.learn(now, key, kib, waited.mul_f64(OVERTAKEN));
-        if now - self.node(key).moved >= waited {
+        self.learn(now, key, kib, waited.saturating_sub(load.dialling).mul_f64(OVERTAKEN));
+        if now - self.node(key).backlog.moved() >= waited {
             self.failed(now, key);
         }
     }
 
     /// `key` has refused to read, which counts as a slow delivery.
     pub fn refused(&mut self, now: Time, key: PublicKey) {
-        self.learn(now, key, LEAST_OWED_KIB, SAMPLES * self.typical.time(LEAST_OWED_KIB));
+        self.learn(now, key, LEAST_KIB, SAMPLES * self.typical.time(LEAST_KIB));
     }
 
     /// `key` has not answered.
@@ -296,14 +329,19 @@ impl Speeds {
         self.nodes.entry(key).or_default()
     }
 
-    /// The KiB that a call has waited behind. It may have overtaken some of those that were queued.
+    /// The KiB that a call has waited behind. It may have overtaken some that were queued, or been overtaken.
     fn waited_for(&mut self, key: PublicKey, load: Load) -> u32 {
-        load.queued_kib.min(self.node(key).delivered_kib.wrapping_sub(load.delivered_kib))
+        let meanwhile = self.node(key).delivered_kib.wrapping_sub(load.delivered_kib);
+        meanwhile.min(load.queued_kib.saturating_add(load.overtaken_kib))
     }
 
     fn learn(&mut self, now: Time, key: PublicKey, kib: u32, took: Duration) {
+        self.revise(now, key, |link| link.learn(kib, took));
+    }
+
+    fn revise(&mut self, now: Time, key: PublicKey, lesson: impl FnOnce(&mut Link)) {
         let mut link = self.link(now, &key).faded(DRIFT.0);
-        link.learn(kib, took);
+        lesson(&mut link);
         let node = self.node(key);
         (node.link, node.measured) = (Some(link), now);
     }
@@ -316,13 +354,16 @@ impl Speeds {
     }
 
     /// What a node owes is partly on its way already, and only the rest holds a new call up.
-    fn load(&self, now: Time, key: &PublicKey, bytes: u32) -> Load {
-        let (kib, per_kib) = (bytes.div_ceil(1024), self.link(now, key).per_kib());
-        let queued =
-            |node: &Node| node.owed_kib.min((node.free_at - now).div_duration_f64(per_kib) as u32);
+    fn load(&self, now: Time, key: &PublicKey, id: CallId, bytes: u32) -> Load {
+        let link = self.link(now, key);
+        let queued = |backlog: &Backlog| {
+            let time = backlog.remaining(now, &link, None).saturating_sub(link.trip());
+            backlog.kib().min(time.div_duration_f64(link.per_kib()) as u32)
+        };
         let (queued_kib, delivered_kib) =
-            self.nodes.get(key).map_or((0, 0), |node| (queued(node), node.delivered_kib));
-        Load { kib, queued_kib, delivered_kib }
+            self.nodes.get(key).map_or((0, 0), |node| (queued(&node.backlog), node.delivered_kib));
+        let (kib, (dialling, overtaken_kib)) = (bytes.div_ceil(1024), Default::default());
+        Load { id, kib, queued_kib, delivered_kib, dialling, overtaken_kib }
     }
 }
 

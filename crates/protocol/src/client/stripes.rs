@@ -7,7 +7,8 @@
 //!
 //! A stripe that is refused is shared out among the others. So is a late one, as a *hedged request*,
 //! and the loser is cancelled; but only among sources that owe this read nothing. So when all are slow
-//! together, or the reader's own link is full, nothing is fetched twice.
+//! together, or the reader's own link is full, nothing is fetched twice. Where the driver reports how
+//! replies are arriving, a stripe is hedged as soon as others would deliver it much sooner.
 //!
 //! A read relies on no source that may well fail it. To find out when that has changed, it asks
 //! one of them for a few bytes that another is asked for too. Nothing waits for that *probe*.
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::cx::{Cx, Input};
+use super::cx::{Cx, Input, Shared};
 use super::speeds::{MIN_HEDGE, Place, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
@@ -133,8 +134,15 @@ impl Stripes {
         if self.asks.values().all(|ask| ask.is_probe) || self.gives_up_at <= cx.shared.now {
             return ControlFlow::Break(None);
         }
+        self.hedge_early(cx, &trusted);
         cx.op.due = self.hedge(cx, &trusted).into_iter().chain([self.gives_up_at]).min();
         ControlFlow::Continue(())
+    }
+
+    /// Whether the read counts on call `id`, and it will be late if it `takes` so long in all.
+    pub fn is_behind(&self, id: CallId, takes: Duration) -> bool {
+        let is_behind = |ask: &Ask| ask.is_relied_on && takes > ask.expected.mul_f64(SHORT.1);
+        self.asks.get(&id).is_some_and(is_behind)
     }
 
     /// Those that may have the chunk, by the map as it is now: first those to rely on, and then the
@@ -267,6 +275,35 @@ impl Stripes {
         }
     }
 
+    /// Asks others for the stripes that they would deliver well before their own sources will.
+    fn hedge_early(&mut self, cx: &mut Cx, sources: &[Source]) {
+        let now = cx.shared.now;
+        for id in Vec::from_iter(self.asks.keys().copied()) {
+            let (sent, speeds) = (cx.op.calls[&id], &cx.shared.speeds);
+            let remaining = speeds.remaining(now, &sent.to, id);
+            if !self.is_behind(id, now - sent.at + remaining) {
+                continue;
+            }
+            let others = Vec::from_iter(sources.iter().copied().filter(|(key, _)| *key != sent.to));
+            let sooner = time_for(cx, self.asks[&id].leaves.len(), &others);
+            if sooner.is_some_and(|time| time.mul_f64(speeds.lateness()) + MIN_HEDGE < remaining)
+                && cx.shared.speeds.take_hedge()
+            {
+                self.ask_others(cx, id, &others);
+            }
+        }
+    }
+
+    /// Hedges call `id`.
+    fn ask_others(&mut self, cx: &mut Cx, id: CallId, others: &[Source]) {
+        cx.shared.stats.hedges += 1;
+        let ask = self.asks.get_mut(&id).expect("it is under way");
+        ask.is_relied_on = false;
+        for run in runs(ask.leaves.clone().filter(|leaf| self.leaves[*leaf].is_none())) {
+            self.share_out(cx, run, others, usize::MAX);
+        }
+    }
+
     /// Asks idle sources for the stripes that are late, if that may help. Says when to look again.
     fn hedge(&mut self, cx: &mut Cx, sources: &[Source]) -> Option<Time> {
         let (now, mut again) = (cx.shared.now, Vec::new());
@@ -289,17 +326,17 @@ impl Stripes {
                 cx.nudge();
             }
             idle.retain(|(key, _)| *key != sent.to);
-            let missing = runs(ask.leaves.clone().filter(|leaf| self.leaves[*leaf].is_none()));
-            let shares = cut(cx, ask.leaves.len(), &idle, usize::MAX);
-            let bytes = |count: &usize| *count as u32 * LEAF_BYTES;
-            let ends =
-                shares.iter().map(|((key, _), n)| cx.shared.speeds.expect(now, key, bytes(n)));
-            if ends.max().is_some_and(|end| end.mul_f64(pace) <= waited)
+            let speeds = &cx.shared.speeds;
+            // It may be nearly done. But a source that only trickles must not put the hedge off for long.
+            let is_moving = speeds.silence(now, &sent.to) < MIN_HEDGE && waited < 2 * patience;
+            let helps = |time: Duration| {
+                time.mul_f64(pace) <= waited
+                    && !(is_moving && speeds.remaining(now, &sent.to, id) < time)
+            };
+            if time_for(cx, ask.leaves.len(), &idle).is_some_and(helps)
                 && (cx.shared.speeds.take_hedge() || waited >= patience * UNPAID_DELAY)
             {
-                cx.shared.stats.hedges += 1;
-                self.asks.entry(id).and_modify(|ask| ask.is_relied_on = false);
-                missing.into_iter().for_each(|run| _ = self.share_out(cx, run, &idle, usize::MAX));
+                self.ask_others(cx, id, &idle);
             }
             again.push(now + patience / 8);
         }
@@ -329,6 +366,13 @@ fn cut(cx: &Cx, leaves: usize, sources: &[Source], calls: usize) -> Vec<(Source,
     }
     let used = shares.into_iter().filter(|(_, count, ..)| *count > 0);
     used.map(|(source, count, ..)| (source, count as usize)).collect()
+}
+
+/// How long `sources` would take over so many `leaves`, if there are any.
+fn time_for(cx: &Cx, leaves: usize, sources: &[Source]) -> Option<Duration> {
+    let shares = cut(cx, leaves, sources, usize::MAX).into_iter();
+    let Shared { now, speeds, .. } = &cx.shared;
+    shares.map(|((key, _), count)| speeds.expect(*now, &key, count as u32 * LEAF_BYTES)).max()
 }
 
 /// Joins rising numbers into runs without gaps.

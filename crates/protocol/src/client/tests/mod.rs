@@ -1,6 +1,7 @@
 //! What a write refuses to call saved. Times here are simulated.
 
 mod detours;
+mod progress;
 mod world;
 
 use std::collections::BTreeMap;

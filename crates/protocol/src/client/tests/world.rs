@@ -32,7 +32,11 @@ pub struct World {
 
 impl World {
     pub fn new(adults: u32) -> Self {
-        let params = Params { elders: 7, split_at: 7, merge_at: 7, spares: 2, chunk_kib: 1 };
+        Self::with_chunks_of(1, adults)
+    }
+
+    pub fn with_chunks_of(chunk_kib: u16, adults: u32) -> Self {
+        let params = Params { elders: 7, split_at: 7, merge_at: 7, spares: 2, chunk_kib };
         let mut cast = Cast::new(params);
         let (_, section) = cast.grow(&Section::genesis(&cast.network), 1..adults);
         let peers = section.keys().into_iter().map(|key| Peer { key, reach: Arc::default() });
