@@ -26,8 +26,9 @@ use crate::waits::{Patience, Waits};
 use crate::window::{Room, Window};
 use crate::{Error, Link, Progress, Wait};
 
-/// Each byte goes to five holders, so this fills 1 Gbit/s at a round trip of half a second.
-const WINDOW_BYTES: usize = 12 << 20;
+/// A chunk waits for its fourth fastest holder, which on mixed homes takes up to two seconds. This much is
+/// then a terabyte a day, and some to spare.
+const WINDOW_BYTES: usize = 32 << 20;
 /// What may wait outside the window, for sections that cannot take it now.
 const WAITING_BYTES: usize = 64 << 20;
 /// How often a patient publisher looks at what a slow write is waiting for.
@@ -81,7 +82,7 @@ impl Publisher {
     }
 
     /// Sets the most that each transfer has unacknowledged, which bounds its memory. The default
-    /// is 12 MiB, and one chunk always fits.
+    /// is 32 MiB, and one chunk always fits.
     #[must_use]
     pub fn with_window(self, window_bytes: usize) -> Self {
         Self { window_bytes, ..self }
