@@ -201,7 +201,7 @@ impl Motion {
         let genesis = (prefix == Prefix::ROOT).then(|| Section::genesis(network));
         let first = self.stopped.first().or(self.neighbour.as_ref()).or(genesis.as_ref());
         let mut state = State::clone(first.ok_or(Invalid::WrongSection)?);
-        state.restrict(prefix);
+        state.restrict(network, prefix);
         let splits = self.neighbour.as_ref().map_or(&state.splits, |beside| &beside.splits);
         let splits = splits.get(..depth).ok_or(Invalid::WrongSection)?.to_vec();
         for other in self.stopped.iter().skip(1) {

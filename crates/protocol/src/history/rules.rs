@@ -211,8 +211,7 @@ impl Section {
                 next.splits.push(self.head());
                 return Ok(Vec::from(children.map(|(prefix, seats)| {
                     let mut child = next.clone();
-                    child.restrict(prefix);
-                    child.names.retain(|name, _| prefix.covers(&name.address(network)));
+                    child.restrict(network, prefix);
                     self.install(&mut child, prefix, seats);
                     child
                 })));
@@ -388,12 +387,13 @@ impl State {
         }
     }
 
-    pub(super) fn restrict(&mut self, prefix: Prefix) {
+    pub(super) fn restrict(&mut self, network: &Network, prefix: Prefix) {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
         self.ancestry.restrict(prefix);
         self.unfit.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));
+        self.names.retain(|name, _| prefix.covers(&name.address(network)));
     }
 
     pub(super) fn absorb(&mut self, sealed: &Section, parent: Prefix) -> Result<(), Invalid> {

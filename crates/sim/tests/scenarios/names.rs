@@ -9,7 +9,7 @@ use sectionstore_sim::{
     Batch, Detail, Direction, Fate, HostId, Kind, Op, Setup, World, chaos, millis, secs,
 };
 
-use crate::refounding::{behead, deliver, order};
+use crate::refounding::{behead, deliver, order, quarters, replace};
 use crate::words::*;
 
 fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
@@ -242,4 +242,20 @@ fn a_publisher_in_a_loop_is_slowed_down_and_not_stopped() {
     let reply = world.ask(elders(&world)[0], Request::Publish(next.into())).unwrap();
     assert_eq!(reply.response, Response::Refused(Refusal::TooSoon));
     publish(&mut world, client, "other", &mut Vec::new());
+}
+
+/// With no state of its own left, a section is re-founded from its sibling's, and must not copy that one's names.
+#[test]
+fn a_name_does_not_go_back_when_its_section_absorbs_a_re_founded_sibling() {
+    let mut world = quarters(9);
+    let (client, name, mut chain) = (world.add_client(), name_under(&world, prefix("00")), vec![]);
+    publish(&mut world, client, &name, &mut chain);
+    let lost = world.sections()[1].clone();
+    world.members(&lost).into_iter().for_each(|node| world.kill(node));
+    let fresh = replace(&mut world, &lost);
+    world.run_for(secs(300));
+    publish(&mut world, client, &name, &mut chain);
+    see_off(&mut world, &fresh[..2]);
+    world.run_until("a merge", secs(600), |world| world.sections().len() == 3);
+    assert_eq!(head(&mut world, &name), Some(chain[1].version.head()));
 }

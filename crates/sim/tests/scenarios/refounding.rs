@@ -64,7 +64,7 @@ fn invite(world: &mut World, section: &Section, count: usize) -> Vec<HostId> {
 }
 
 /// Four sections of ten, with four elders each.
-fn quarters(seed: u32) -> World {
+pub fn quarters(seed: u32) -> World {
     let mut world = World::new(Setup::new(seed).sections(4, 8, 7));
     ["00", "01", "10", "11"].into_iter().for_each(|bits| fill(&mut world, prefix(bits), 10));
     world.calm_down();
@@ -256,7 +256,7 @@ fn s47_a_fifth_of_the_adults_and_fresh_invites_restart_a_section_and_repair_ever
 }
 
 /// Eight fresh nodes are seated for `lost`, of which they and the root know nothing.
-fn replace(world: &mut World, lost: &Section) -> Vec<HostId> {
+pub fn replace(world: &mut World, lost: &Section) -> Vec<HostId> {
     // Their ticket names one node, as far from their section as can be.
     let (cast, far) = (world.cast().clone(), lost.prefix().first().flip(0));
     let peers = vec![world.peer(world.holders(&far)[0])];
