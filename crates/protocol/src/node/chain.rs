@@ -62,15 +62,16 @@ impl Chain {
         let stored = journal.routes.iter().map(|node| &node.peer);
         let fallback = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
         let navigator = Navigator::new(network.clone(), map, book, fallback, rng);
+        // The journal's may have pieces that only the section's notices name.
+        let mut notices = journal.notices.clone();
+        notices.merge(&network, &identity.invite.ticket.notices);
+        notices.merge(&network, &section.notices);
         let mut out = Outbox::default();
         out.mark = section.mark();
         Self {
             address: identity.invite.invitation().address(&network),
             navigator: navigator.owned_by(identity.key.public()),
-            notices: Notices::newest(
-                &network,
-                [&journal.notices, &identity.invite.ticket.notices, &section.notices],
-            ),
+            notices,
             network,
             identity,
             section,

@@ -97,6 +97,9 @@ pub struct Swap {
 }
 
 impl Notices {
+    /// Two full lists. A thief could otherwise have one unfinished list after another kept.
+    const MAX_OLD_PIECES: usize = 2 * List::MAX_PIECES;
+
     /// Those of `all` that are authentic and the newest.
     pub fn newest<'a>(network: &Network, all: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut newest = Self::default();
@@ -243,16 +246,23 @@ impl Notices {
     }
 
     /// Keeps those of `pieces` that the notices name, and says whether any was new.
+    ///
+    /// Earlier notices' pieces stay until the new revocations are whole. Until then no section adopts
+    /// those, and each needs the old ones to take a write or a member.
     pub fn add_pieces(&mut self, pieces: &[Piece]) -> bool {
         let named = Vec::from_iter(self.named());
-        self.pieces.retain(|piece| named.contains(&piece.hash()));
         let before = self.pieces.len();
         for piece in pieces.iter().filter(|p| p.is_bounded() && named.contains(&p.hash())) {
             if let Err(at) = self.pieces.binary_search_by_key(&piece.hash(), Piece::hash) {
                 self.pieces.insert(at, piece.clone());
             }
         }
-        self.pieces.len() > before
+        let has_new = self.pieces.len() > before;
+        let old = self.pieces.iter().filter(|piece| !named.contains(&piece.hash())).count();
+        if self.has_revocations() || old > Self::MAX_OLD_PIECES {
+            self.pieces.retain(|piece| named.contains(&piece.hash()));
+        }
+        has_new
     }
 
     /// The pieces that the notices name, and that are not at hand.

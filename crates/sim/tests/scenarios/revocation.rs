@@ -300,11 +300,36 @@ fn a_list_that_nobody_has_is_never_adopted_and_does_not_hold_up_the_root() {
     let lie = steward_notice(world.network(), &world.cast().steward().secret, (0, u64::MAX), &lie);
     world.announce(&lie);
     let chunk = world.new_chunk(1024);
-    assert!(world.write(client, chunk.clone()).is_err());
+    assert!(world.write(client, chunk).is_ok());
     assert_eq!(root(&world).notices, adopted);
     read_all(&mut world, client, &chunks);
 
     replace_key(&mut world, &honest);
     await_adoption(&mut world);
+    let chunk = world.new_chunk(1024);
     assert!(world.write(client, chunk).is_ok());
+}
+
+/// A ticket has the steward's newest notice without its lists. So one that is handed out before the notice
+/// has been announced brings the whole network a list that nobody has. So does a `revoke` that is killed.
+#[test]
+fn a_notice_that_comes_without_its_list_stops_no_write_and_no_admission() {
+    let mut world = one_section(8, 4, 8);
+    let (client, steward) = (world.add_client(), world.cast().steward().clone());
+    let stolen = Grant::issue(world.network(), &steward, key("grant", 1));
+    revoke(&mut world, [stolen.credential().item]);
+    let (mut notices, list) = (world.notices().brief(), List::new([[2; 32]]).0);
+    notices.amend_steward(world.network(), &steward.secret, |n| n.revoked = list).unwrap();
+    for node in world.nodes() {
+        world.hand_notices(node, &notices);
+        world.run_for(secs(1));
+        world.kill(node);
+        world.restart(node);
+        world.calm_down();
+    }
+    world.save(client, 5);
+    let chunk = chunk_under_grant(&mut world, &stolen);
+    assert_eq!(world.write(client, chunk), Err(REVOKED));
+    let newcomer = world.add_node();
+    world.run_until("an admission", secs(60), |world| world.is_adult(newcomer));
 }
