@@ -262,6 +262,32 @@ mod tests {
         }
     }
 
+    /// Bytes that come in count, whoever sends them. `SECURITY.md` names this limit.
+    #[test]
+    fn two_sources_that_send_rubbish_leave_readers_nothing_and_many_use_up_the_month() {
+        let flood = |allowance: &mut Allowance, sources: u32| {
+            for source in (0..sources).map(source) {
+                while !allowance.shuts_out(source) {
+                    allowance.count(Some(source), CHUNK);
+                }
+            }
+        };
+        let fresh = || Allowance::new(Some(500 * GB), 0, HOURS);
+        let mut allowance = fresh();
+        flood(&mut allowance, 2);
+        assert_eq!(drain(&mut allowance, source(99)), 0);
+
+        let hours_to_step_aside = |sources| {
+            let mut allowance = fresh();
+            (0..HOURS).find(|hour| {
+                allowance.set_hours_left(HOURS - hour);
+                flood(&mut allowance, sources);
+                allowance.level() >= Level::SteppingAside
+            })
+        };
+        assert_eq!([2, 8, 100].map(hours_to_step_aside), [None, Some(584), Some(49)]);
+    }
+
     #[test]
     fn a_node_that_is_low_still_talks_to_readers_and_gives_them_nothing() {
         let mut allowance = Allowance::new(Some(500 * GB), 400 * GB, HOURS);
