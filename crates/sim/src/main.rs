@@ -52,6 +52,8 @@ enum Run {
     Forgery,
     /// The faults and liars of a sweep, while two publishers race for a few names.
     Names,
+    /// The faults and liars of a sweep, while a steward withdraws and purges chunks.
+    Takedowns,
     /// Neighbourhoods leave, die and restart while copies are held back. Every chunk must return.
     Exodus,
     /// 25,000 nodes grow from one, and churn under load. `RAYON_NUM_THREADS` limits its threads.
@@ -74,6 +76,7 @@ impl Run {
             }
             Self::Forgery => chaos::run_with_forgers(seed, detail),
             Self::Names => chaos::run_with_names(seed, detail),
+            Self::Takedowns => chaos::run_with_takedowns(seed, detail),
             Self::Exodus => exodus::run(seed, detail),
             Self::Scale(scale) => scale.run(seed, detail),
             Self::Storm(storm) => storm.run(seed, detail),
@@ -88,6 +91,7 @@ impl Run {
             Self::Sweep => "sweep".into(),
             Self::Forgery => "forgery".into(),
             Self::Names => "names".into(),
+            Self::Takedowns => "takedowns".into(),
             Self::Exodus => "exodus".into(),
             Self::Scale(scale) => format!("scale {scale}"),
             Self::Storm(storm) => format!("storm {storm}"),
@@ -98,7 +102,10 @@ impl Run {
 
     /// A seed of the sweep takes about a second. The others take as long as their sizes ask for.
     fn patience(self) -> Duration {
-        if matches!(self, Self::Sweep | Self::Forgery | Self::Names | Self::Exodus) {
+        if matches!(
+            self,
+            Self::Sweep | Self::Forgery | Self::Names | Self::Takedowns | Self::Exodus
+        ) {
             secs(300)
         } else {
             Duration::MAX

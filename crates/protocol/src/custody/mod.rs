@@ -336,6 +336,16 @@ impl Custody {
             }
         }
         match (&job.purpose, result) {
+            // The copy that was here is damaged, and the writer has brought another.
+            (Purpose::Answer(question), Err(_))
+                if matches!(
+                    (&job.work, &question.asks),
+                    (Work::Check, Ask::Receipt { chunk: Some(_), .. })
+                ) =>
+            {
+                let place = self.repair.as_ref().map(|repair| &repair.neighbours);
+                self.server.ask(cx, &mut self.shelf, place, question.clone());
+            }
             (Purpose::Answer(question), result) => serve::answer(cx, &self.shelf, question, result),
             (Purpose::HandOver, Ok(Done::Chunk(chunk))) => {
                 self.handoff.loaded(cx, &self.peers, job.address, Some(chunk));

@@ -110,7 +110,10 @@ impl Server {
             Ask::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 cx.check_grant(&chunk.stamp)?;
-                if !shelf.has_file(address) {
+                // A sound copy keeps its stamp, as all that bears a stolen grant's may be purged.
+                if shelf.catalog.holds(address) {
+                    return Ok(Some(Work::Check));
+                } else if !shelf.has_file(address) {
                     let admitted = shelf.room().admit(footprint(chunk.bytes.len() as u32));
                     if admitted == Err(Refusal::Busy) && !shelf.fits(address, chunk) {
                         ensure(can_make_room(cx, shelf), Refusal::Full)?;

@@ -197,6 +197,9 @@ impl Elder {
             {
                 Err(Refusal::Invalid(Invalid::Revoked))
             }
+            Request::Publish(stamped) if is_purged(cx, &stamped.version.address()) => {
+                Err(Refusal::Purged)
+            }
             Request::Publish(stamped) => {
                 let taken = self.agenda.add_version(cx.network, cx.section, *stamped);
                 taken.map(|is_new| self.stirred |= is_new).map_err(Refusal::Invalid)
@@ -424,6 +427,11 @@ impl Elder {
             merge.or_else(|| self.agenda.batch(cx).filter(|batch| !is_early(batch)))
         })
     }
+}
+
+/// A version with such a `record` would cut its name off from all earlier versions, and from the next.
+fn is_purged(cx: &Context, record: &Address) -> bool {
+    cx.notices.contains(&cx.notices.root().purged, &record.0) == Some(true)
 }
 
 /// Whether `change` removes only some of the members that do not answer, and no elder. After an outage

@@ -8,6 +8,7 @@
 mod fault;
 mod forgery;
 mod names;
+mod takedowns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,6 +24,7 @@ use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::Request;
 use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time};
 use strum::VariantArray;
+use takedowns::Steward;
 
 use crate::load::Load;
 use crate::{Conditions, Detail, Disk, HostId, Setup, Tally, World, liar, millis};
@@ -43,20 +45,28 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
 pub fn run_after(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World)) -> Tally {
     run_with(seed, detail, |world| {
         prepare(world);
-        None
+        Extra::None
     })
 }
 
 /// The same, while publishers race for a few names.
 pub fn run_with_names(seed: u32, detail: Detail) -> Tally {
-    run_with(seed, detail, |world| Some(Publishers::new(world)))
+    run_with(seed, detail, |world| Extra::Names(Publishers::new(world)))
 }
 
-fn run_with(
-    seed: u32,
-    detail: Detail,
-    prepare: impl FnOnce(&mut World) -> Option<Publishers>,
-) -> Tally {
+/// The same, while a steward withdraws and purges chunks.
+pub fn run_with_takedowns(seed: u32, detail: Detail) -> Tally {
+    run_with(seed, detail, |world| Extra::Takedowns(Steward::new(world).into()))
+}
+
+/// What goes on beside the reads and writes.
+enum Extra {
+    None,
+    Names(Publishers),
+    Takedowns(Box<Steward>),
+}
+
+fn run_with(seed: u32, detail: Detail, prepare: impl FnOnce(&mut World) -> Extra) -> Tally {
     let mut dice = Rng::with_seed(!u64::from(seed));
     let harsh = seed >= HARSH_FROM;
     let mut setup = draw_setup(&mut dice);
@@ -67,11 +77,11 @@ fn run_with(
     let split_at = usize::from(setup.params.split_at);
     let mut world = World::grown(setup, dice.usize(split_at..=4 * split_at));
     world.tell(format_args!("{setup:?}"));
-    let publishers = prepare(&mut world);
+    let extra = prepare(&mut world);
     let mix = Fault::VARIANTS.iter().copied().filter(|_| dice.bool()).chain([Fault::Crash]);
     let mix = mix.collect();
     let mut chaos = Chaos::new(world, mix, 0.01 + dice.f64() * 0.06);
-    chaos.publishers = publishers;
+    chaos.extra = extra;
     if harsh {
         chaos.fault_chance = 0.04 + dice.f64() * 0.05;
     }
@@ -106,7 +116,7 @@ fn is_too_mild(setup: &Setup, dice: &mut Rng) -> bool {
 struct Chaos {
     world: World,
     load: Load,
-    publishers: Option<Publishers>,
+    extra: Extra,
     mix: Vec<Fault>,
     /// For each tick.
     fault_chance: f64,
@@ -126,7 +136,7 @@ impl Chaos {
         Self {
             world,
             load,
-            publishers: None,
+            extra: Extra::None,
             mix,
             fault_chance,
             undo,
@@ -160,7 +170,11 @@ impl Chaos {
             if self.world.dice.u8(..5) == 0 {
                 self.load.begin_one(&mut self.world);
             }
-            self.publishers.iter_mut().for_each(|publishers| publishers.tick(&mut self.world));
+            match &mut self.extra {
+                Extra::None => {}
+                Extra::Names(publishers) => publishers.tick(&mut self.world),
+                Extra::Takedowns(steward) => steward.tick(&mut self.world),
+            }
             self.tick();
         }
     }
@@ -308,6 +322,9 @@ impl Chaos {
         for (_, undo) in self.undo.drain(..) {
             undo(&mut self.world);
         }
+        if let Extra::Takedowns(steward) = &self.extra {
+            steward.announce(&mut self.world);
+        }
         self.rescue_the_lost();
         self.expose_damage();
         self.world.tell(format_args!("the faults have stopped"));
@@ -330,8 +347,10 @@ impl Chaos {
         self.count_wait("repair", repaired.unwrap_or(self.world.now() - start));
         self.world.await_repair();
         self.load.demand_service(&mut self.world);
-        if let Some(publishers) = self.publishers {
-            publishers.finish(&mut self.world, &mut self.tally);
+        match self.extra {
+            Extra::None => {}
+            Extra::Names(publishers) => publishers.finish(&mut self.world, &mut self.tally),
+            Extra::Takedowns(steward) => steward.finish(&mut self.world, &mut self.tally),
         }
         self.tally.add_world(&self.world);
         self.tally

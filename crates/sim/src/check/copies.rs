@@ -49,7 +49,7 @@ impl Copies {
     /// A writer has been told that `chunk` is saved. Each liar among its holders has failed.
     pub fn acknowledged(&mut self, chunk: Address, liars: usize) -> Verdict {
         let tracked = self.0.entry(chunk).or_default();
-        tracked.saved = true;
+        tracked.saved = !tracked.purged;
         tracked.failures += liars;
         tracked.check(chunk)
     }

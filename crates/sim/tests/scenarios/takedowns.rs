@@ -1,12 +1,13 @@
 //! Chunks that the steward withdraws, and that the root purges.
 
+use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::history::{Change, Finding};
 use sectionstore_protocol::notice::{List, RoleKey};
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::custody::{self, Need};
 use sectionstore_protocol::wire::{Request, Response};
-use sectionstore_protocol::{Address, Notices};
-use sectionstore_sim::{HostId, Setup, World, secs};
+use sectionstore_protocol::{Address, Grant, Hash, Notices};
+use sectionstore_sim::{Batch, Detail, HostId, Setup, World, chaos, secs};
 
 fn withdrawing(world: &World, mut notices: Notices, chunks: &[Address]) -> Notices {
     let (list, pieces) = List::new(chunks.iter().map(|chunk| chunk.0));
@@ -122,4 +123,53 @@ fn purged_chunks_go_and_hold_nobody_up_although_some_nodes_hear_of_it_late() {
         assert!(has_none(&world, &node) && world.node(node).unwrap().custody().wanted == 0);
     }
     assert!(kept.iter().all(|chunk| world.read(client, *chunk).is_ok()));
+}
+
+#[test]
+fn takedowns_under_random_faults_and_liars_delete_what_is_purged_and_nothing_else() {
+    let batch = Batch { arguments: "takedowns".into(), jobs: None, patience: secs(1800) };
+    let tally = batch.run(0..8, |seed| chaos::run_with_takedowns(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+    for path in ["takedown: purged", "takedown: refused to a reader", "entry: split"] {
+        assert!(tally.get(path) > 0, "no run reached {path}");
+    }
+}
+
+/// All that bears a stolen grant's stamp may be purged. So its thief must not be able to put that on
+/// what others have saved. A copy that is damaged takes any good stamp.
+#[test]
+fn a_second_publisher_cannot_put_its_stamp_on_a_saved_chunk() {
+    let mut world = World::grown(Setup::new(50).one_section(4), 8);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(1024));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.settle();
+    let thief = Grant::issue(world.network(), world.cast().steward(), key("grant", 1));
+    let stolen = Chunk { stamp: thief.stamp(world.network(), address), ..chunk.clone() };
+    let holders = world.holders(&address);
+    world.damage(holders[0], address);
+    for holder in holders.iter().rev() {
+        let write = Request::Write { address, nonce: Hash([0; 32]), chunk: Some(stolen.clone()) };
+        assert!(matches!(world.ask(*holder, write).unwrap().response, Response::Receipt(_)));
+    }
+    assert!(!world.disk(holders[0]).has_damaged(&address));
+    for holder in &holders[1..] {
+        let shown = world.ask(*holder, custody::Request::Stamp { address }.into()).unwrap();
+        assert_eq!(shown.response, custody::Response::Stamp(chunk.stamp.into()).into());
+    }
+}
+
+/// A publisher can sign a version, have its record purged as a file among his junk, and publish it then.
+/// Nobody could follow the name back from there, or make its next version.
+#[test]
+fn a_version_whose_record_is_purged_is_not_taken() {
+    let mut world = World::grown(Setup::new(51).one_section(4), 8);
+    let (client, stamped) = (world.add_client(), world.cast().version("maps", None, "link"));
+    let ((list, pieces), mut notices) = (List::new([stamped.chunk().0.0]), Notices::default());
+    notices.amend_root(world.network(), world.cast().root(), |root| root.purged = list).unwrap();
+    notices.add_pieces(&pieces);
+    world.expect_purge(&[stamped.chunk().0]);
+    world.announce(&notices);
+    let publish = world.begin_publish(client, stamped);
+    world.finish(publish);
+    assert!(world.sections()[0].names.is_empty());
 }
