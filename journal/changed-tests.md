@@ -412,7 +412,7 @@ The default changed on purpose ([nineteen-elders.md](nineteen-elders.md)). No te
 
 | test | change |
 |---|---|
-| The simulator's storms, the forgers' run of the sweep, and scenario 26 on real processes | They took the default, and now name the 13 that they had. |
+| `a_section_is_as_well_as_its_members_say`, the simulator's storms, the forgers' run of the sweep, and scenario 26 on real processes | They took the default, and now name the 13 that they had. |
 | `a_young_network_has_1_4_7_…`, `parameters_that_cannot_work_are_refused` | They spell out the default, and follow it. |
 
 ## Two tests that read old output: not yet checked

@@ -52,7 +52,7 @@ async fn the_page_and_the_metrics_show_who_runs_what() {
 
 #[test]
 fn a_section_is_as_well_as_its_members_say() {
-    let mut cast = Cast::new(Params::default());
+    let mut cast = Cast::new(Params { elders: 13, ..Params::default() });
     let grown = cast.grow(&Section::genesis(&cast.network), 1..20).1;
     let section = cast.decide(&grown, cast.succession(&grown).unwrap()).1.remove(0);
     let map = map_of([section.clone()]);
