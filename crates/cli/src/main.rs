@@ -42,7 +42,8 @@ use crate::console::{Console, LogFormat};
 use crate::node::welcome;
 
 /// Threads for the disk take turns, so with the usual ten seconds a trickle keeps a whole burst's.
-const IDLE_THREAD: Duration = Duration::from_secs(1);
+/// A node looks at its folder every two seconds, and should not need a new thread each time.
+const IDLE_THREAD: Duration = Duration::from_millis(2500);
 
 const FIRST_STEPS: &str = if cfg!(unix) {
     "To volunteer, start it with no arguments.\nTo try it all on this machine: sectionstore dev"

@@ -39,6 +39,7 @@ pub struct Catalog {
     chunks: BTreeMap<Address, Known>,
     missing: BTreeSet<Address>,
     bytes: u64,
+    revision: u64,
 }
 
 impl Catalog {
@@ -53,6 +54,11 @@ impl Catalog {
 
     pub fn holds(&self, address: &Address) -> bool {
         self.copy(address).is_some()
+    }
+
+    /// Changes whenever the chunks do, or their lengths, or who has them.
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     /// The number of chunks held, and the bytes that they take up on disk.
@@ -90,6 +96,7 @@ impl Catalog {
 
     /// The chunk is durably on disk.
     pub fn hold(&mut self, address: Address, len: u32) {
+        self.revision += 1;
         let known = self.chunks.entry(address).or_default();
         self.bytes =
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
@@ -99,6 +106,7 @@ impl Catalog {
 
     /// The copy is damaged, or about to be deleted. Gives its length, if it was held.
     pub fn release(&mut self, address: Address) -> Option<u32> {
+        self.revision += 1;
         let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
         known.held = false;
         self.bytes -= footprint(known.len);
@@ -108,6 +116,7 @@ impl Catalog {
 
     /// Notes that a neighbour has a chunk. False if there is no room to remember that.
     pub fn claim(&mut self, by: Flags, (address, len): (Address, u32)) -> bool {
+        self.revision += 1;
         if let Some(known) = self.chunks.get_mut(&address) {
             known.claims |= by;
             if !known.held {
@@ -126,6 +135,7 @@ impl Catalog {
     }
 
     pub fn disclaim(&mut self, by: Flags, address: &Address) {
+        self.revision += 1;
         self.chunks.entry(*address).and_modify(|known| known.claims &= !by);
     }
 
@@ -136,6 +146,7 @@ impl Catalog {
 
     /// Sets anew which chunks under `prefix` the neighbours `by` claim.
     pub fn reclaim(&mut self, by: Flags, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
+        self.revision += 1;
         for (address, known) in self.chunks.range_mut(prefix.range()) {
             known.claims = if has(address, known) { known.claims | by } else { known.claims & !by };
         }
@@ -170,6 +181,7 @@ impl Catalog {
             let goes = unwanted(address, &self.chunks[address]);
             if goes {
                 self.chunks.remove(address);
+                self.revision += 1;
             }
             !goes
         });

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use crate::chunk::footprint;
-use crate::custody::catalog::Known;
+use crate::custody::catalog::{Catalog, Known};
 use crate::custody::neighbours::Neighbours;
 use crate::custody::room::{Load, Watermark};
 use crate::custody::shelf::Shelf;
@@ -28,6 +28,8 @@ const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
 pub struct Resizer {
     /// When the radius may next grow.
     pub grow_at: Time,
+    /// The last measurement, and all that it depended on. A share names its owner's radius.
+    measured: Option<((u64, usize, Share, Share), Load)>,
 }
 
 impl Resizer {
@@ -35,16 +37,8 @@ impl Resizer {
     pub fn update(&mut self, cx: &Context, shelf: &mut Shelf, neighbours: &mut Neighbours) {
         let (section, params) = (cx.section, cx.network.params());
         let (signed, planned) = (neighbours.radius(), section.planned_copies(params));
-        let (mut load, mut aim) = (Load::default(), neighbours.aim().max(signed));
-        let is_real = |(_, known): &(&Address, &Known)| is_real(known);
-        for (chunk, known) in shelf.catalog.under(neighbours.share().prefix(), None).filter(is_real)
-        {
-            let count = if signed.covers(&cx.address, chunk) { planned } else { HOLDERS };
-            let is_needed = neighbours.duty().rank(chunk).is_some_and(|rank| rank < count);
-            let is_wanted = known.held && (is_needed || neighbours.share().covers(chunk));
-            load.needed += u64::from(is_needed) * footprint(known.len);
-            load.wanted += u64::from(is_wanted) * footprint(known.len);
-        }
+        let mut load = self.measure(cx, &shelf.catalog, neighbours, planned);
+        let mut aim = neighbours.aim().max(signed);
         // Four liars can invent any number of chunks. So an adult shrinks, and refuses publishers,
         // only once the copies that it really has come near to filling its disk.
         let ample = shelf.room().at(Watermark::ShrinkTo);
@@ -71,6 +65,32 @@ impl Resizer {
         load.cannot_shrink = is_pressed && aim >= signed && (is_least || section.is_tight(params));
         shelf.load = load;
         neighbours.set_aim(aim);
+    }
+
+    /// It walks the whole catalog, and an idle node asks twice at every visit.
+    fn measure(
+        &mut self,
+        cx: &Context,
+        catalog: &Catalog,
+        neighbours: &Neighbours,
+        planned: usize,
+    ) -> Load {
+        let (duty, share) = (neighbours.duty(), neighbours.share());
+        let inputs = (catalog.revision(), planned, duty.clone(), share.clone());
+        if let Some((_, load)) = self.measured.as_ref().filter(|(last, _)| *last == inputs) {
+            return *load;
+        }
+        let mut load = Load::default();
+        for (chunk, known) in catalog.under(share.prefix(), None).filter(|it| is_real(it.1)) {
+            let is_covered = neighbours.radius().covers(&cx.address, chunk);
+            let count = if is_covered { planned } else { HOLDERS };
+            let is_needed = duty.rank(chunk).is_some_and(|rank| rank < count);
+            let is_wanted = known.held && (is_needed || share.covers(chunk));
+            load.needed += u64::from(is_needed) * footprint(known.len);
+            load.wanted += u64::from(is_wanted) * footprint(known.len);
+        }
+        self.measured = Some((inputs, load));
+        load
     }
 }
 
