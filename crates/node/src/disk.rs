@@ -12,8 +12,9 @@ use sectionstore_protocol::Hash;
 use sectionstore_protocol::disk::{DiskError, DiskOp, DiskResult, Done, Record};
 use sectionstore_protocol::io::DiskId;
 use sectionstore_store::{Chunks, JournalFile, StoreError};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 
 /// Reads at once. They mostly hash, so more would only compete for cores.
@@ -22,6 +23,13 @@ const READERS: usize = 4;
 const WRITERS: usize = 16;
 /// How often a journal that finds the disk full tries again.
 const FULL_RETRY: Duration = Duration::from_secs(1);
+
+/// A read that takes longer than this has moved a head, or has waited for other work on the disk.
+const SEEK: Duration = Duration::from_millis(4);
+/// After one, the scrub rests for so many times as long. It thus takes a fifth of such a disk at most.
+const SCRUB_REST: u32 = 4;
+/// A bad sector can take half a minute, and a write of the next chunk would wait out the rest too.
+const LONGEST_SCRUB_REST: Duration = Duration::from_secs(1);
 
 /// Work that has ended, or the reason why the journal has.
 type Finished = Result<(DiskId, DiskResult), StoreError>;
@@ -40,6 +48,8 @@ pub struct Disk {
     writers: Arc<Semaphore>,
     /// The system knows its free space without touching the disk, so that need not wait for reads.
     measurers: Arc<Semaphore>,
+    /// When the scrub may next read.
+    scrubber: Arc<Mutex<Instant>>,
     finish: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
 }
@@ -56,6 +66,7 @@ impl Disk {
             readers: Arc::new(Semaphore::new(READERS)),
             writers: Arc::new(Semaphore::new(WRITERS)),
             measurers: Arc::new(Semaphore::new(1)),
+            scrubber: Arc::new(Mutex::new(Instant::now())),
             finish,
             finished,
         }
@@ -70,6 +81,14 @@ impl Disk {
             }
             DiskOp::Get(address) => {
                 self.on_chunks(id, &self.readers, move |c| c.get(address).map(Done::Chunk));
+            }
+            DiskOp::Scrub(address) => {
+                let (turn, chunks) = (self.scrubber.clone(), self.chunks.clone());
+                let (read, finish) = (move || chunks.get(address), self.finish.clone());
+                tokio::spawn(async move {
+                    let result = gently(&turn, blocking(read)).await;
+                    report(&finish, Ok((id, result.map(Done::Chunk))));
+                });
             }
             DiskOp::GetSlice { address, range } => {
                 self.on_chunks(id, &self.readers, move |c| {
@@ -141,6 +160,21 @@ impl Disk {
     }
 }
 
+/// Does `read` once the time in `next` has come, and sets that for the one after it.
+async fn gently<T>(next: &Mutex<Instant>, read: impl Future<Output = T>) -> T {
+    let mut next = next.lock().await;
+    // A timer takes a millisecond even if its time has passed.
+    if *next > Instant::now() {
+        sleep_until(*next).await;
+    }
+    let (began, result) = (Instant::now(), read.await);
+    let took = began.elapsed();
+    if took > SEEK {
+        *next = Instant::now() + LONGEST_SCRUB_REST.min(SCRUB_REST * took);
+    }
+    result
+}
+
 fn report(finish: &mpsc::UnboundedSender<Finished>, finished: Finished) {
     // Nobody listens once the node has been dropped.
     finish.send(finished).ok();
@@ -209,4 +243,21 @@ impl Scribe {
 /// Does `work` on a thread that may wait for the disk.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     spawn_blocking(work).await.expect("work on the disk does not panic")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_scrub_leaves_a_slow_disk_idle_most_of_the_time_and_a_fast_one_not() {
+        for (read_ms, all_ms) in [(1, 10), (20, 920), (30_000, 309_000)] {
+            let (next, began) = (Mutex::new(Instant::now()), Instant::now());
+            for _ in 0..10 {
+                let read = async { tokio::time::sleep(Duration::from_millis(read_ms)).await };
+                gently(&next, read).await;
+            }
+            assert_eq!(began.elapsed().as_millis(), all_ms);
+        }
+    }
 }

@@ -90,6 +90,8 @@ pub enum DiskOp {
     Put { address: Address, chunk: Chunk },
     /// Reads a chunk and checks it against its address. Gives [`Done::Chunk`].
     Get(Address),
+    /// The same, but nobody waits for it. A driver may put it off to spare the disk.
+    Scrub(Address),
     /// Reads and checks a range of a chunk. Gives [`Done::Slice`].
     GetSlice { address: Address, range: Range<u32> },
     /// Looks for the files of these chunks, without reading them. Gives [`Done::Lengths`].

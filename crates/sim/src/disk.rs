@@ -149,7 +149,9 @@ impl Disk {
                 return Ok(Done::Entries(self.read_entries(last, max_bytes)));
             }
             DiskOp::Put { address, chunk } => self.put(address, chunk)?,
-            DiskOp::Get(address) => return self.get(&address).cloned().map(Done::Chunk),
+            DiskOp::Get(address) | DiskOp::Scrub(address) => {
+                return self.get(&address).cloned().map(Done::Chunk);
+            }
             DiskOp::GetSlice { address, range } => return self.slice(address, &range),
             DiskOp::Stat(chunks) => {
                 let len = |address| Some(self.files.get(address)?.chunk.bytes.len() as u32);

@@ -366,6 +366,7 @@ impl Shelf {
             }
             let job = self.waiting.remove(at).expect("it was just found");
             let op = match &job.work {
+                Work::Check if matches!(job.purpose, Purpose::Scrub) => DiskOp::Scrub(address),
                 Work::Load | Work::Check => DiskOp::Get(address),
                 Work::Cut(range) => DiskOp::GetSlice { address, range: range.clone() },
                 Work::Measure => DiskOp::Free,

@@ -182,7 +182,7 @@ impl World {
                 Some(*address)
             }
             // It may read well again.
-            DiskOp::Get(address) | DiskOp::GetSlice { address, .. } => {
+            DiskOp::Get(address) | DiskOp::Scrub(address) | DiskOp::GetSlice { address, .. } => {
                 self.disk(host).has_damaged(address).then_some(*address)
             }
             _ => None,
