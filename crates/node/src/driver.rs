@@ -14,7 +14,7 @@ use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::{Address, Notices, Release, Time, codec};
-use sectionstore_store::{Store, StoreError};
+use sectionstore_store::{Condition, Store, StoreError};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
@@ -209,7 +209,8 @@ impl<T: Tap> Driver<T> {
         // Only a fresh start takes back a wish to leave, or changes a transport's rates.
         let starts_afresh =
             self.is_leaving && !must_leave || orders.rates != self.status.borrow().rates;
-        if starts_afresh || Rest::due(&orders, level, false).is_some() {
+        let is_broken = orders.folder != Condition::Whole;
+        if starts_afresh || is_broken || Rest::due(&orders, level, false).is_some() {
             return Some(End::ForNow);
         }
         if must_leave && !std::mem::replace(&mut self.is_leaving, true) {

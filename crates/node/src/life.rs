@@ -2,6 +2,8 @@
 //!
 //! To the network, a node that rests is one that has been switched off, and it comes back like one.
 //! So pausing needs no rule of its own, and neither does a change of rate, which is a very short rest.
+//! Nor does a disk that is unplugged, or a `chunks/` that is deleted: the node lets go of its folder, and
+//! starts afresh from whatever is there once it can be opened again.
 
 use std::future::pending;
 use std::io;
@@ -10,9 +12,9 @@ use std::time::Duration;
 use sectionstore_net::{BindError, Meter};
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::{Boot, Standing};
-use sectionstore_store::{Store, StoreError};
+use sectionstore_store::{Condition, Store, StoreError};
 use tokio::sync::{oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::disk::blocking;
@@ -25,6 +27,9 @@ use crate::{Config, memory};
 
 /// Time for the last transport's tasks to end, and so to free its port.
 const BETWEEN_RUNS: Duration = Duration::from_millis(500);
+
+/// A disk that fails one write may well fail the next, and each start costs the neighbours a survey.
+const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
 
 /// Why a node cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -124,15 +129,68 @@ impl Life<'_> {
         let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
         while self.rest(last).await == End::ForNow {
             let (orders, meter) = (self.orders.clone(), self.meter.clone());
-            let driver = Driver::start(self.config, store, orders, meter, &tap).await?;
-            last = match driver.run(self.config.dir.clone()).await? {
-                (End::ForNow, status) => status,
-                (End::ForGood, _) => break,
+            let run = async {
+                let driver = Driver::start(self.config, store, orders, meter, &tap).await?;
+                driver.run(self.config.dir.clone()).await
             };
-            store = open(self.config).await?;
+            last = match run.await {
+                Ok((End::ForNow, status)) => status,
+                Ok((End::ForGood, _)) => break,
+                Err(Error::Store(error @ StoreError::Io(..))) => {
+                    warn!("the node's disk has failed, and will be tried again: {error}");
+                    let is_stopped = self.orders.wait_for(|orders| orders.stop);
+                    timeout(AFTER_A_FAILURE, is_stopped).await.ok();
+                    Status::default()
+                }
+                Err(error) => return Err(error),
+            };
+            let Some(reopened) = self.reopen().await? else { break };
+            store = reopened;
             sleep(BETWEEN_RUNS).await;
         }
         Ok(())
+    }
+
+    /// Waits until the folder can be opened, and has been seen whole. None if the node is stopped first.
+    async fn reopen(&mut self) -> Result<Option<Store>, StoreError> {
+        // With the invite, an empty mount point would become a second node at the same address.
+        let config = Config { invite: None, ..self.config.clone() };
+        let (dir, mut said) = (config.dir.display(), None);
+        let mut say = |trouble: String| {
+            if said.replace(trouble.clone()).as_ref() != Some(&trouble) {
+                warn!("{trouble}");
+            }
+        };
+        loop {
+            let Orders { folder, stop, .. } = *self.orders.borrow_and_update();
+            if stop {
+                return Ok(None);
+            } else if folder == Condition::Gone {
+                say(format!(
+                    "the node waits for its folder {dir}, which is gone: plug its disk in, and it \
+                     carries on by itself. If the folder is deleted, start the node with its invite"
+                ));
+            } else {
+                if let Condition::Lacks(name) = folder {
+                    say(format!(
+                        "{name}/ is missing from {dir}: the node makes it anew, and fetches what it \
+                         needs again. To take disk back, use `node capacity`"
+                    ));
+                }
+                match open(&config).await {
+                    Ok(store) if folder == Condition::Whole => return Ok(Some(store)),
+                    // Until the next look, the node would take it for broken still.
+                    Ok(_) => {}
+                    Err(
+                        why @ (StoreError::Io(..) | StoreError::Full(_) | StoreError::NoInvite(_)),
+                    ) => {
+                        say(format!("the node waits for its disk: {why}"));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            self.orders.changed().await.expect("the sender outlives us");
+        }
     }
 
     /// Waits for as long as the node must keep off the network.

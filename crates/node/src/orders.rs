@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use sectionstore_store::Condition;
 use tokio::sync::watch;
 use tracing::warn;
 
@@ -112,6 +113,8 @@ pub(crate) struct Orders {
     pub paused: bool,
     pub leave: bool,
     pub stop: bool,
+    /// That of the folder, when it was last looked at.
+    pub folder: Condition,
 }
 
 impl Orders {
@@ -136,6 +139,7 @@ impl Orders {
             paused: is_paused(dir),
             leave: remove(dir, LEAVE)?,
             stop: false,
+            folder: Condition::Whole,
         })
     }
 }
@@ -146,14 +150,20 @@ pub(crate) async fn follow(dir: PathBuf, orders: &watch::Sender<Orders>) -> ! {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let dir = dir.clone();
-        let found = blocking(move || Orders::read(&dir)).await;
+        let look = move || (Condition::of(&dir), Orders::read(&dir), Condition::of(&dir));
+        let (before, found, folder) = blocking(look).await;
+        if before == Condition::Gone || folder == Condition::Gone {
+            // The limits have not been lifted just because their files are gone too.
+            orders.send_modify(|orders| orders.folder = Condition::Gone);
+            continue;
+        }
         if let (Err(error), false) = (&found, was_failing) {
             warn!("cannot read its limits, and keeps the last ones: {error}");
         }
         was_failing = found.is_err();
         orders.send_modify(|old| {
             let new = found.unwrap_or(*old);
-            *old = Orders { leave: old.leave || new.leave, stop: old.stop, ..new };
+            *old = Orders { leave: old.leave || new.leave, stop: old.stop, folder, ..new };
         });
     }
 }

@@ -23,7 +23,7 @@ pub enum StoreError {
         "{0} is from before 0.3.0, and from a network that no longer runs: choose another folder"
     )]
     Obsolete(PathBuf),
-    #[error("{0} holds no node yet: give it an invite, with --invite")]
+    #[error("{0} holds no node yet: give it an invite, with --invite, or plug in its disk")]
     NoInvite(PathBuf),
     #[error("{0} was set up with a different invite: leave out --invite, or choose another folder")]
     OtherInvite(PathBuf),

@@ -12,7 +12,9 @@ use crate::{Chunks, JournalFile, StoreError, files};
 
 /// Holds a node's key from when it is asked for until the invite comes.
 const RESERVED_KEY: &str = "node-key";
+
 const JOURNAL: &str = "journal.redb";
+const SUBFOLDERS: [&str; 3] = ["chunks", "damaged", "tmp"];
 
 /// An open folder. No other node can open it while either of its parts is alive.
 #[derive(Debug)]
@@ -25,6 +27,30 @@ pub struct Store {
     pub journal: JournalFile,
     /// Its chunks.
     pub chunks: Chunks,
+}
+
+/// What is left of a folder that has been opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Condition {
+    /// All is there.
+    #[default]
+    Whole,
+    /// This folder in it is missing. Opening the store again makes it anew.
+    Lacks(&'static str),
+    /// The journal cannot be seen, as when its disk is unplugged.
+    Gone,
+}
+
+impl Condition {
+    /// Looks at `dir`, and changes nothing there.
+    pub fn of(dir: &Path) -> Self {
+        let missing = SUBFOLDERS.into_iter().find(|name| !dir.join(name).is_dir());
+        if dir.join(JOURNAL).exists() {
+            missing.map_or(Self::Whole, Self::Lacks)
+        } else {
+            Self::Gone
+        }
+    }
 }
 
 impl Store {
@@ -172,9 +198,7 @@ impl Folder {
         let (tmp, format) = (self.dir.join("tmp"), self.dir.join("format"));
         let own = Format { version: format::VERSION, network: network.id() };
         let prepare = || {
-            fs::create_dir_all(self.dir.join("chunks"))?;
-            fs::create_dir_all(self.dir.join("damaged"))?;
-            fs::create_dir_all(&tmp)?;
+            SUBFOLDERS.iter().try_for_each(|name| fs::create_dir_all(self.dir.join(name)))?;
             fs::read_dir(&tmp)?.try_for_each(|entry| files::remove(&entry?.path()).map(drop))?;
             if self.format != Some(own) {
                 own.write(&self.dir)?;

@@ -64,7 +64,17 @@ impl JournalFile {
 
     pub(crate) fn open(path: PathBuf, lock: Arc<File>) -> Result<Self, StoreError> {
         if !sectionstore_os::is_private(&path).map_err(StoreError::at(&path))? {
-            return Err(StoreError::Exposed(path));
+            if files::can_be_private(&path.with_extension("probe"))
+                .map_err(StoreError::at(&path))?
+            {
+                return Err(StoreError::Exposed(path));
+            }
+            // Most USB disks are like this, and a node's key is worth no more than that one node.
+            warn!(
+                "this disk keeps no permissions, so other users of this machine may be able to read the \
+                 node's key in {}: if there are any, mount the disk with umask=077, or use another",
+                path.display()
+            );
         }
         let mut journal = Self { path, database: None, next: 0, _lock: lock };
         journal.keep_reserve();

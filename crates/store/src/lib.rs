@@ -23,5 +23,5 @@ mod journal;
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;
 pub use files::replace;
-pub use folder::Store;
+pub use folder::{Condition, Store};
 pub use journal::JournalFile;

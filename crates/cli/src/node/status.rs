@@ -48,7 +48,10 @@ fn problem(what: impl Into<String>, advice: impl Into<String>) -> Problem {
 
 pub fn show(dir: &Path, console: Console) -> Result<()> {
     let status = Status::read(dir).with_context(|| {
-        format!("no node has run in {}: check --dir, or start one with an invite", dir.display())
+        format!(
+            "no node has run in {}: check --dir, plug its disk in, or start one with an invite",
+            dir.display()
+        )
     })?;
     let running = signals::runs_on(status.pid, dir);
     let report = Report::new(dir, status, running)?;

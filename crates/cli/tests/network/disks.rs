@@ -112,3 +112,17 @@ fn s41_a_running_node_gets_below_a_halved_capacity_and_every_chunk_keeps_five_co
     assert_eq!(gateway.check(&[saved]), []);
     network.audit(&[]).map(drop)
 }
+
+#[test]
+fn a_node_whose_chunks_are_deleted_says_so_and_fetches_them_again() -> Result<()> {
+    let network = start(FIVE);
+    let (_, chunks) = network.fill(20, 1000, HOLDERS)?;
+    let node = &network.nodes()?[1];
+    fs::remove_dir_all(node.dir.join("chunks"))?;
+    wait_until("every copy", || Ok(chunks.iter().all(|chunk| file_of(node, chunk).exists())))?;
+    assert_eq!(node.status()?["pid"], node.pid);
+    assert!(
+        fs::read_to_string(network.dir().join("logs/node-1.log"))?.contains("chunks/ is missing")
+    );
+    network.audit(&[]).map(drop)
+}

@@ -20,6 +20,7 @@ mod second_year;
 mod shell;
 mod staff;
 mod takedowns;
+mod usb_disk;
 mod village;
 mod volunteers;
 mod zones;

@@ -1,0 +1,66 @@
+//! A node on a disk that keeps no permissions, and that is pulled out while it runs.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use sectionstore_lab::{Network, wait_for, wait_until};
+
+use crate::BINARY;
+use crate::shell::{Job, Shell};
+
+/// The folder `medium`, seen at `disk` with every file open to all, as on FAT.
+struct Plugged<'a>(&'a Shell, Option<Job>);
+
+impl<'a> Plugged<'a> {
+    fn new(shell: &'a Shell) -> Result<Self> {
+        let mount = "exec bindfs -f --perms=a+rwx --chmod-ignore medium disk";
+        let plugged = Self(shell, Some(shell.start(shell.bash(mount), "bindfs.log")));
+        wait_for("the mount", || shell.script("mountpoint -q disk"))?;
+        Ok(plugged)
+    }
+}
+
+/// Open files fail from then on, and the mount point is an empty folder.
+impl Drop for Plugged<'_> {
+    fn drop(&mut self) {
+        drop(self.1.take());
+        self.0.script("umount -l disk").ok();
+    }
+}
+
+#[test]
+fn a_node_runs_on_a_disk_without_permissions_and_carries_on_after_it_was_unplugged() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let shell = Shell::of(&network);
+    shell.script("mkdir medium disk && echo one > first && echo two > second")?;
+    let steward = network.dir().join("steward");
+    shell.write("invite", shell.run(&format!("steward invite --dir {}", steward.display()))?);
+    let plugged = Plugged::new(&shell)?;
+    let node = shell.spawn("node --dir disk/node --invite invite --capacity 1GB", "node.log");
+    node.says("this disk keeps no permissions")?;
+    shell.run("put first")?;
+    let has_all = || {
+        wait_for("an adult with every chunk", || {
+            let status = shell.json("node status --dir disk/node")?;
+            ensure!(status["standing"] == "Adult" || status["standing"] == "Elder", "{status}");
+            ensure!(status["custody"]["chunks"] == network.census()?.chunks().len(), "{status}");
+            Ok(status)
+        })
+    };
+    let before = has_all()?;
+    let page = shell.run("node page --dir disk/node")?;
+
+    drop(plugged);
+    node.says("plug its disk in")?;
+    shell.refuses("node status --dir disk/node", "plug");
+    assert!(shell.script(&format!("curl -s --noproxy '*' {page}"))?.contains("its disk"));
+    wait_until("its removal", || Ok(network.map()?.adults().len() == 5))?;
+    wait_for("a write", || shell.run("put second"))?;
+    assert_eq!(fs::read_dir(shell.path("disk"))?.count(), 0);
+
+    let _plugged = Plugged::new(&shell)?;
+    let after = has_all()?;
+    assert!(["pid", "key", "capacity"].iter().all(|field| after[field] == before[field]));
+    assert!(node.end(rustix::process::Signal::TERM)?.success());
+    Ok(())
+}
