@@ -46,4 +46,7 @@ uninstalled. The script needs three release builds, so `.ci/run` leaves it out, 
 
 **Never run:** real Windows, so nothing is known of NTFS after a power cut, its firewall, its virus scanner or the rights of `LocalService`, which
 Wine does not enforce; a unit under a running systemd; a real ARM machine; an old Linux;
-the `Dockerfile`, for want of an engine; and macOS.
+the `Dockerfile`, for want of an engine; and macOS, for which `dist/check-macos` shows only that it compiles.
+
+Wine found two bugs that the compiler did not. A private file could not be renamed while it was open, so no secret could be written. And the service
+took a killed node's exit code of 0 to mean that it had left.

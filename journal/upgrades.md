@@ -34,6 +34,8 @@ ones were built and run.
 | Reads answered "unavailable" | 211. The load also asks for chunks that were never saved. |
 | Violations | 0 |
 
+A second run, on later code, ended with 60 of 60 upgraded after 66 kills, 937 writes and no violation.
+
 ## What is not shown
 
 - The next release is made up, and small. Nothing has changed the encoding of an entry, which takes two releases.

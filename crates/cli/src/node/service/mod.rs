@@ -99,15 +99,18 @@ pub fn uninstall() -> Result<()> {
 
 /// What the service runs. Starting a node that has left would make it join again, and a reboot must not.
 pub fn run(dir: &Path) -> Result<()> {
-    if Status::read(dir)
-        .is_ok_and(|last| last.has_left_for_good() || last.standing == Standing::Banned)
-    {
+    if is_out(dir) {
         note("The node is no longer a member, and is not started. `node status` says why.");
         return system::supervise(None, dir);
     }
     let mut node = Command::new(std::env::current_exe()?);
     node.args(home::node_arguments(dir));
     system::supervise(Some(node), dir)
+}
+
+fn is_out(dir: &Path) -> bool {
+    Status::read(dir)
+        .is_ok_and(|last| last.has_left_for_good() || last.standing == Standing::Banned)
 }
 
 /// These lead to [`run`].
