@@ -20,6 +20,9 @@ use tracing::warn;
 use crate::Month;
 
 const FILE: &str = "status.json";
+/// Together about a second, which outlasts a reader or a virus scanner and hardly delays a stop.
+const RETRIES: u32 = 30;
+const RETRY_AFTER: Duration = Duration::from_millis(30);
 
 /// A node's state. The file stays when the node stops, so check `pid`. A field may be missing, as
 /// the node that wrote it may be of an older release.
@@ -145,13 +148,26 @@ impl Status {
     }
 }
 
+async fn write_latest(dir: &Path, status: &mut watch::Receiver<Status>) -> io::Result<()> {
+    let (dir, latest) = (dir.to_owned(), status.borrow_and_update().clone());
+    spawn_blocking(move || latest.write(&dir)).await?
+}
+
 /// Keeps the file up to date until the sender is dropped. A slow disk skips versions.
 pub(crate) async fn publish(dir: PathBuf, mut status: watch::Receiver<Status>) {
     let mut failing = false;
     loop {
-        let (dir, latest) = (dir.clone(), status.borrow_and_update().clone());
-        let written = spawn_blocking(move || latest.write(&dir));
-        let error = written.await.unwrap_or_else(|error| Err(error.into())).err();
+        let mut error = write_latest(&dir, &mut status).await.err();
+        // Windows may refuse to replace a file that is being read, as `node leave` does all the time.
+        // No later version makes up for the last, and only that keeps a node that has left from
+        // joining again at the next boot.
+        for _ in 0..RETRIES {
+            if error.is_none() {
+                break;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+            error = write_latest(&dir, &mut status).await.err();
+        }
         if let Some(error) = error.as_ref().filter(|_| !failing) {
             warn!("cannot write {FILE}: {error}");
         }
@@ -159,5 +175,25 @@ pub(crate) async fn publish(dir: PathBuf, mut status: watch::Receiver<Status>) {
         if status.changed().await.is_err() {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The paused clock stands still while a write is under way, so the first has failed by the sleep's end.
+    #[tokio::test(start_paused = true)]
+    async fn the_last_status_is_written_though_its_file_is_in_use_at_first() {
+        let dir = tempfile::tempdir().unwrap();
+        let obstacle = dir.path().join(FILE);
+        fs::create_dir(dir.path().join("tmp")).unwrap();
+        fs::create_dir(&obstacle).unwrap();
+        let last = Status { standing: Standing::Left, leaving: true, ..Status::default() };
+        let publisher = tokio::spawn(publish(dir.path().into(), watch::channel(last).1));
+        tokio::time::sleep(RETRY_AFTER * 3).await;
+        fs::remove_dir(&obstacle).unwrap();
+        publisher.await.unwrap();
+        assert!(Status::read(dir.path()).unwrap().has_left_for_good());
     }
 }
