@@ -60,24 +60,61 @@ impl Limits {
     }
 }
 
-/// The value of `limit`, as its flag takes it.
-pub fn parse(limit: Limit, text: &str) -> Result<u64> {
+/// A sensible value of `limit`, to show how one is written.
+pub fn example(limit: Limit) -> &'static str {
     match limit {
-        Limit::Capacity => size(text),
-        Limit::MonthlyTraffic => monthly(text),
-        Limit::Upload | Limit::Download => rate(text),
+        Limit::Capacity => "200 GB",
+        Limit::MonthlyTraffic => "500 GB",
+        Limit::Upload => "10 Mbit",
+        Limit::Download => "50 Mbit",
     }
 }
 
+/// The value of `limit`, as a volunteer types it. In a flag a bare number is bytes. Here it is someone
+/// who has forgotten "GB", and whose node would give all of its chunks away.
+pub fn parse(limit: Limit, text: &str) -> Result<u64> {
+    let example = example(limit);
+    ensure!(text.ends_with(char::is_alphabetic), "give a unit too, as in {example}");
+    let parsed = match limit {
+        Limit::Capacity => size(text),
+        Limit::MonthlyTraffic => monthly(text),
+        Limit::Upload | Limit::Download => rate(text),
+    };
+    parsed.map_err(|error| match error.is::<NoSize>() {
+        true => anyhow!("give a number without commas and a unit, as in {example}"),
+        false => error,
+    })
+}
+
+/// The same in a command. That may be a script's, so a number too large to mean gigabytes is bytes.
+pub fn argument(limit: Limit, text: &str) -> Result<u64> {
+    match text.parse() {
+        Ok(bytes @ 100_000u64..) => parse(limit, &format!("{bytes}B")),
+        _ => parse(limit, text),
+    }
+}
+
+#[derive(Debug)]
+struct NoSize;
+
+impl std::fmt::Display for NoSize {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("give a number and a unit, as in 5MB")
+    }
+}
+
+fn is_unlimited(text: &str) -> bool {
+    text.eq_ignore_ascii_case("unlimited")
+}
+
 pub fn size(text: &str) -> Result<u64> {
-    let size: ByteSize =
-        text.parse().map_err(|_| anyhow!("give a number and a unit, as in 5MB"))?;
+    let size: ByteSize = text.parse().map_err(|_| anyhow!(NoSize))?;
     Ok(size.as_u64())
 }
 
 /// A month's traffic.
 pub fn monthly(text: &str) -> Result<u64> {
-    let bytes = if text == "unlimited" { UNLIMITED } else { size(text)? };
+    let bytes = if is_unlimited(text) { UNLIMITED } else { size(text)? };
     ensure!(
         bytes >= allowance::LEAST_BYTES,
         "a node cannot work with so little: give something like 500GB, or `unlimited`"
@@ -87,7 +124,7 @@ pub fn monthly(text: &str) -> Result<u64> {
 
 /// Links are sold in bits and files are measured in bytes, so both are taken.
 pub fn rate(text: &str) -> Result<u64> {
-    if text == "unlimited" {
+    if is_unlimited(text) {
         return Ok(UNLIMITED);
     }
     let amount = text.trim_end_matches("/s");
@@ -102,6 +139,19 @@ pub fn rate(text: &str) -> Result<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_typed_limit_needs_its_unit_and_a_mistake_gets_an_example_that_works() {
+        for limit in Limit::ALL {
+            assert!(parse(limit, example(limit)).is_ok());
+            for text in ["200", "1,5 GB", "5O GB", "50 gigs"] {
+                let error = parse(limit, text).unwrap_err().to_string();
+                assert!(error.ends_with(example(limit)), "{text}: {error}");
+            }
+        }
+        assert_eq!(argument(Limit::Upload, "250000").unwrap(), 250_000);
+        assert_eq!(parse(Limit::MonthlyTraffic, "Unlimited").unwrap(), UNLIMITED);
+    }
 
     #[test]
     fn rates_come_in_bits_or_bytes() {

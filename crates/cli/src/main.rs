@@ -178,8 +178,8 @@ impl Command {
     }
 }
 
-fn run(Cli { json, log_format, command, .. }: Cli) -> Result<()> {
-    console::start_logging(command.log_filter(), log_format);
+fn run(Cli { json, log_format, command, .. }: Cli, log_filter: Option<&str>) -> Result<()> {
+    console::start_logging(log_filter.unwrap_or(command.log_filter()), log_format);
     let runtime = command.runtime().enable_all().build()?;
     let result = runtime.block_on(command.run(Console { json }));
     // After an interruption, a thread may still be blocked on a file that nobody will use.
@@ -191,10 +191,14 @@ fn main() -> ExitCode {
     sectionstore_os::use_built_in_lookups();
     let args = Vec::from_iter(std::env::args_os());
     if !welcome::is_wanted(&args) {
-        return obey(&args);
+        return obey(&args, None);
     }
     let outcome = match welcome::greet() {
-        Ok(Some(node)) => obey(&[args, node].concat()),
+        Ok(Some(node)) => {
+            let outcome = obey(&[args, node].concat(), Some(welcome::LOG_FILTER));
+            console::note("The node has stopped.");
+            outcome
+        }
         Ok(None) => ExitCode::SUCCESS,
         Err(error) => console::failure(&error),
     };
@@ -202,13 +206,14 @@ fn main() -> ExitCode {
     outcome
 }
 
-fn obey(args: &[OsString]) -> ExitCode {
+fn obey(args: &[OsString], log_filter: Option<&str>) -> ExitCode {
     let parsed = match settings::apply(Cli::command(), args) {
         Ok(cli) => cli.try_get_matches_from(args).and_then(|found| Cli::from_arg_matches(&found)),
         Err(error) => return console::failure(&error),
     };
     match parsed {
-        Ok(cli) => run(cli).map_or_else(|error| console::failure(&error), |()| ExitCode::SUCCESS),
+        Ok(cli) => run(cli, log_filter)
+            .map_or_else(|error| console::failure(&error), |()| ExitCode::SUCCESS),
         Err(error) => console::misuse(&error),
     }
 }

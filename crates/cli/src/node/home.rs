@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 
 use crate::secret;
 
@@ -21,6 +21,20 @@ pub fn chosen() -> Option<PathBuf> {
 
 pub fn default_dir() -> PathBuf {
     chosen().unwrap_or_else(|| home().join("node"))
+}
+
+/// The guide's commands say `--dir node`, which is wrong for those who have joined by the questions.
+pub fn ensure_not_mistaken(dir: &Path) -> Result<()> {
+    match chosen() {
+        Some(own) if !dir.exists() && own.exists() => {
+            bail!(
+                "there is no folder {}: leave out --dir for your node in {}",
+                dir.display(),
+                own.display()
+            )
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The settings of a node that nobody gives flags to.

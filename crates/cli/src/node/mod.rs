@@ -8,6 +8,7 @@ mod home;
 mod leave;
 mod metrics;
 mod page;
+mod paste;
 mod service;
 mod status;
 pub mod welcome;
@@ -91,7 +92,7 @@ enum Command {
     /// Change how much disk a node may use. One that runs makes room at once, and loses no chunk by it
     Capacity {
         /// Such as 500GB or 2TiB
-        #[arg(value_parser = crate::limits::size)]
+        #[arg(value_parser = |text: &str| crate::limits::argument(Limit::Capacity, text))]
         size: u64,
         #[command(flatten)]
         folder: Folder,
@@ -100,11 +101,28 @@ enum Command {
     Limit {
         #[arg(value_parser = limit_names())]
         which: Limit,
-        /// As for the flag of that name, such as 500GB, 10Mbit or unlimited
+        /// With its unit, such as 500GB, 10Mbit or unlimited
         value: String,
         #[command(flatten)]
         folder: Folder,
     },
+}
+
+impl Command {
+    /// The folder of the node that it is about, if that must have joined already.
+    fn node(&self) -> Option<&Path> {
+        match self {
+            Self::Status(folder)
+            | Self::Page(folder)
+            | Self::Pause(folder)
+            | Self::Resume(folder)
+            | Self::Leave(folder)
+            | Self::Install { folder, .. }
+            | Self::Capacity { folder, .. }
+            | Self::Limit { folder, .. } => Some(&folder.dir),
+            Self::Key(_) | Self::Uninstall | Self::Service(_) => None,
+        }
+    }
 }
 
 fn limit_names() -> impl TypedValueParser<Value = Limit> {
@@ -122,6 +140,7 @@ struct Folder {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
+        self.command.iter().filter_map(Command::node).try_for_each(home::ensure_not_mistaken)?;
         match &self.command {
             Some(Command::Status(Folder { dir })) => return status::show(dir, console),
             Some(Command::Key(Folder { dir })) => {
@@ -177,7 +196,7 @@ fn set_capacity(dir: &Path, bytes: u64) -> Result<()> {
 fn set_limit(dir: &Path, limit: Limit, text: &str) -> Result<()> {
     let name = limit.name();
     let bytes =
-        crate::limits::parse(limit, text).with_context(|| format!("`{text}` is no {name}"))?;
+        crate::limits::argument(limit, text).with_context(|| format!("`{text}` is no {name}"))?;
     limit.set(dir, bytes).with_context(|| {
         format!("cannot set a limit in {}: check that --dir is a node's folder", dir.display())
     })?;

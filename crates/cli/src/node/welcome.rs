@@ -7,14 +7,15 @@ use std::ffi::OsString;
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_node::{Limit, Status, Store};
 use sectionstore_protocol::{Invite, Release};
 
+use super::paste::{self, Paste};
 use super::{home, page, service, status};
 use crate::console::{self, Console, note};
-use crate::{limits, secret, signals, words};
+use crate::{limits, secret, signals};
 
 const WHAT_IT_MEANS: &str = "\
 Sectionstore keeps an archive on volunteers' computers. If you join:
@@ -29,9 +30,11 @@ Sectionstore keeps an archive on volunteers' computers. If you join:
 
 Nothing has been done yet. Press Ctrl-C to stop here, or Enter to take an answer in [brackets].
 ";
+/// In a volunteer's window, the usual lines of hashes would bury the page's address, and any warning.
+pub const LOG_FILTER: &str = "error,iroh::socket=off,sectionstore=warn";
 const SUGGESTED_DISK_GB: u64 = 100;
 const SUGGESTED_TRAFFIC: &str = "500GB";
-/// Less is most likely a number without its unit.
+/// Less is most likely a slip of the unit.
 const LEAST_DISK: ByteSize = ByteSize::gb(1);
 
 /// Whether a person has started the program, and has not said what for.
@@ -63,6 +66,9 @@ pub fn greet() -> Result<Option<Vec<OsString>>> {
             }
             note(format_args!("You can delete its folder, {}", dir.display()));
             return Ok(None);
+        }
+        Ok(last) if !last.has_left_for_good() => {
+            note(format_args!("Your node, in {}, is not running.", dir.display()));
         }
         _ => {}
     }
@@ -101,15 +107,15 @@ fn set_up() -> Result<PathBuf> {
     let usual = home::default_dir();
     let dir = ask("In which folder shall the records be kept?", &usual.to_string_lossy(), folder)?;
     if !Store::is_set_up(&dir) {
-        let question = "Paste the invite that the archive has sent you, or the path of its file:";
-        let invite: Invite = ask(question, "", |given| words::parse("invite", given))?;
+        let invite = ask_for_invite()?;
         let free = free_bytes(&dir)?;
         let question =
             format!("How much disk may it use? {} is free.", ByteSize(free).display().si());
         let suggested = SUGGESTED_DISK_GB.min(free / 2 / ByteSize::gb(1).as_u64()).max(1);
-        let disk = ask(&question, &format!("{suggested}GB"), disk)?;
+        let disk = ask(&question, &format!("{suggested}GB"), |given| disk(given, free))?;
         let question = "How much may it send and receive each month? Give a size, or `unlimited`.";
-        let traffic = ask(question, SUGGESTED_TRAFFIC, limits::monthly)?;
+        let traffic =
+            ask(question, SUGGESTED_TRAFFIC, |given| limits::parse(Limit::MonthlyTraffic, given))?;
 
         // The limits come first, so that a crash leaves no node without them.
         secret::create_dir(&dir)?;
@@ -124,30 +130,66 @@ fn set_up() -> Result<PathBuf> {
     Ok(dir)
 }
 
+/// An invite has some 800 characters, so e-mail breaks it into lines. Only the first of them is answered.
+fn ask_for_invite() -> Result<Invite> {
+    let question = "Paste the invite that the archive has sent you, or the path of its file:";
+    write!(io::stderr(), "{question}\n> ")?;
+    let mut paste = Paste::default();
+    loop {
+        let line = answer()?;
+        let file = expand(&line).ok().filter(|path| path.is_file());
+        match file.map_or_else(|| paste.add(&line), |file| paste::read(&file).map(Some)) {
+            Ok(Some(invite)) => return Ok(invite),
+            Ok(None) => {}
+            Err(error) => write!(io::stderr(), "That will not do: {error:#}.\n> ")?,
+        }
+    }
+}
+
+/// No shell has done this for an answer.
+fn expand(given: &str) -> io::Result<PathBuf> {
+    match (Path::new(given).strip_prefix("~"), dirs::home_dir()) {
+        (Ok(below), Some(home)) => Ok(home.join(below)),
+        _ => std::path::absolute(given),
+    }
+}
+
 /// A node must not mix its files with others, as it deletes what it takes for its own.
 fn folder(given: &str) -> Result<PathBuf> {
-    let given = match (Path::new(given).strip_prefix("~"), dirs::home_dir()) {
-        (Ok(below), Some(home)) => home.join(below),
-        _ => std::path::absolute(given)?,
-    };
+    // An invite, one of its lines, or "yes" would pass for a folder's name.
+    ensure!(!paste::has_start(given), "the invite comes next: first press Enter, or name a folder");
+    let is_word = given.trim_start_matches(['>', ' ']).chars().all(|c| c.is_ascii_alphanumeric());
+    ensure!(!is_word, "press Enter to take that folder, or give another's whole path");
+    let given = expand(given)?;
     // The files are those of a set-up that was cut short, and of `node key`.
     let is_ours = |dir: &Path| {
         Store::is_set_up(dir) || ["capacity", "node-key"].iter().any(|it| dir.join(it).is_file())
     };
     let mut places = [given.clone(), given.join("sectionstore")].into_iter();
     let place = places.find(|dir| is_ours(dir) || secret::is_vacant(dir));
-    place.context("there are other files in that place: name an empty or a new folder")
+    let place =
+        place.context("there are other files in that place: name an empty or a new folder")?;
+    // Better to find out now than after the last question. The trial folder is removed at once.
+    tempfile::tempdir_in(nearest(&place)).map_err(|error| {
+        anyhow!("cannot write there ({}): plug its disk in, or name another folder", error.kind())
+    })?;
+    Ok(place)
+}
+
+/// The closest to `dir` that exists.
+fn nearest(dir: &Path) -> &Path {
+    dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir)
 }
 
 fn free_bytes(dir: &Path) -> Result<u64> {
-    let there = dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir);
-    let space = sectionstore_os::space(there);
+    let space = sectionstore_os::space(nearest(dir));
     Ok(space.with_context(|| format!("cannot look at the disk of {}", dir.display()))?.free)
 }
 
-fn disk(given: &str) -> Result<u64> {
-    let bytes = limits::size(given)?;
-    ensure!(bytes >= LEAST_DISK.as_u64(), "give at least 1GB, as a number and a unit");
+fn disk(given: &str, free: u64) -> Result<u64> {
+    let bytes = limits::parse(Limit::Capacity, given)?;
+    ensure!(bytes >= LEAST_DISK.as_u64(), "give at least 1 GB");
+    ensure!(bytes <= free.max(LEAST_DISK.as_u64()), "that is more than is free");
     Ok(bytes)
 }
 
@@ -159,14 +201,18 @@ fn agrees(question: &str, default: &str) -> Result<bool> {
     })
 }
 
-/// Asks until `parse` takes the answer. A file that is dragged into the window comes in quotes.
+/// The next line. A file that is dragged into the window comes in quotes.
+fn answer() -> Result<String> {
+    let line = io::stdin().lines().next().context("the question was not answered")??;
+    Ok(line.trim().trim_matches(['"', '\'']).into())
+}
+
+/// Asks until `parse` takes the answer.
 fn ask<T>(question: &str, default: &str, parse: impl Fn(&str) -> Result<T>) -> Result<T> {
-    let offer = if default.is_empty() { String::new() } else { format!(" [{default}]") };
     loop {
-        write!(io::stderr(), "{question}{offer}\n> ")?;
-        let line = io::stdin().lines().next().context("the question was not answered")??;
-        let given = line.trim().trim_matches(['"', '\'']);
-        match parse(if given.is_empty() { default } else { given }) {
+        write!(io::stderr(), "{question} [{default}]\n> ")?;
+        let given = answer()?;
+        match parse(if given.is_empty() { default } else { &given }) {
             Ok(answer) => return Ok(answer),
             Err(error) => note(format_args!("That will not do: {error:#}.")),
         }

@@ -144,3 +144,43 @@ fn root_installs_a_service_of_the_system_that_runs_as_the_owner_of_the_folder() 
     shell.script(&STOPPED.replace("status", "status --dir founder"))?;
     Ok(())
 }
+
+/// What a volunteer did in the trial of `journal/volunteers.md`.
+#[test]
+fn the_questions_withstand_the_slips_that_people_make() -> Result<()> {
+    let shell = volunteer()?;
+    shell.run(&format!("steward init --address 127.0.0.1:{}", crate::shell::free_port()))?;
+    let invite = shell.run("steward invite")?;
+    shell.write("invite", &invite);
+    let lines = shell.script("fold -w 70 invite | sed 's/^/> /'")?;
+    let mail = format!("Dear Ada, your invite is\r\n{lines}.\r\nThank you!");
+    let wide = Vec::from_iter(mail.encode_utf16().flat_map(u16::to_le_bytes));
+    fs::write(shell.path("mail.txt"), [&[0xff, 0xfe], &wide[..]].concat())?;
+    shell.write("two", format!("{invite}\n{invite}"));
+
+    // The disk's question shows that the invite was taken, and the answers end there.
+    let command = format!("sectionstore node --dir node --invite \"{invite}\".");
+    for given in [&lines, &command, "~/mail.txt"] {
+        let said = shell.script(&format!("({}) || true", typing(&shell, &["", given])))?;
+        assert!(said.contains("How much disk"), "{said}");
+    }
+
+    let folders = ["yes", &invite, "/proc/usb/archive", ""];
+    let others = ["two", &lines, "900 TB", "1,5 GB", "1 gb", "Unlimited", "no"];
+    let answers = [&folders[..], &others].concat();
+    let window = shell.start(shell.bash(&typing(&shell, &answers)), "window");
+    window.says("page is at")?;
+    for said in
+        ["take that folder", "comes next", "cannot write", "several invites", "than is free"]
+    {
+        assert_eq!(window.count(said), 1, "{said}");
+    }
+    assert_eq!(window.count("INFO"), 0);
+
+    shell.refuses("node status --dir node", "leave out --dir");
+    shell.refuses("node capacity 200", "give a unit");
+    shell.refuses("node limit upload-limit 10", "give a unit");
+    let capacity = shell.path(".local/share/sectionstore/node/capacity");
+    assert_eq!(fs::read_to_string(capacity)?, "1000000000\n");
+    Ok(())
+}

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use axum::extract::{DefaultBodyLimit, Form, State};
 use axum::http::StatusCode;
 use axum::response::{Html, IntoResponse, Redirect, Response};
@@ -175,11 +175,7 @@ async fn set_limits(
 ) -> Response {
     let filled = view::FIELDS.iter().filter_map(|field| {
         let text = form.get(field.limit.name()).map(|it| it.trim()).filter(|it| !it.is_empty())?;
-        // In a flag a bare number is bytes. Here it is someone who has forgotten "GB".
-        let bytes = match text.ends_with(char::is_alphabetic) {
-            true => limits::parse(field.limit, text),
-            false => Err(anyhow!("give a unit too, as in {}", field.example)),
-        };
+        let bytes = limits::parse(field.limit, text);
         let bytes = bytes.with_context(|| format!("Nothing was changed. {}", field.label));
         Some(bytes.map(|bytes| (field.limit, bytes)))
     });

@@ -3,12 +3,13 @@
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use sectionstore_node::{Limit, Month, Status, Traffic, is_paused};
+use sectionstore_node::{Limit, Month, Rest, Status, Traffic, is_paused};
 use sectionstore_protocol::Release;
 use sectionstore_protocol::allowance::Level;
 
 use super::Site;
 use crate::console::count;
+use crate::limits::example;
 use crate::node::status::Report;
 
 /// A node takes up an order within two seconds.
@@ -18,14 +19,13 @@ const REFRESH: &str = "3; url=./";
 pub struct Field {
     pub limit: Limit,
     pub label: &'static str,
-    pub example: &'static str,
 }
 
 pub const FIELDS: [Field; 4] = [
-    Field { limit: Limit::Capacity, label: "Disk", example: "200 GB" },
-    Field { limit: Limit::MonthlyTraffic, label: "Traffic in a month", example: "500 GB" },
-    Field { limit: Limit::Upload, label: "Upload speed", example: "10 Mbit" },
-    Field { limit: Limit::Download, label: "Download speed", example: "50 Mbit" },
+    Field { limit: Limit::Capacity, label: "Disk" },
+    Field { limit: Limit::MonthlyTraffic, label: "Traffic in a month" },
+    Field { limit: Limit::Upload, label: "Upload speed" },
+    Field { limit: Limit::Download, label: "Download speed" },
 ];
 
 fn size(bytes: u64) -> String {
@@ -53,11 +53,17 @@ pub fn front(site: &Site) -> Result<Markup> {
     let report = Report::new(&site.dir, status, true)?;
     let (status, paused) = (&report.status, is_paused(&site.dir));
     let body = html! {
-        @if report.problems.is_empty() {
+        // The button has been pressed, and the node has yet to see it.
+        @if paused && status.rest.is_none() && !status.leaving {
+            p role="status" { strong { "Pausing…" } }
+        } @else if !paused && status.rest == Some(Rest::Paused) {
+            p role="status" { strong { "Resuming…" } }
+        } @else if report.problems.is_empty() {
             p.well role="status" { strong { "All is well." } " There is nothing that you need to do." }
-        }
-        @for problem in &report.problems {
-            p role="alert" { strong { (problem.what) } " " (with_commands(&problem.advice)) }
+        } @else {
+            @for problem in &report.problems {
+                p role="alert" { strong { (problem.what) } " " (with_commands(&problem.advice)) }
+            }
         }
         (figures(&report))
         nav {
@@ -149,12 +155,12 @@ pub fn limits(site: &Site) -> Result<Markup> {
     let body = html! {
         p { "Fill in what you want to change. It takes effect within seconds, and no chunk is lost by it." }
         form method="post" action="limits" {
-            @for Field { limit, label, example } in &FIELDS {
+            @for Field { limit, label } in &FIELDS {
                 label {
                     strong { (label) } " is now " (now(*limit))
                     input name=(limit.name()) autocomplete="off";
                     small {
-                        "Such as " (example) @if *limit != Limit::Capacity { ", or “unlimited”" } "."
+                        "Such as " (example(*limit)) @if *limit != Limit::Capacity { ", or “unlimited”" } "."
                         @if site.given.contains(limit) {
                             " The node is started with " code { (limit.name()) }
                             ", so change it there too, or the next start undoes this."
@@ -185,7 +191,10 @@ pub fn leave(_: &Site) -> Result<Markup> {
 pub fn leaving() -> Markup {
     let body = html! {
         p { a href="./" { "Your node's page" } " shows how far it has got. Once the node has left, that no longer opens." }
-        p { "Then you can delete its folder. If it starts with the machine, undo that too, or it will join again." }
+        p {
+            "Then start the program once more, as you did to join, and say that you do not want to join "
+            "again. It no longer starts with the machine after that, and names the folder to delete."
+        }
     };
     frame("The node is leaving", false, &body)
 }
