@@ -39,6 +39,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [refounding.md](refounding.md) | The last resort when a quorum is gone for good, however few are left. |
 | [upgrades.md](upgrades.md) | Two protocols at once, converting folders, and when new rules start. |
 | [builds.md](builds.md) | Release files for Linux, ARM and Windows, and starting with the machine. |
+| [volunteers.md](volunteers.md) | A stranger follows the volunteers' guide: what tripped them, and what changed. |
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |
 | [maps.md](maps.md) | Finding any section, and proving it. |
