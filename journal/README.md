@@ -74,6 +74,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [congestion.md](congestion.md) | BBR3 against Cubic on home links. |
 | [striping.md](striping.md) | Reading one chunk from all of its copies. |
 | [sources.md](sources.md) | Which sources a read asks for how much, when homes are unequal. |
+| [progress.md](progress.md) | Watching replies arrive; an emulator that was late; and six ideas for speed that lost. |
 | [allowance.md](allowance.md) | A limit on the month's traffic that hides no record, and the volunteer's page. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |

@@ -18,7 +18,8 @@ outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entr
 
 **Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
 
-**A 64 MiB master takes 1.9 s on mixed homes, and 2.9 s with `get`,** where the aim is 1.5. More chunks in flight do not help: [read-ahead.md](read-ahead.md#large-files).
+**`get` takes about 2 s for 64 MiB on mixed homes,** where the aim is 1.5, as its window starts narrow. **A publisher at a terabyte a day** raises readers' p99 by half or more
+among 60 mixed homes, where the aim is a quarter, and often gets only 10 MB/s. See [progress.md](progress.md).
 
 **A withdrawn record is still served** from the cache of a gateway that cannot reach the network, and for some seconds by a node that restarts between a notice and its list.
 See [withdrawal.md](withdrawal.md).

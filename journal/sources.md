@@ -63,6 +63,8 @@ The differences are near the noise. We took about the last, as the traces agreed
 
 ## What is left
 
+The first two have since been taken up in [progress.md](progress.md), which doubts the first's figure and its cause.
+
 - **Mixed homes under faults miss their aim of 460 ms by far.** Queues dropped 45,000 packets in that run, and 2,600 when calm. By our reading, repair fills the
   slowest uplinks, which give readers no priority ([uplinks.md](uplinks.md)), and four spares that are refilled at once make more of it.
 - A reader sees nothing of a stripe until all of it has come, so it cannot tell a slow source from a dead one until the stripe is due.
