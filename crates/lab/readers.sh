@@ -20,8 +20,8 @@ list_paths() {
 
 save() {
     local keep=(lab load --gateway "$UPLOADS" --same-size --writes 0 --first-reads 0 --phases calm:0 --keep)
-    [ -e "$DIR/records" ] || "${keep[@]}" "$DIR/records" --records "$RECORDS" >/dev/null
-    [ -e "$DIR/masters" ] || "${keep[@]}" "$DIR/masters" --records "$MASTERS" --kib 65536 >/dev/null
+    [ -e "$DIR/records" ] || "${keep[@]}" "$DIR/records" --records "$RECORDS" --data-seed 2 >/dev/null
+    [ -e "$DIR/masters" ] || "${keep[@]}" "$DIR/masters" --records "$MASTERS" --kib 65536 --data-seed 3 >/dev/null
     list_paths pages
     list_paths links --by-link
     list_paths runs --run 10

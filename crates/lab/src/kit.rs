@@ -86,6 +86,12 @@ impl Kit {
         Ok(scans.iter().copied().map(Address).collect())
     }
 
+    /// The founder's address, and then that of each invite.
+    pub fn addresses(&self) -> impl Iterator<Item = Address> {
+        let invited = self.invites.iter().map(|invite| invite.invitation().address(&self.network));
+        [self.network.founder()].into_iter().chain(invited)
+    }
+
     /// The address of node `index`.
     pub(crate) fn address(&self, index: usize) -> Address {
         match index {

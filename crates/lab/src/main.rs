@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::{env, fs, process};
+use std::{env, fs, io, process};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
@@ -63,6 +63,12 @@ enum Command {
         /// How many chunks of 1 MiB a fleet can plant
         #[arg(long, default_value_t = 0)]
         scans: u32,
+    },
+    /// On several machines: print the address of a kit's founder, and then that of each invite
+    Addresses {
+        /// The folder with the ticket, the grant and the invites
+        #[arg(long)]
+        kit: PathBuf,
     },
     /// On several machines: run this one's nodes, also again after a power cut
     Host(machine::Host),
@@ -156,6 +162,9 @@ fn main() -> Result<()> {
         Command::Fleet(plan) => plan.play(),
         Command::Found { kit, founder, parameters, invites, scans } => {
             Kit::found(&binary, &kit, founder, &parameters, invites)?.list_scans(scans)
+        }
+        Command::Addresses { kit } => {
+            Ok(Kit::open(&kit)?.addresses().try_for_each(|a| writeln!(io::stdout(), "{a}"))?)
         }
         Command::Host(host) => host.run(),
         Command::Clients(clients) => clients.run(),

@@ -63,6 +63,9 @@ pub struct Workload {
     /// Decides arrivals, sizes, choices and faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Decides the data too, so that two networks can be given the same [default: new data]
+    #[arg(long)]
+    pub data_seed: Option<u64>,
 }
 
 impl Workload {
@@ -113,8 +116,8 @@ impl Operation {
 pub(super) struct Mix {
     workload: Workload,
     rng: Rng,
-    /// Seeds the data. It differs in every run, or a second run would find its writes stored
-    /// and its first reads cached.
+    /// Seeds the data. By default it differs in every run, or a second run would find its writes
+    /// stored and its first reads cached.
     fresh: Rng,
     /// The sum of the popular records' weights, up to each rank.
     weights: Vec<f64>,
@@ -130,7 +133,8 @@ impl Mix {
         });
         let (weights, rng) = (weights.collect(), Rng::with_seed(workload.seed));
         let (popular, unread) = Default::default();
-        Self { workload, rng, fresh: Rng::new(), weights, popular, unread }
+        let fresh = workload.data_seed.map_or_else(Rng::new, Rng::with_seed);
+        Self { workload, rng, fresh, weights, popular, unread }
     }
 
     /// A new file.
