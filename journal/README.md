@@ -77,6 +77,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [progress.md](progress.md) | Watching replies arrive; an emulator that was late; and six ideas for speed that lost. |
 | [allowance.md](allowance.md) | A limit on the month's traffic that hides no record, and the volunteer's page. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
+| [guest.md](guest.md) | Disks that are unplugged or slow, and what an idle node costs. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |
 | [tails.md](tails.md) | What a lost last packet costs. |
 | [parity.md](parity.md) | Forward error correction, so that a read does not wait for a lost packet. |

@@ -100,6 +100,8 @@ about four cores, and the process then takes about 600 MiB more than its buffers
 **Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
 connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
 
+**An idle node at full size costs more than it should**, an elder by half. See [guest.md](guest.md#idle).
+
 **Repair fills an uplink of 1 Mbit/s or less, and a newcomer's downlink,** unless its node has a limit. See [uplinks.md](uplinks.md#uplinks-under-4-mbits).
 
 **A far client's writes to a busy section take seconds**, as a confirmation takes three round trips. See [confirmation.md](confirmation.md#a-busy-section).
