@@ -78,7 +78,8 @@ impl Announcement {
         let command = format!("{program} steward announce {file} --ticket TICKET");
         let Some(access) = self.access(&steward)? else {
             note(format_args!(
-                "The notice is signed. To hand it over, where there is a network:\n  {command}"
+                "The notice is signed. Hand it over before you give out tickets, invites or grants, \
+                 where there is a network:\n  {command}"
             ));
             return Ok(Signed { steward, nodes: 0 });
         };

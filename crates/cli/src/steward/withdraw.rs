@@ -276,6 +276,11 @@ impl Purge {
         let root_key = self.root_key.read(dir, &steward.network)?;
         let chosen = self.numbers.iter().map(|number| withdrawals.index(*number));
         let chosen = chosen.collect::<Result<BTreeSet<_>>>()?;
+        ensure!(
+            chosen.iter().all(|at| withdrawals.all[*at].what != UNRECORDED),
+            "that withdrawal was not made in this folder, and may be a thief's: withdraw the records \
+             that you mean by name, undo it, and purge those"
+        );
         // A version that has come since the withdrawal may use some of its chunks.
         let cover = client.cover(&withdrawals.lines(), &withdrawals.spare()).await?;
         if let Some(cause) = &cover.unread {

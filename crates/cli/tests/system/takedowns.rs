@@ -170,3 +170,18 @@ fn a_stolen_grant_is_revoked_its_version_undone_and_its_files_withdrawn() -> Res
     assert_eq!(archive.shell.run("log letters")?.lines().count(), 4);
     archive.shell.script("sectionstore get letters -o back && diff -r box-18 back/box-18").map(drop)
 }
+
+/// `--overrule` takes over what the network's notice withdraws, and that may be a thief's.
+#[test]
+fn what_another_copy_of_the_stewards_folder_has_withdrawn_is_not_purged() -> Result<()> {
+    let archive = Archive::new()?;
+    let shell = &archive.shell;
+    shell.script("cp -rL steward thief; head -c 9000 /dev/urandom > cited")?;
+    let cited = shell.run("put cited")?;
+    shell.run(&format!("steward withdraw {cited} --dir thief --yes"))?;
+    shell.run("steward withdraw letters/box-17 --overrule --yes")?;
+    assert!(shell.run("steward withdraw --list")?.contains("2  chunks that were withdrawn with"));
+    shell.refuses("steward purge 2 --yes", "may be a thief's");
+    shell.run("steward withdraw --undo 2 --yes")?;
+    wait_until("the record", || Ok(shell.run(&format!("get {cited} -o back")).is_ok()))
+}
