@@ -383,7 +383,7 @@ the whole section 5, and deleting without proofs both of `s27` and the sweep.
   also get bytes. With the kernel's 219 MiB it is over 1 GiB. And it reads at a tenth of 0.9 Mbit/s, without a cache: at full speed [the only runs failed](slow-readers.md#measurements).
 - **No planted bug reaches the judge's check of deletions** on real processes any more, as nodes with room delete nothing. Only doctored records show that it can fail.
 
-## Re-founding without a majority: not yet checked
+## Re-founding without a majority
 
 The rule changed on purpose ([refounding.md](refounding.md)), so the tests of the old rule went with it.
 
@@ -394,7 +394,7 @@ The rule changed on purpose ([refounding.md](refounding.md)), so the tests of th
 | `the_checkers_reject_a_re_founding_that_the_scenario_has_not_ordered` | It is still rejected, as a fork and no longer for its missing votes. |
 | The simulator's check of a mandate | It demands each seat's consent in the place of most adults', and the root's key in the place of the steward's. |
 
-## Checkpoints in the notice: not yet checked
+## Checkpoints in the notice
 
 A ticket no longer names a checkpoint, and a checkpoint no longer moves a map that proofs can reach ([checkpoints.md](checkpoints.md)).
 
@@ -406,7 +406,7 @@ A ticket no longer names a checkpoint, and a checkpoint no longer moves a map th
 | Three tests in `map::tests::proofs` and `refusals` | They skip by the new call. A checkpoint that would take one half back now moves neither. |
 | `a_network_is_founded_joined_and_outlives_its_founder`, `a_map_from_an_old_disk…` | They run `checkpoint --once --key` in the place of `checkpoint --grant`. |
 
-## Nineteen elders by default: not yet checked
+## Nineteen elders by default
 
 The default changed on purpose ([nineteen-elders.md](nineteen-elders.md)). No test's network, limits or seed did.
 
@@ -415,22 +415,58 @@ The default changed on purpose ([nineteen-elders.md](nineteen-elders.md)). No te
 | `a_section_is_as_well_as_its_members_say`, the simulator's storms, the forgers' run of the sweep, and scenario 26 on real processes | They took the default, and now name the 13 that they had. |
 | `a_young_network_has_1_4_7_…`, `parameters_that_cannot_work_are_refused` | They spell out the default, and follow it. |
 
-## Two tests that read old output: not yet checked
+## Two tests that read old output
 
 | test | change |
 |---|---|
 | `a_gateway_reports_a_lost_quorum_and_missing_copies` | It keeps `/network` open. `/` has become the collection's page, which does not hurry the count of members. |
 | `a_volunteer_follows_the_guide` | It still waits until the node stores megabytes. That line of `node status` now goes on with the default capacity. |
 
-## Names: not yet checked
+## Names
 
 `serve_behind_https` in `cli/tests/system/staff.rs` now waits until the listing has its entry, where it demanded that of the first answer. The guide now asks for
 the listing by name, and a gateway that has just started answers that with a redirect until a quorum has confirmed the name.
 
-## Stable contacts and revocation: not yet checked
+## Stable contacts and revocation
 
 | test | change |
 |---|---|
 | `sim exodus` | The root names a stable contact once the faults have stopped, as `steward init` now does from the start. The faults, the reads among them and the 180 s are as they were. Without it, seed 296 fails ([notice.md](notice.md#stranded-nodes)). |
 | The staff's guide | It also founds with a contact, puts the root key away, reads with a ticket that names no live node, revokes, and replaces the steward's key before the quorum is lost. Nothing was taken out. |
 | Three new tests in `revocation`, before they first passed | One killed two of four elders at once, and now kills them in turn. One dropped all of an honest holder's answers, for which it was rightly demoted, and now drops only its fetches. The thief who is meant to destroy a record now aims its junk. |
+
+## The review of the changes for names and years
+
+A reviewer who wrote none of them checked the six sections above, and every removed or changed line of a test, checker, liar or fuzz target from 7a026e5 to f7e2546. This was by reading.
+
+### Loosened, and made strict again
+
+| test | what had been lost | now |
+|---|---|---|
+| `sim exodus` | The stable contact is the system's own cure, and rightly there. But every seed got it, so no run showed any more that nodes find each other without one. | The test runs its four seeds both ways. **Without a contact the system still fails about one seed in 300.** |
+| The judge of real processes (not listed above) | It took any removal that a quorum called a revocation, and did not count it as that of a healthy node. No run revokes anything. | That is a violation. |
+| The simulator's check of removals (not listed) | The same. | It is one unless the section's notices revoke something. |
+| `a_listing_gives_out_no_denied_link` (not listed) | The browser's page was no longer asked for with its old tag, nor checked for `immutable`. | Both are back. |
+| The fuzz targets `relay_list` and `checkpoint` (not listed) | The first no longer demanded that the signed notice is taken. The second no longer gave its checkpoint to a map. | Both do. |
+| The fuzzers' liars (not listed) | Any signature passed as the new root's or service's, so a liar could sign anything that those keys do. | Those keys are honest, as the steward's is. |
+
+### As strict as before, or as the new specification allows
+
+| tests | verdict |
+|---|---|
+| Re-founding without a majority | Each removed demand is one that the new rule drops. What replaces it is tested at its edge, and the steward's key must now be refused. "No room to count on" needs no test, as the number has 32 bits. |
+| Checkpoints in the notice | They follow the new rule. The client that must not fall back now faces a real attack. |
+| Nineteen elders | True: the checker's runs name their elders, and 14 nodes seat 13 either way. So no storm among the tests runs with the default. |
+| Two tests that read old output; the README's, the browser's and the gateway's tests | They follow new routes and words, and demand the same of them. |
+| `serve_behind_https` | It would now let a wrong listing pass before the right one. The design allows a redirect there, and the bytes are still compared at once. |
+| The staff's guide; the three new tests in `revocation` | The guide only gains. The three never passed in their first form, and the faults that were changed lay outside the promises or missed their aim. |
+| The tests of the list of relays (not listed) | They have moved to `notice::tests`, with the same limits and forgeries. |
+| The checks of copies and deletions (not listed) | They excuse a chunk only once the scenario has said that it is purged. |
+| The forger, `signature_checks`, `s24`, the store's and the transport's tests, `lab` | They follow interfaces, or add demands. The forger has one more attack, so its seeds take other paths. |
+
+## A list that nobody has: not yet checked
+
+| test | change |
+|---|---|
+| `a_list_that_nobody_has_is_never_adopted…` | It demanded that a write fails while the list is missing. That was the fault ([years-review.md](years-review.md#fixed)), and the write must now succeed. The last write is of a new chunk. |
+| The simulator's check of copies | A purged chunk does not count as saved again when nodes that have yet to hear acknowledge it. |

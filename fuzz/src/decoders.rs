@@ -144,6 +144,13 @@ fn checkpoint(input: &[u8]) -> Option<()> {
     let checkpoint: Checkpoint = codec::decode(input).ok()?;
     assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, checkpoint.points().keys().copied()));
     checkpoint.point(&Prefix::ROOT.last());
+    static CAST: LazyLock<Cast> = LazyLock::new(|| Cast::new(Default::default()));
+    let (mut notices, mut map) = (Notices::default(), Map::new(&CAST.network));
+    notices
+        .amend_service(&CAST.network, CAST.service(), |n| n.checkpoint = Some(checkpoint))
+        .ok()?;
+    map.handle_notices(&notices);
+    assert!(sectionstore_protocol::map::tiles(Prefix::ROOT, map.anchors().keys().copied()));
     Some(())
 }
 
@@ -183,7 +190,7 @@ fn http_range(input: &[u8]) -> Option<()> {
 fn relay_list(input: &[u8]) -> Option<()> {
     let (relays, (network, signed)): (Notices, _) = (codec::decode(input).ok()?, &*RELAYS);
     let taken = Notices::newest(network, [&relays]);
-    assert!(taken == *signed || taken == Notices::default());
+    assert!(taken == *signed || taken == Notices::default() && relays != *signed);
     Some(())
 }
 

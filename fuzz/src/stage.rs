@@ -187,7 +187,8 @@ impl Stage {
             let stranger = scene.liars[2];
             scene.liars = [elder, member, None].map(|key| key.unwrap_or(stranger));
             let honest = everyone.iter().copied().filter(|key| !scene.liars.contains(key));
-            scene.network = trusting(&self.captured, honest.chain([genesis.steward]).collect());
+            let staff = [genesis.root, genesis.steward, genesis.service];
+            scene.network = trusting(&self.captured, honest.chain(staff).collect());
         }
     }
 }

@@ -16,8 +16,19 @@ const CHUNKS: usize = 4;
 /// A reader asks at least so many members beyond the holders and spares.
 const OUTWARD: usize = 3;
 
-/// Runs the seed, and counts what happened. Panics if a promise is broken.
+/// Runs the seed, and counts what happened. Panics if a promise is broken. The root names a stable contact
+/// once the faults have stopped, as nothing else leads back a node whose acquaintances have all gone.
 pub fn run(seed: u32, detail: Detail) -> Tally {
+    run_with(seed, detail, World::name_contact)
+}
+
+/// The same in a network that has no stable contact, which would make up for many a fault in how
+/// nodes find each other. About one seed in 300 strands some nodes for good.
+pub fn run_without_contact(seed: u32, detail: Detail) -> Tally {
+    run_with(seed, detail, |_| {})
+}
+
+fn run_with(seed: u32, detail: Detail, after_faults: fn(&mut World)) -> Tally {
     let mut setup = Setup { detail, ..Setup::new(seed).sections(4, 12 + seed as u16 % 3 * 8, 7) };
     setup.params.spares = (seed / 3 % 3) as u8;
     let mut world = World::grown(setup, 30);
@@ -42,8 +53,7 @@ pub fn run(seed: u32, detail: Detail) -> Tally {
     }
     let Exodus { mut world, filters, dead, .. } = exodus;
     filters.into_iter().for_each(|filter| world.unfilter(filter));
-    // Nothing else leads back a node whose acquaintances have all gone. Until here there was none.
-    world.name_contact();
+    after_faults(&mut world);
     dead.into_iter().for_each(|node| world.restart(node));
     world.nodes().into_iter().for_each(|node| world.fill_disk(node, None));
     world.await_repair();

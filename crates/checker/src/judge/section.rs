@@ -230,6 +230,9 @@ impl Section {
     }
 
     fn unproved_in(&self, network: &Network, batch: &Batch) -> Option<String> {
+        if let Some(address) = batch.revoked().next() {
+            return Some(format!("the revocation of {address}, which no run orders"));
+        }
         for join in &batch.joins {
             let address = join.invitation.address(network);
             let is_free = self.prefix.covers(&address) && !self.members.contains_key(&address);

@@ -225,12 +225,18 @@ async fn denying_a_folder_that_lists_the_collection_leaves_the_collection_up() {
 async fn a_listing_gives_out_no_denied_link() {
     let archive = Archive::new().await;
     let etag = header(&archive.site.get(&archive.url(""), &[]).await, "etag").to_owned();
+    let page = archive.site.get(&archive.url(""), &[("accept", "text/html")]).await;
+    let page_etag =
+        page.headers().get("etag").map_or(&*etag, |tag| tag.to_str().unwrap()).to_owned();
     archive.deny(&[&archive.url("a")]).await;
     let (denied, other) = (archive.link("a").await, archive.link("b").await);
     let copies = text(archive.site.get(&format!("/copies?link={}", archive.root), &[]).await).await;
     assert!(copies.contains(&other.top()[0].to_string()), "{copies}");
     assert!(!copies.contains(&denied.top()[0].to_string()), "{copies}");
-    let page = text(archive.site.get(&archive.url(""), &[("accept", "text/html")]).await).await;
+    let headers = [("accept", "text/html"), ("if-none-match", &page_etag)];
+    let page = archive.site.get(&archive.url(""), &headers).await;
+    assert!(!header(&page, "cache-control").contains("immutable"));
+    let page = text(page).await;
     assert!(page.contains("/b/\"") && !page.contains("/a/\""), "{page}");
     assert!(!page.contains(&denied.to_string()), "{page}");
     for accept in ["*/*", "application/json"] {

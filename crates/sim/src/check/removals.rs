@@ -41,6 +41,11 @@ impl Witnesses<'_> {
                 let key = &section.members[address].key;
                 let violation = Violation::HealthyRemoved(self.host(key).id, *finding);
                 ensure(!self.is_healthy(key, section), violation)?;
+            } else if let Finding::Revoked(address) = finding {
+                let (root, steward) = (section.notices.root(), section.notices.steward());
+                let revokes = root.steward.is_some() || !steward.revoked.pieces().is_empty();
+                let host = self.host(&section.members[address].key);
+                ensure(revokes, Violation::HealthyRemoved(host.id, *finding))?;
             }
         }
         Ok(())

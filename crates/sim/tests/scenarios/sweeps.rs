@@ -71,8 +71,10 @@ fn seeds_that_once_failed() {
 #[test]
 fn every_chunk_returns_after_whole_neighbourhoods_have_come_and_gone() {
     let batch = Batch { arguments: "exodus".into(), jobs: None, patience: secs(1800) };
-    let tally = batch.run(0..4, |seed| exodus::run(seed, Detail::Nothing));
-    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+    for run in [exodus::run, exodus::run_without_contact] {
+        let tally = batch.run(0..4, move |seed| run(seed, Detail::Nothing));
+        assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+    }
 }
 
 /// Has one promotion make both a split and a handover due, and holds the "ready" that both need
