@@ -75,7 +75,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [striping.md](striping.md) | Reading one chunk from all of its copies. |
 | [sources.md](sources.md) | Which sources a read asks for how much, when homes are unequal. |
 | [progress.md](progress.md) | Watching replies arrive; an emulator that was late; and six ideas for speed that lost. |
-| [allowance.md](allowance.md) | A limit on the month's traffic that hides no record, and the volunteer's page. |
+| [allowance.md](allowance.md) | A limit on the month's traffic with which no one stranger can hide a record, and the volunteer's page. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
 | [guest.md](guest.md) | Disks that are unplugged or slow, and what an idle node costs. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |
@@ -93,6 +93,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [overload.md](overload.md) | A gateway past its capacity. |
 | [page.md](page.md) | The network's page. |
 | [pages.md](pages.md) | Pages for readers: natural order without an index, and whole listings for mirrors. |
+| [years-review.md](years-review.md) | An attack on notices, names and purges by someone who did not write them. |
 | [withdrawal.md](withdrawal.md) | Withdrawing a record from readers, and purging it. |
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |

@@ -58,6 +58,7 @@ of the seven keepers of a chunk that is read every second. No read fails, no chu
 
 ## Limits
 
+- Rubbish counts too, so two sources that send it leave readers nothing, and eight make a node step aside within the month ([years-review.md](years-review.md#not-closed)).
 - If all of a chunk's keepers are low and nobody has an extra copy, it cannot be read until one steps aside or the month ends.
 - A gateway is one source. Whoever crawls through it uses its half, and its other readers then wait for the next hour if all keepers say so.
 - Repair is not rationed, so a member can draw on its neighbours until they step aside.

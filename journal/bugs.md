@@ -67,6 +67,12 @@ sibling has room, and its leavers wait. See [custody-review.md](custody-review.m
 
 **Small disks resize every night**, and fetch about a quarter of the first night's copies again. See [custody-review.md](custody-review.md#not-fixed).
 
+**Two addresses can use up what a monthly allowance leaves for readers**, by sending rubbish. **A notice whose revocations are never announced** stops writes as new nodes come.
+**A chunk under a revoked grant does not cross into another section.** See [years-review.md](years-review.md#not-closed), which also has what a purge cannot see.
+
+**Many leavers at once can take over 180 s to go,** as each that goes voids the others' proofs. One that has closed is then still a holder and takes no chunk, though others
+stand in for it. The simulator counts that against promise 5 (seed 1000000418 of `sim takedowns`, one of 1,500, with 5% loss; it was run just before that command was committed, and may not replay).
+
 ### Under load
 
 **A member, or a crawler behind a gateway, can use up what a monthly allowance leaves for others**, and nodes that run out in the same month were never simulated beyond a tenth. See [allowance.md](allowance.md#limits).
@@ -116,6 +122,8 @@ entry or roll call, after about ten minutes at most, and holds nothing up. We le
 that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 ## In the protocol
+
+**A name went back after a re-founding and a merge, and four other faults** of notices and purges: [years-review.md](years-review.md#fixed).
 
 **Without a quorum, each death took longer to find than the one before**, until repair missed its 3 minutes (`SIM_SEED=105`, `s33_without_a_quorum…`, at f74e87c).
 A node waits longer for a probe when many are open, as it may be the slow one itself. But the dead stay neighbours until an entry removes them, so their probes

@@ -41,4 +41,4 @@ On loopback, with a debug build on a busy machine, a gateway answered 451 about 
 ## Tests
 
 `takedowns` in the simulator's scenarios, with churn, a split and nodes that hear late, and in the system tests, which follow [docs/takedowns.md](../docs/takedowns.md).
-The random sweep and the lab's checker do not withdraw or purge.
+`sim takedowns` does so under the sweep's faults ([years-review.md](years-review.md)). The lab's checker does not.
