@@ -9,7 +9,8 @@ So the questions now find the invite in whatever is pasted and refuse answers th
 Seven nodes and a relay ran on loopback, set up by [the staff's guide](../docs/staff.md). On Linux the volunteer was a user without rights and with an empty home, at a terminal
 and in Chromium. The Windows release file ran under Wine. They joined, changed limits, paused, restarted, installed, deleted files, left and uninstalled.
 
-It was not all that was asked for. The stranger was a programmer playing a part. The Linux program was a debug build, as the release file was still being made. No systemd ran,
+It was not all that was asked for. The stranger was a programmer playing a part. The Linux program was a debug build, as the release file was still being made.
+A short second pass with that file, from before the fixes, joined and left, and tripped over the invite, the sizes and the log likewise. No systemd ran,
 so on Linux `node install` was seen only to fail and fall back to the window.
 
 ## What tripped them, worst first

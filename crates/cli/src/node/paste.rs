@@ -15,6 +15,8 @@ const KIND: &str = "invite";
 const MAX_FILE_BYTES: u64 = 64 << 10;
 /// The first line of an invite is longer than this, and a word such as "invite2027" is not.
 const LEAST_START: usize = 30;
+/// E-mail breaks lines before this. After so short a start the rest is on its way, and nothing is wrong.
+const MAIL_COLUMNS: usize = 80;
 
 /// The lines of an invite so far.
 #[derive(Default)]
@@ -38,7 +40,7 @@ impl Paste {
         }
         if self.0.is_empty() {
             bail!("an invite starts with \"invite1\", and no file has that name");
-        } else if line.is_empty() || has_start(line) {
+        } else if line.is_empty() || has_start(line) && line.len() > MAIL_COLUMNS {
             bail!(
                 "so far the invite is cut short or mistyped. Paste all of it, also if it has \
                  several lines, and press Enter"

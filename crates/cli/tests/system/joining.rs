@@ -162,7 +162,7 @@ fn the_questions_withstand_the_slips_that_people_make() -> Result<()> {
     let command = format!("sectionstore node --dir node --invite \"{invite}\".");
     for given in [&lines, &command, "~/mail.txt"] {
         let said = shell.script(&format!("({}) || true", typing(&shell, &["", given])))?;
-        assert!(said.contains("How much disk"), "{said}");
+        assert!(said.contains("How much disk") && !said.contains("will not do"), "{said}");
     }
 
     let folders = ["yes", &invite, "/proc/usb/archive", ""];
