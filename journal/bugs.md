@@ -615,6 +615,10 @@ gateway's reads waited for seconds behind its proofs** ([maps.md](maps.md#a-cold
 **A denied link got 503 and not 451 while its folder could not be read**, as the list was consulted only afterwards. Test:
 `what_is_denied_is_refused_while_the_network_is_out_of_reach`.
 
+**A node ended with "Address already in use" when it came back from a rest,** such as an unplugged disk or a deleted `chunks/` (7 times in one run of 60 nodes on a busy machine). We waited 200 ms
+for iroh's `close`, which waits for every peer, and after that dropping the endpoint no longer aborts it. So the old socket outlived the rest, once by 24 s, and paused nodes still sent packets.
+A node now retires its endpoint as it does for a replacement, and waits until the port is free (`a_node_that_closes_while_a_peer_is_silent`).
+
 ## Found by trials of the gateway and the commands
 
 **The deny list refused too much and too little.** One denied bag took `bagit.txt` from all others, and a stranger's folder that listed the collection took

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::future::ready;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use sectionstore_protocol::{Notices, Peer, PublicKey, SecretKey};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 
@@ -33,6 +33,10 @@ use crate::thread::{Batching, Thread};
 
 /// How long last notes, and then goodbyes, wait for peers that may be dead.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A port is free as soon as the cancelled tasks have been dropped. This bounds the wait, in case
+/// another program has taken it.
+const PORT_TIMEOUT: Duration = Duration::from_secs(5);
+const PORT_POLL: Duration = Duration::from_millis(10);
 
 /// What a transport has for its state machine.
 #[derive(Clone, Debug)]
@@ -228,14 +232,27 @@ impl Transport {
         self.hub.read_meter();
     }
 
-    /// Lets the last notes out, and tells every peer that we have gone.
+    /// Lets the last notes out, and tells every peer that we have gone. A node's port is then free.
     pub async fn close(self) {
         self.hub.notes.close();
         if timeout(CLOSE_TIMEOUT, self.hub.notes.wait()).await.is_err() {
             debug!("not every last note has arrived");
         }
         self.read_meter();
-        if let Some(endpoint) = self.hub.socket.endpoint()
+        if self.hub.config.role == Role::Node {
+            // A node that rests binds the same port again. iroh's `close` keeps it until the slowest
+            // peer has answered or timed out, also if we stop waiting.
+            let sockets = self.hub.socket.retire().await.unwrap_or_default();
+            drop(self);
+            let freed = async {
+                while sockets.iter().any(|socket| UdpSocket::bind(socket).is_err()) {
+                    sleep(PORT_POLL).await;
+                }
+            };
+            if timeout(PORT_TIMEOUT, freed).await.is_err() {
+                debug!("our port is still in use");
+            }
+        } else if let Some(endpoint) = self.hub.socket.endpoint()
             && timeout(CLOSE_TIMEOUT, endpoint.close()).await.is_err()
         {
             debug!("not every peer has answered our goodbye");

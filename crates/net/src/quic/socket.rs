@@ -82,15 +82,19 @@ impl Socket {
         bound.expect("we hold the sender")
     }
 
-    /// Ends only when there is a new endpoint: a node without one is of no use.
-    pub async fn replace(&self) {
-        let Some(old) = self.bound.send_replace(None) else { return };
-        let sockets = old.endpoint.bound_sockets().len();
-        warn!("starting the QUIC endpoint afresh");
+    /// Says goodbye on every connection, and lets go of the endpoint. Gives the sockets that it had.
+    pub async fn retire(&self) -> Option<Vec<SocketAddr>> {
+        let old = self.bound.send_replace(None)?;
         old.retired.cancel();
         sleep(PAUSE).await;
         // Closing it would wait for its peers, and a stranger could draw that out.
-        drop(old);
+        Some(old.endpoint.bound_sockets())
+    }
+
+    /// Ends only when there is a new endpoint: a node without one is of no use.
+    pub async fn replace(&self) {
+        warn!("starting the QUIC endpoint afresh");
+        let Some(sockets) = self.retire().await.map(|sockets| sockets.len()) else { return };
         for tries in 0.. {
             sleep(PAUSE * PATIENT_TRIES.min(tries + 1)).await;
             match endpoint::bind(&self.config, &self.relays, &self.gauge).await {

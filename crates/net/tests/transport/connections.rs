@@ -41,6 +41,18 @@ fn a_peer_that_restarts_elsewhere_is_reached_by_the_first_call() {
     reach_again(false);
 }
 
+/// A node that is paused, or has lost its disk, binds its port again in the same process.
+#[tokio::test]
+async fn a_node_that_closes_while_a_peer_is_silent_frees_its_port() {
+    let silent = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let (mut node, live) = (Party::node(0).await, Party::node(2).await.serve());
+    node.ping(&live).await;
+    node.begin(&peer_at(1, vec![silent.local_addr().unwrap()]), Request::Ping);
+    silent.recv(&mut [0; 2048]).await.unwrap();
+    node.transport.close().await;
+    std::net::UdpSocket::bind(node.peer.reach.sockets[0]).expect("its port is free");
+}
+
 #[tokio::test]
 async fn an_empty_reach_uses_only_the_connection_that_the_peer_dialled() {
     let (mut first, mut second) = (Party::node(0).await, Party::node(1).await);
