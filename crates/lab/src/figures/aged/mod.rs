@@ -166,12 +166,14 @@ impl Aged {
         }
         let chunks = memory.state().chunks.clone();
         let (yesterday, today): (Vec<_>, _) = lived.into_iter().map(|(_, y, t)| (y, t)).unzip();
+        // First, as a change of routes makes each transport look at its interfaces again.
+        let detour = Detour::new(self.link)?;
         let all = runtime.block_on(StandIns::start(network.clone(), &notices, today, chunks))?;
         eprintln!("{} stand-ins are running", all.live.len());
         let (directing, trip) = (all.clone(), self.link.round_trip());
         thread::spawn(move || directing.direct(&contact, &notices, trip));
 
-        let stage = Stage { binary, dir, ticket, all: &all, detour: Detour::new(self.link)? };
+        let stage = Stage { binary, dir, ticket, all: &all, detour };
         let figures = json!({
             "sections": all.sections.len(),
             "members": stage.members(),

@@ -175,10 +175,12 @@ impl StandIns {
             let body =
                 codec::encode(&Directions::new(notices, peers.iter().map(|n| n.peer.clone())));
             self.proof_bytes.fetch_add(body.len(), Relaxed);
-            std::thread::sleep(trip * (2 + (1 + body.len() / 14_000).ilog2()));
-            let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
-            // Whoever has asked may have ended meanwhile.
-            stream.write_all(&[head.as_bytes(), &body].concat()).ok();
+            std::thread::spawn(move || {
+                std::thread::sleep(trip * (2 + (1 + body.len() / 14_000).ilog2()));
+                let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
+                // Whoever has asked may have ended meanwhile.
+                stream.write_all(&[head.as_bytes(), &body].concat()).ok();
+            });
         }
     }
 }
