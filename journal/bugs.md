@@ -14,7 +14,8 @@ The worst come first. [docs/promises.md](../docs/promises.md#where-they-end) say
 
 **A captured section whose prefix ends in 0 can take over its sibling** in the map of whoever asks it, as a proof has an absorb's header and not the seal.
 It can repeat that for each 0 at the end of its prefix. The real sibling's entries then pass for those before its seal, so no alarm need come. It takes a quorum of lying elders, so it is
-outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entries`, which has no seal.
+outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entries`, which has no seal. If the service's map is taken in, its checkpoint passes that on to all new parties.
+The seal alone would not cure it, as the liars can invent its signers. A proof would need the sibling's steps up to the seal too, and so become a tree.
 
 **Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
 
@@ -124,6 +125,9 @@ that return after a lost quorum, and a few small notes are not worth a risk to t
 ## In the protocol
 
 **A name went back after a re-founding and a merge, and four other faults** of notices and purges: [years-review.md](years-review.md#fixed).
+
+**A lookup missed a rival that had ended the founder's term sooner** than the true history (`s46` on real processes, once, under load). It asked for steps only from
+the earliest end of a term that it knew, and now asks from that term's start. Test: `a_lookup_finds_a_rival_that_has_ended_the_first_term_sooner`.
 
 **Without a quorum, each death took longer to find than the one before**, until repair missed its 3 minutes (`SIM_SEED=105`, `s33_without_a_quorum…`, at f74e87c).
 A node waits longer for a probe when many are open, as it may be the slow one itself. But the dead stay neighbours until an entry removes them, so their probes

@@ -404,6 +404,8 @@ A ticket no longer names a checkpoint, and a checkpoint no longer moves a map th
 | The simulator's `s23` | It no longer checks that a saved checkpoint is not fetched again, as none is fetched. |
 | `a_checkpoint_replaces_a_rival_of_its_own_generation…` | Removed with that rule: a thief's checkpoint could have moved any map. `map::tests::checkpoints` demands the opposite. |
 | Three tests in `map::tests::proofs` and `refusals` | They skip by the new call. A checkpoint that would take one half back now moves neither. |
+| `s46` on real processes | Its first assertion now prints what it has seen. It had failed once, for a fault in the system ([bugs.md](bugs.md#in-the-protocol)). |
+| `a_running_service_lets_readers…` | Stricter: its readers must fetch the map too, and it goes on to replace the key. |
 | `a_network_is_founded_joined_and_outlives_its_founder`, `a_map_from_an_old_disk…` | They run `checkpoint --once --key` in the place of `checkpoint --grant`. |
 
 ## Nineteen elders by default

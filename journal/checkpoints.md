@@ -27,10 +27,23 @@ An idle section's empty entries now come at doubling gaps, from 10 to 80 minutes
   checkpoint, and the new key would sign that map, which all nodes obey. `checkpoint` now refuses such a map without `--trust-map`.
 - **The first answer fixed a new party's start.** The founder, whom old tickets name, could hand out a true checkpoint from the days when it sat
   alone, and sign any past from there. A map that has followed no proof now moves on to each later checkpoint.
+- **The root's correction needed a map**, which a new client cannot get under a false or voided checkpoint. It now goes to the ticket's nodes and the contacts' too.
+- **A five-year-old ticket waited 5 s** for a checkpoint from its dead nodes. A party without a map now asks the stable contacts at the same time.
+
+## What measuring changed
+
+[performance.md](../docs/performance.md#an-old-network) has the figures.
+
+- **4,096 entries took 19 MB on disk with 13 elders, and 27 MB with 19**, which also make 117 entries a day and not 102. So nodes keep 3,072, and an eighth more.
+- **We had guessed that entries would fill an audit's memory. It was connections.** Confirming 512 sections kept one to each elder for five minutes, and the audit took 907 MiB
+  (13 elders, a debug build). A client that goes round the network now closes each after a second, and takes 360 to 455 MiB with 19.
+- **Stand-ins, and not nodes.** 25,000 processes with a month each would take 550 GB of disk, and the simulator counts no processor time or memory. A transport takes three
+  open files, so one process has room for 11 members of each section.
 
 ## Limits
 
 - A map from a term whose quorum has since been stolen follows the thieves' proof, and no checkpoint moves it. That is outside the promises.
+- A new party whose stable contacts are all slow by over a second, or impersonated, takes its peers' word for the newest checkpoint. The founder may be one.
 - Without a service, the founder's rival is an alarm for 4,096 generations, or until the root clears it.
 - A party that was up to date within the last day of its own running time takes no checkpoint. A machine's clock stands still while it is suspended,
   so one that has slept for over a month waits up to a day, unless its program is started again.
