@@ -29,7 +29,8 @@ so on Linux `node install` was seen only to fail and fall back to the window.
 | The second start began with "Run it in the background?", with no word of what "it" was. | It first says that the node is not running. |
 | The guide in the release file lacked its picture, and Windows 10 cannot open `.md`. It used "steward", "chunk" and "elder" unexplained, and had two names for the file of settings. | Mended. |
 
-`the_questions_withstand_the_slips_that_people_make` repeats the slips.
+`the_questions_withstand_the_slips_that_people_make` repeats the slips. A new Windows file, under Wine, then took an invite of 11 lines, ran as a service, left, and was
+uninstalled by one more start. That was one run, and the clash over `status.json` depends on timing, so the unit test is the evidence for that fix: it fails without it.
 
 ## Left as it is
 
