@@ -115,6 +115,9 @@ connections too. That works around a queue in iroh. See [relays.md](relays.md), 
 
 ### Small costs
 
+**`put` saves a chunk once for each file that has it.** Each time takes its own receipts and confirmation, so 10,000 files of the same byte took 5.5 s, and as many different ones 9.3 s
+(a debug build, 8 nodes, a busy machine). The publisher could remember the addresses of one pass.
+
 **After fast growth, a few old nodes are in everyone's routing table** for some minutes: over 130 peers at 25,000 nodes, against a mean of
 10. See [scale.md](../docs/scale.md).
 

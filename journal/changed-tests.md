@@ -439,7 +439,7 @@ the listing by name, and a gateway that has just started answers that with a red
 
 ## The review of the changes for names and years
 
-A reviewer who wrote none of them checked the six sections above, and every removed or changed line of a test, checker, liar or fuzz target from 7a026e5 to f7e2546. This was by reading.
+A reviewer who wrote none of them checked the six sections above, and every removed or changed line of a test, checker, liar or fuzz target from 7a026e5 to e7ce45b. This was by reading.
 
 ### Loosened, and made strict again
 

@@ -23,7 +23,7 @@ reaches one node at a time, and half of the time without its lists. Beside all t
 Seeds 0 to 299, and 1,200 harsh ones from 1000000000, made 23,700 purges, and none went wrong. One seed, 1000000418, missed the 180 s of promise 5 for a chunk that was not taken down: nodes
 were still leaving. That is [open](bugs.md#open).
 
-The lab's checker still does not withdraw or purge.
+With a planted bug that lets a node fetch a purged chunk again, four of the test's eight seeds fail. The lab's checker still does not withdraw or purge.
 
 ## Not closed
 
