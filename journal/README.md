@@ -1,11 +1,12 @@
 # Journal
 
-One file for each key decision: the problem and how we knew, the options with their numbers, why we chose one, what
-failed, and our wrong guesses.
+One file for each key decision. Each opens with the decision in three sentences. Then come the problem and how we knew, the options
+with their numbers, why we chose one, what failed, and our wrong guesses. For the rules as they are today, read [docs/design.md](../docs/design.md).
 
 "Trials before the code" are throwaway programs and models that were run on one shared machine before this repository
 existed. Their CPU figures vary by about 25%, and they cannot be rerun from here. Every other figure is of the commit
-that is named with it, and not of today's code. Reasoning that was never measured says so.
+that is named with it, and not of today's code. Figures from before [nineteen-elders.md](nineteen-elders.md) had at most 13 elders, unless they say otherwise.
+Reasoning that was never measured says so.
 
 | What went wrong, and how we look for it | |
 |---|---|
@@ -56,7 +57,7 @@ that is named with it, and not of today's code. Reasoning that was never measure
 | [handoff.md](handoff.md) | Why nothing is "not found" any more, and how stray copies return to their holders. |
 | [custody-review.md](custody-review.md) | An attack on the new custody by someone who did not write it. |
 | [not-found.md](not-found.md) | When a node could deny a chunk in 0.2.0. Overtaken. |
-| [leaving.md](leaving.md) | When a node may leave. |
+| [leaving.md](leaving.md) | When a node may leave. Partly overtaken. |
 | [store.md](store.md) | One file for each chunk, the journal, and a full disk. |
 | [bad-copies.md](bad-copies.md) | A copy that fails a read is set aside and tried again; the capacity counts whole blocks. |
 | [files.md](files.md) | Links, manifests, folders and resuming. |

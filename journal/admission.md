@@ -1,5 +1,9 @@
 # Who may join and write
 
+A node's address is the hash of an invite that the steward has drawn and signed, so that no node can choose where it lands. A chunk carries
+its publisher's signature wherever it is copied, so that nobody else can fill volunteers' disks. The price is that the steward must be
+trusted to invite honestly.
+
 None of these choices was measured. They rest on reasoning, and on the tests that are named.
 
 ## An address comes from an invite

@@ -1,5 +1,9 @@
 # Agreement: deciding one entry
 
+A section's elders decide each entry with one height of Tendermint, from the library Malachite. It has no runtime of its own and is silent
+while idle, so the simulator can drive it and 400 sections cost little. We wrap it in a log and signature checks of our own, and pin its
+version, as it calls itself alpha.
+
 The code is `crates/protocol/src/elder/voter/`. The problem: a section's elders must fill each slot of its history with
 one entry, although a third of them lie and any of them loses power, and 400 sections must cost nothing while idle.
 

@@ -1,5 +1,8 @@
 # Checking the promises from outside
 
+Real processes are run under faults and load, and all that clients and nodes see is recorded. A separate program, written from the documents
+alone, then judges that record against each promise. This file has its design and its runs, with the violations that they found.
+
 **The problem.** The simulator shares its rules with the node, and has no real sockets, disks or processes. So a second
 check was written from the documents and the public types alone. [docs/checker.md](../docs/checker.md) says how to run it.
 

@@ -1,5 +1,10 @@
 # Confirming a generation, and what a client may say
 
+Before a client calls a write saved, a quorum of elders signs the client's nonce to say that their generation is still the latest. That
+needs no clock, and one round serves all writes that are waiting. A far client's writes to a busy section can still take seconds.
+
+What this file says of "not found" is of 0.2.0: see [handoff.md](handoff.md).
+
 ## The problem
 
 A client must never take a write for saved, or a chunk for missing, on the word of a section that has moved on. Removed

@@ -1,5 +1,9 @@
 # How many elders, and who
 
+A section needs more than the usual seven elders, as with 400 sections some section would too often have lost a third of them. Elders are
+ranked by a hash of their address and not by age, so that liars gain no seats by staying online. This file chose 13, and the default has
+since become [19](nineteen-elders.md).
+
 ## Thirteen, not seven
 
 Trials before the code: the chance that some section of 400 has more than f elders gone or lying at one moment, when a

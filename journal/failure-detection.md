@@ -1,5 +1,9 @@
 # Failure detection that does not feed on load
 
+Each member probes the next two on a ring, and the elders check a suspect before a quorum removes it. Silence is counted in missed probes
+and not in seconds, so that load does not make healthy nodes look dead. In the simulator a dead elder is removed after about 8 s, and
+another adult after 11 or 12.
+
 ## The problem
 
 A detector that takes slowness for death removes healthy nodes under load, which causes repair, which causes load. And

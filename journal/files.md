@@ -1,5 +1,9 @@
 # Files, folders and links
 
+A file or folder is a tree of chunks, and a link holds up to four addresses, so that a record of 2 MiB takes one round trip. Every link
+declares its size, so a few chunks cannot pass for a small folder and turn out vast. `put` and `get` resume by looking at what is there
+already.
+
 All timings are from release builds on loopback, on a shared 32-core machine whose load average was
 between 25 and 350. Memory figures can be trusted. Times are bearings at best. They were recorded in a4560e4,
 before reads were [striped](striping.md).

@@ -1,5 +1,9 @@
 # Thousands of real processes
 
+To run thousands of real processes, each machine works out the same plan from one seed, and does its part by the clock. No machine directs
+the others, and their records are gathered and judged whole afterwards. The price is that a phase cannot wait for the one before it to
+succeed.
+
 The results are in [scale.md](../docs/scale.md). This is how the runs came to be as they are, and what they made us change.
 
 ## A plan instead of a conductor

@@ -1,5 +1,8 @@
 # Telling a rival from an old entry
 
+Each section's state names the 32 entries before it. So a reader who meets two rival histories within that distance raises the alarm,
+whichever is the longer. Rivals that lie further apart can still pass unnoticed for a while.
+
 ## The problem
 
 `two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm` failed once, on a busy machine: `status` said "behind"

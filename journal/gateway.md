@@ -1,5 +1,9 @@
 # The gateway
 
+A gateway's cache in memory is `quick_cache`, which best kept readers' favourites while a crawler ran. Concurrent reads of one chunk are
+merged by a table of our own, so that this works with the cache off too. A response reserves its memory before it fetches, so that it need
+not be cut off half way for lack of any.
+
 Measured with release builds on loopback, on a shared and busy machine, once each, and recorded in a4560e4.
 
 ## The cache: quick_cache
@@ -61,4 +65,4 @@ all were saved when sent 64 at a time; sent all at once, 77 got 503.
 
 A test deleted every copy of a saved chunk and waited for 404. It got 503 for ever. The nodes were
 right: they remember a chunk that they have lost, and a saved chunk is never "not found". The test now
-demands 503 there, and 404 for a link that was never saved.
+demands 503 there, and 404 for a link that was never saved. Since 0.2.0, [that gives 503 too](handoff.md).

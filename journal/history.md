@@ -1,5 +1,9 @@
 # One history for each section
 
+Every change to a section, from a join to a split, is an entry in one log. A quorum of elders certifies each entry with plain Ed25519
+signatures, so there is no shared key to generate. Whether an entry is valid depends only on it and on the state before it, so anyone can
+check a history.
+
 ## The problem
 
 MaidSafe's Safe Network ran three protocols side by side: membership votes, key generation and handover. Many of its

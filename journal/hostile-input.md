@@ -1,5 +1,9 @@
 # Hostile input
 
+We fuzz the decoders, the proofs, the node and the client, starting from a simulated network's real traffic. All that strangers can use of a
+node is bounded, and when something runs out, the IP address that uses the most loses it. Floods from many addresses are still only partly
+defended.
+
 Figures are from a 32-core machine under a load of 120 to 800 from other work, and the floods ran on development
 builds. Times are therefore only rough. Where no commit is named, they were recorded between 5962f97 and 5822145.
 

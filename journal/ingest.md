@@ -1,9 +1,15 @@
 # Writing fast
 
+Writing was limited by the processor and then by the test machine's disk, and not by fsync, so we left the store alone. A second `put` of a
+large folder asks the holders in bulk what they still have, which took 4.4 s for 100,000 files. A write still waits about 8 s if two of its
+holders are dead, as going round them would break promise 1.
+
 **The aims**, on 16 nodes and a gateway on 12 cores: 190 MB/s acknowledged for a minute; 1,000 files of 16 KiB a second; and
 with a holder frozen, a p99 of at most twice the calm one. The final figures are in
 [performance.md](../docs/performance.md#on-loopback). Those here are single runs of `lab loopback` on an otherwise idle
 virtual machine, unless they say otherwise.
+
+The TCP between near machines that is mentioned below has since been [removed](lanes.md).
 
 ## It was not fsync
 

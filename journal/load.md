@@ -1,5 +1,8 @@
 # The load generator
 
+The load generator sends requests on a fixed schedule, and times each from when it was due, so that a stall cannot hide. A failure counts as
+slower than any answer, and every byte is checked. At 2 GB/s it takes a little over one core.
+
 **The problem.** The project's number is the slowest 1% and 0.1% of reads while nodes fail. A generator can flatter that
 number in several ways, and must not itself be the limit at the 2 GB/s that we aim for on loopback.
 The figures below were recorded in bb35c31.

@@ -1,5 +1,8 @@
 # Running a local network
 
+`dev` starts one background process, which is the parent of all nodes and the only writer of `dev.json`. It calls a network ready only once
+no handover or split is due, and each gateway has saved a file. Ctrl-C stops a node without making it leave its section.
+
 Scripts kill and pause the nodes of `dev` from outside, call `dev add` every second, and read `dev.json` all the while.
 
 ## One keeper, not a lock around each command

@@ -1,5 +1,9 @@
 # Maps, lookups and routes
 
+Nobody follows all sections, so every message says which generation its sender knows, and whoever is behind fetches the missing part of the
+proof. A lookup follows several separate paths, so that one liar cannot starve it. In the simulator, reading with a map that was ten minutes
+old took 1.22 times the messages.
+
 The leads and trails of this page have since been folded into [one routing table](tables.md), under other names.
 
 ## The problem

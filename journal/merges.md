@@ -1,5 +1,9 @@
 # Merging without rollback
 
+Two sections merge in two steps: one ends its history with a last entry, the seal, and the other absorbs that in an ordinary entry. So no
+address ever has two owners, and no step has to be undone. Sections merge only in pairs, and a merge that has been pledged is always
+completed.
+
 ## The problem
 
 Two sections with separate elders must become one, with no moment at which an address has two owners, and with no

@@ -1,5 +1,8 @@
 # A child that never heard of its split
 
+If no member of one half of a split hears of it, that half is left without a working section. So a node that sees a message from the other
+half asks its sender for the entry of the split. That entry is on disk, so this works after every node has restarted too.
+
 A node that is behind looks its own section up, and a lookup ends at a member of that section. One seed of the simulator's
 sweep showed the hole. A split was decided, and no member of one child received the entry. They were told that they were behind,
 asked the other child, and were sent back to each other for ever. That child's addresses had no working section.

@@ -61,6 +61,6 @@ A section seats the largest 3f + 1 that its adults allow. So under 16 adults not
 
 ## What was tested at 19
 
-The fault tests were written for 13 elders or fewer, and [still run with those](changed-tests.md#nineteen-elders-by-default-not-yet-checked). The simulator's `defaults` kill six and seven elders,
+The fault tests were written for 13 elders or fewer, and [still run with those](changed-tests.md#nineteen-elders-by-default). The simulator's `defaults` kill six and seven elders,
 have six vote both ways, and take a network through a split, a merge and down to five nodes. One test kills six real ones under load.
 Figures that are older than this file were measured with 13.

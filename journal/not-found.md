@@ -1,5 +1,8 @@
 # When a node may deny a chunk
 
+In 0.2.0 a node could say that a chunk does not exist, once it had asked all who could ever have kept it. We kept finding ways in which a
+saved chunk was denied all the same, and each needed another rule. So the network no longer says it at all.
+
 **Overtaken.** The proved "not found" was removed after 0.2.0: see [handoff.md](handoff.md).
 
 **The problem.** "Not found" becomes a 404, which readers and caches believe. A reader says it when every holder and spare of

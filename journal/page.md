@@ -1,5 +1,9 @@
 # The network's page, and taking records down
 
+The network's page learns of missing copies by asking members for their counters, at most 50 a second whatever the network's size. It asks
+only while someone has the page open or reads the metrics. Those figures are each member's own word, and only the sections and their
+histories are verified.
+
 ## Who knows that chunks are short of copies?
 
 The map says who is a member, but nothing about copies. Only a node knows what it lacks. These were weighed on paper, and only

@@ -1,5 +1,9 @@
 # Placement, and how many spares
 
+A chunk lives on its five closest nodes, and the next few keep spare copies. Home links are too slow to copy a lost node's share in three
+minutes, but a spare that becomes a holder has it already. Version 0.2.0 had two spares, which covered 30 of 25,000 nodes dropping at once
+in 15 of 16 runs.
+
 **Overtaken.** This is 0.2.0, which deleted extra copies and had two spares. `sim outage` has changed since, and today's figures are in [custody.md](custody.md).
 
 **The problem.** Promise 5 wants every chunk back on its five holders within 3 minutes after churn stops. At 60 TB on

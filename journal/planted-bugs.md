@@ -1,5 +1,8 @@
 # Planted bugs: can the checks fail?
 
+We keep bugs as patches in `plants/`, each with the commands that must catch it. That is how we know that the checks can fail. Several got
+through at first, and this file says which, and how the holes were closed.
+
 A run without violations means nothing unless a wrong system would have had some. So we broke the system on purpose, one
 bug at a time. Each bug is a patch in `plants/`, and never a switch in the code. The patch names the commands that must
 catch it and what they must say. `plants/run [PLANT...]` applies it to a scratch copy and runs them, and `.ci/run` fails when

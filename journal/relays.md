@@ -1,5 +1,8 @@
 # Reaching nodes behind home routers
 
+Nodes behind home routers meet at relays that the steward names in a signed list, and punch a hole from there. Each node picks its relay by
+its key and not by latency, so that it does not keep changing. Losing a relay still stalls the homes that depend on it for some seconds.
+
 A volunteer's router lets nothing in, and most volunteers will not forward a port. iroh can meet at a relay and punch a hole.
 It leaves open who the relays are, why to trust them, and what happens when one dies. It also hides where a relayed peer is.
 

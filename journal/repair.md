@@ -1,8 +1,11 @@
 # Repair
 
+Each node compares what it should have with what its neighbours have, by digests of ranges, and pulls what is missing. The chunks with the
+fewest copies go first. Neighbours challenge each other's copies, so that one which lies about them is stood in for.
+
 **The problem.** Thirty nodes with 2 GB each drop within a minute. Repair must not flood the links, lose a last copy, move
 more than is missing, or get anyone evicted; and an idle node must cost next to nothing. Where copies go is in
-[placement.md](placement.md).
+[custody.md](custody.md), and for 0.2.0 in [placement.md](placement.md).
 
 ## The storm
 

@@ -1,5 +1,8 @@
 # Simplifying
 
+Before 0.2.0 we read the whole tree, to simplify it without changing what it does. We broke circles of imports, split long files and merged
+what was written twice. The code did not get shorter, but a reader needs to know less of it at once.
+
 What a reading of the whole tree merged, removed or left alone. Behaviour was not to change.
 
 ## The commands, the gateway, the client and the node

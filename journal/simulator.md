@@ -1,5 +1,9 @@
 # The simulator
 
+The protocol is a pure state machine, so one process can run thousands of nodes from a seed, and replay any failure. Checkers watch the
+simulated wire and disks for a broken promise, while the seed picks faults and liars. It has no real sockets, congestion control or
+signatures, so its times are a floor.
+
 ## The problem
 
 The failures that matter need a split, a handover and a power cut within one second of each other, in one of 400 sections.

@@ -1,5 +1,9 @@
 # When nodes share too little processor time
 
+On a machine that is short of processor time, slow answers looked like deaths, and the calls that followed made it worse. So a node now
+tells only two elders of a suspect, and slows its probes and lookups when answers come late. In a model a network then calms down on 1.7% of
+a core for each node, where it needed 3%, but a node whose machine is full is still removed.
+
 **The problem.** A thousand real nodes that restarted at once on about 1.2% of a core each did not calm down, and every section
 became a full mesh ([bugs.md](bugs.md), "On real processes"). A handshake costs as much as a hundred messages. Slow handshakes
 look like silence, and silence makes nodes dial others.

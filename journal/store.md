@@ -1,5 +1,9 @@
 # A node's folder
 
+A node keeps each chunk in a file of its own, with no index, as that was four times as fast as the better database that we tried. Its key,
+votes and history share one redb database, so it cannot lose its votes and keep its key. Chunks leave some of the disk free, so that a node
+which is full can still vote.
+
 The figures of whole nodes were recorded in 6c4aa74.
 
 ## One file for each chunk (trials before the code)

@@ -1,5 +1,9 @@
 # Where reads wait in a storm
 
+Reads took seconds in a repair storm because one hiccup could make a node overrate its uplink for good. The estimate now forgets, which
+cured that, and probably made repair slower. What was left of the slow reads came from chunks with few copies, so nodes have since come to
+[keep more](custody.md).
+
 **The problem.** In `crates/lab/home-links.sh storm` p99 was 2,159 ms, and 640 if the nodes were given limits. Without limits repair
 also moved a third less. [uplinks.md](uplinks.md) ends without knowing why.
 

@@ -1,5 +1,8 @@
 # Striping
 
+A long read is cut into stripes, which are asked of all copies at once, as one home uplink needs 480 ms for a chunk. That took the slowest
+1% of reads from 1,319 ms to 413, for about 5% more bytes. Short reads, and those over fast links, still go to one copy.
+
 This is how stripes came to be, up to 0.2.0. How they are cut and hedged today is in [sources.md](sources.md).
 
 A home uplink needs 480 ms for one chunk, so no choice of holder could bring the slowest 1% of 2 MiB records under 500 ms.

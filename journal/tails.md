@@ -1,5 +1,9 @@
 # A lost last packet
 
+When the last packet of a request or reply is lost, only a timeout shows it, which is slow. So a connection that falls quiet sends an empty
+datagram, whose acknowledgment shows the loss sooner. That took the slowest 1% of 64 KiB ranges from 293 ms to 233, and did nothing for
+whole records.
+
 Long replies now have [parity](parity.md) and short requests have copies. The datagram described here follows only the other frames.
 
 **The problem.** On 60 machines a 64 KiB range took 144 ms at the median and 298 at p99, against an aim of 300. It also fetched 1.17 times

@@ -1,5 +1,8 @@
 # The transport
 
+Nodes talk QUIC through iroh, with BBR3. Of the three libraries that we tried, only iroh dials by key, punches holes and has a relay that we
+can embed. It is also the dearest, and needed several mends, so it stays behind `crates/net`.
+
 Figures are from loopback on a 32-core machine that was busy with other work (load 30 to 40 unless stated), so compare
 them only with their neighbours. They were recorded in 6c4aa74. `throughput` is
 `cargo run --release -p sectionstore-net --example throughput -- BYTES CALLS_AT_ONCE`, with one thread at each end.
@@ -51,7 +54,7 @@ requests, so its BBR paces it as if its uplink were tiny, and each request stall
 Not measured: delay and loss, as that machine's kernel has no `netem`. [congestion.md](congestion.md) has later runs with both.
 
 Small calls take 49 microseconds alone (`10 1`), and reach 69,000 a second (`10 32`). Bulk costs about 4 CPU seconds a
-GiB over both ends. That is already all that a whole read is meant to cost, so near peers now [go round QUIC](lanes.md).
+GiB over both ends. That is already all that a whole read is meant to cost, so in 0.2.0 near peers [went round QUIC](lanes.md).
 
 ## Finding a peer that has restarted
 

@@ -1,5 +1,8 @@
 # Readers and repair on one uplink
 
+A node estimates its uplink's speed from delay, and gives repair only what readers leave of it. Readers never wait for that estimate, so a
+wrong one cannot hold them back. Repair is slower for it, and still fills an uplink of 1 Mbit/s that has no limit set.
+
 **The problem.** With nodes failing, the slowest 1% of reads took 1.7 times as long as when calm, and in a storm 3 s. With
 `--upload-limit`, which should have cured that, 680 of 3,030 reads got 503, and nobody knew why.
 
