@@ -472,3 +472,8 @@ A reviewer who wrote none of them checked the six sections above, and every remo
 |---|---|
 | `a_list_that_nobody_has_is_never_adopted…` | It demanded that a write fails while the list is missing. That was the fault ([years-review.md](years-review.md#fixed)), and the write must now succeed. The last write is of a new chunk. |
 | The simulator's check of copies | A purged chunk does not count as saved again when nodes that have yet to hear acknowledge it. |
+
+## An audit's count of entries: not yet checked
+
+`an_audit_resumes_reports_a_gap_and_keeps_what_nodes_drop` compared the entries that its audits had read with a map taken afterwards, and once found 39 and 40:
+the section had made another entry in between. It now audits once more between two equal generations, and demands the same equality.

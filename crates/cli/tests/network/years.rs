@@ -29,13 +29,25 @@ fn an_audit_resumes_reports_a_gap_and_keeps_what_nodes_drop() -> Result<()> {
     };
     audit("")?;
     let mut entries = audit("--keep kept")?["entries"].as_u64().unwrap();
-    for _ in 0..3 {
-        age(&network, 7)?;
+    let resume = || -> Result<_> {
         let found = audit("--keep kept")?;
         assert_eq!((&found["resumed"], &found["gaps"]), (&json!(true), &json!([])), "{found}");
-        entries += found["entries"].as_u64().unwrap();
+        Ok(found["entries"].as_u64().unwrap())
+    };
+    for _ in 0..3 {
+        age(&network, 7)?;
+        entries += resume()?;
     }
-    assert_eq!(entries, network.map()?.sections[0].generation);
+    // A handover may still follow the last promotion, so count between two equal generations.
+    let generation = || network.map().map(|map| map.sections[0].generation);
+    loop {
+        let before = generation()?;
+        entries += resume()?;
+        if generation()? == before {
+            assert_eq!(entries, before);
+            break;
+        }
+    }
 
     let away = audit("")?;
     assert_eq!((&away["gaps"][0]["dropped"], &away["entries"]), (&json!(true), &json!(0)));
