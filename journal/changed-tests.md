@@ -466,14 +466,42 @@ A reviewer who wrote none of them checked the six sections above, and every remo
 | The checks of copies and deletions (not listed) | They excuse a chunk only once the scenario has said that it is purged. |
 | The forger, `signature_checks`, `s24`, the store's and the transport's tests, `lab` | They follow interfaces, or add demands. The forger has one more attack, so its seeds take other paths. |
 
-## A list that nobody has: not yet checked
+## A list that nobody has
 
 | test | change |
 |---|---|
 | `a_list_that_nobody_has_is_never_adopted…` | It demanded that a write fails while the list is missing. That was the fault ([years-review.md](years-review.md#fixed)), and the write must now succeed. The last write is of a new chunk. |
 | The simulator's check of copies | A purged chunk does not count as saved again when nodes that have yet to hear acknowledge it. |
 
-## An audit's count of entries: not yet checked
+## An audit's count of entries
 
 `an_audit_resumes_reports_a_gap_and_keeps_what_nodes_drop` compared the entries that its audits had read with a map taken afterwards, and once found 39 and 40:
 the section had made another entry in between. It now audits once more between two equal generations, and demands the same equality.
+
+## The last review of names and years
+
+A reviewer who wrote none of them checked the two sections above, cc58413, and the lines of tests and checkers that were removed or changed from 3e5455c to adc06a4. This was by reading.
+No fault test's limit, timing or seed changed. The only changes of workload are the new chunk and the further audit above, and what the tests gained.
+
+### Rightly changed, but not as strict
+
+`a_list_that_nobody_has_is_never_adopted…` (c4056c3) demanded the fault, so it had to change. But its failing write showed two more things, and no other test was found that does:
+
+- **A node that has neither list refuses a write** (`None` in `check_grant`). If it took any genuine grant, a revoked one too, this test and its new neighbour would pass.
+- **The root's new key brings back writes that a missing list has stopped.** They no longer stop, so the last write would succeed without it. `SECURITY.md` cites the test for this.
+
+The repair is a further case: after the notice without a list, add nodes until a chunk's holders are newcomers with neither list. Demand that they give no receipt under
+the revoked grant, and that an honest write fails, and succeeds once the key is replaced. **It has not been written yet.**
+
+### As strict as before, or stricter
+
+| test | verdict |
+|---|---|
+| The simulator's check of copies (f7e2546) | The old one called a purge a loss if a late node had acknowledged the chunk again. Only chunks that the scenario itself names as purged are excused. |
+| `an_audit_resumes…` (adc06a4) | The old test raced with the section. The equality is still exact, and fails the first time that it is wrong: only a changed generation repeats the audit. The loop has no deadline, so a section that never rests would hang the test and not fail it. |
+| cc58413 | Each change adds a demand, and exodus keeps its four seeds and runs them both ways. The liars lose only the root's and the service's keys, which no promise gives them. The simulator still excuses the revocation of any member once the notices revoke anything. |
+| `a_volunteer_follows_the_guide` (3e5455c, e7c140d) | Only the line of what is stored can match the new words, and still only with megabytes. Its failure on a small disk was fixed in the program. It gains five steps. |
+| `a_section_is_as_well_as_its_members_say` (90e4f57) | It names the 13 elders that it had, and demands the same. |
+| `a_running_service_lets_readers…`, `s46`, the staff's guide, `the_questions_withstand…` | They gain steps, a demand or a message. |
+| The sweep's `Extra`, the gauge's `trains`, the client's `with_chunks_of`, the lab's `--data-seed` (not listed above) | Options for new tests. The old ones keep their values and their dice. |
+| The browser's `rebound.example`, `dist/test`, two plants, the fuzz target `deny_list`, the cache's test of free space (not listed) | They add a case or follow code that moved. |
