@@ -94,9 +94,8 @@ never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clien
 **A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
 detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
 
-**Reads under faults miss their aim** of 1.25 times calm: at `0e7aeed`, 1.37 with steady faults and 1.30 in a storm. The latest changes
-to repair's pace showed no gain on real machines, and probably slow repair: five holders took 50 s after a storm, and 26 without them.
-See [performance.md](../docs/performance.md), and [storms.md](storms.md) for the cause: too few copies.
+**Reads under faults miss their aims.** At `f7e2546`, on three fleets of 60 machines, p99 was 338 to 429 ms in a storm, against 320, and 326 to 828 on mixed homes, against 460.
+The worst run was not traced. A gateway takes 14 to 21 processor seconds for a GiB from mixed homes, against 9. See [performance.md](../docs/performance.md#on-home-links).
 
 **A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
 

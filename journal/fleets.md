@@ -4,7 +4,7 @@ To run thousands of real processes, each machine works out the same plan from on
 the others, and their records are gathered and judged whole afterwards. The price is that a phase cannot wait for the one before it to
 succeed.
 
-The results are in [scale.md](../docs/scale.md). This is how the runs came to be as they are, and what they made us change.
+The results are in [scale.md](../docs/scale.md), and those on home links in [performance.md](../docs/performance.md). This is how the runs came to be as they are, and what they made us change.
 
 ## A plan instead of a conductor
 
@@ -93,3 +93,20 @@ too](starved.md), so we cannot say how much of that is the slack. Each record wa
   very long and each host has only 64 under way. Two hosts signed far more than their share of the slow ones. It ran through the minute that was to be the calm.
 - We left the last fetch of the history 10 s, as it had taken under one in rehearsals. 28 hosts needed at most 3 s, and two were not done when the others stopped
   their nodes. No machine was lost this time, but fetching each slice twice is what saved the history. The new check refused those two records, as it should.
+
+## Two versions on one fleet
+
+The figures are in [performance.md](../docs/performance.md#on-home-links). Earlier comparisons showed nothing, as two networks of one build differed by as much as two builds.
+So the versions now share the machines, the clock, the records and the faults, and `found-like` draws invites until each node's address has the leading bits of its twin's.
+The median then improved in all 15 pairs, and p99 in 14. What still differs is the gateway's machine: one build took 13 processor seconds for a GiB on one, and 21 on another.
+Next time the versions should swap those halfway.
+
+**What we would do otherwise.**
+
+- To save machine time, mixed homes followed the storm on the same networks. So their "calm" had repair in it, and the switch of links spoilt the storm's last audit.
+- We kept the gateways' logs and not the nodes', so the one bad run on mixed homes could not be traced.
+- Starting 250 machines took longer than the storm's whole plan. That is why it ran once.
+
+**A wrong guess.** In a rehearsal every read from Kubo had wrong bytes. We had joined the lists of records with `jq`, which rounds their 64-bit seeds.
+
+**Fairness to Kubo.** IPFS Cluster places pins by free space, which we expected to put a burst of uploads on the same few peers. So we named five at random for each record.
