@@ -40,14 +40,13 @@ fn an_audit_resumes_reports_a_gap_and_keeps_what_nodes_drop() -> Result<()> {
     }
     // A handover may still follow the last promotion, so count between two equal generations.
     let generation = || network.map().map(|map| map.sections[0].generation);
-    loop {
+    let last = wait_for("the section to stand still", || {
         let before = generation()?;
-        entries += resume()?;
-        if generation()? == before {
-            assert_eq!(entries, before);
-            break;
-        }
-    }
+        entries += resume().unwrap();
+        ensure!(generation()? == before, "it has made an entry");
+        Ok(before)
+    })?;
+    assert_eq!(entries, last);
 
     let away = audit("")?;
     assert_eq!((&away["gaps"][0]["dropped"], &away["entries"]), (&json!(true), &json!(0)));

@@ -43,7 +43,8 @@ fn volunteer() -> Result<Shell> {
 /// The line that starts the program alone in a terminal, where `answers` are typed.
 fn typing(shell: &Shell, answers: &[&str]) -> String {
     shell.write("answers", String::from_iter(answers.iter().map(|line| format!("{line}\n"))));
-    format!("exec env {AS_USER} script -qec sectionstore /dev/null <answers")
+    // Under nohup, closing the terminal would not end the node.
+    format!("exec env --default-signal=HUP {AS_USER} script -qec sectionstore /dev/null <answers")
 }
 
 /// What it shows, if it ends well.

@@ -85,6 +85,8 @@ fn run(answer: Answer, options: &str) -> (Report, Arc<Fake>) {
 /// Sends `bytes` and then cuts the connection.
 fn cut(status: StatusCode, bytes: Bytes) -> Response {
     let broken = stream::once(async {
+        // The server flushes only when it has to wait, and on a busy machine the sleep may be over at once.
+        tokio::task::yield_now().await;
         tokio::time::sleep(Duration::from_millis(20)).await;
         Err(std::io::Error::other("cut"))
     });

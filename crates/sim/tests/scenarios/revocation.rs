@@ -310,6 +310,39 @@ fn a_list_that_nobody_has_is_never_adopted_and_does_not_hold_up_the_root() {
     assert!(world.write(client, chunk).is_ok());
 }
 
+#[test]
+fn holders_that_have_neither_list_take_no_write_until_the_root_replaces_the_key() {
+    let mut world = one_section(7, 4, 8);
+    let (client, steward) = (world.add_client(), world.cast().steward().clone());
+    let (grant, stolen) =
+        (world.cast().grant(), Grant::issue(world.network(), &steward, key("grant", 1)));
+    revoke(&mut world, [stolen.credential().item]);
+    let lie = StewardNotice { revoked: List::new([[2; 32]]).0, ..StewardNotice::default() };
+    let lie = steward_notice(world.network(), &steward.secret, (0, u64::MAX), &lie);
+    world.announce(&lie);
+    let newcomers = [(); 20].map(|()| world.add_node());
+    world.run_until("promotions", secs(180), |w| newcomers.iter().all(|node| w.is_adult(*node)));
+    world.calm_down();
+
+    let mut held_by_newcomers = |grant: &Grant| loop {
+        let chunk = chunk_under_grant(&mut world, grant);
+        if world.holders(&chunk.0).iter().all(|node| newcomers.contains(node)) {
+            return chunk;
+        }
+    };
+    let (thiefs, honest) = (held_by_newcomers(&stolen), held_by_newcomers(&grant));
+    for chunk in [&thiefs, &honest] {
+        assert!(world.write(client, chunk.clone()).is_err());
+        assert!(world.keepers(&chunk.0).iter().all(|node| !newcomers.contains(node)));
+    }
+
+    let nodes = world.nodes();
+    replace_key(&mut world, &nodes);
+    await_adoption(&mut world);
+    assert!(world.write(client, honest).is_ok());
+    assert!(world.write(client, thiefs).is_err());
+}
+
 /// A ticket has the steward's newest notice without its lists. So one that is handed out before the notice
 /// has been announced brings the whole network a list that nobody has. So does a `revoke` that is killed.
 #[test]
