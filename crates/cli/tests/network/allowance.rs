@@ -81,8 +81,11 @@ fn an_allowance_is_never_passed_though_the_node_crashes_and_its_share_is_larger(
     shell.write("invite", invite);
     let line = format!("node --dir {} --invite invite", dir.path().display());
     let first = shell.spawn(&format!("{line} --monthly-traffic {LIMIT}"), "log");
-    let fetched =
-        || Ok::<_, anyhow::Error>(fs::read_dir(dir.path().join("chunks"))?.count() as u64 * MIB);
+    // The sample collection's chunks are small.
+    let fetched = || -> Result<u64> {
+        let files = fs::read_dir(dir.path().join("chunks"))?;
+        Ok(files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len() / MIB * MIB)).sum())
+    };
     wait_until("some chunks", || Ok(fetched()? >= 8 * MIB))?;
     drop(first);
     let written = || Ok::<_, anyhow::Error>(Month::all(dir.path())?[&Month::now()].used);
