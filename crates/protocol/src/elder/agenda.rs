@@ -10,8 +10,9 @@ use crate::history::{
 };
 use crate::io::Context;
 use crate::names::{MAX_NAMES, Name, StampedVersion, most_names};
+use crate::radius::Coverage;
 use crate::wire::Refusal;
-use crate::{Address, Contact, Network, PublicKey, Signature};
+use crate::{Address, Contact, Network, Prefix, PublicKey, Radius, Signature};
 
 /// Applicants beyond this are told to come back, which bounds memory in a rush.
 const MAX_JOINS: usize = 4 * Batch::MAX_CHANGES;
@@ -33,6 +34,8 @@ struct Evidence {
     slot: Slot,
     reports: BTreeMap<SeatIndex, Report>,
     ready: BTreeMap<Address, Signature>,
+    /// The members who have made their petitions in view of this slot's radii.
+    informed: BTreeSet<Address>,
     /// The elders of both children, if a split is due.
     split: Option<[Vec<Seat>; 2]>,
     /// The preferred elders, if a handover is due.
@@ -45,6 +48,7 @@ impl Evidence {
             slot: section.slot(),
             reports: BTreeMap::new(),
             ready: BTreeMap::new(),
+            informed: BTreeSet::new(),
             split: section.due_split(network.params()).map(|[zero, one]| [zero.1, one.1]),
             handover: section.due_handover(network.params()),
         }
@@ -136,15 +140,20 @@ impl Agenda {
         self.joins.get(address).map(|(_, contact)| contact)
     }
 
+    /// Takes a petition, which `is_informed` if its sender had the section's last entry.
     pub fn add_petition(
         &mut self,
         network: &Network,
         section: &Section,
         petition: Petition,
+        is_informed: bool,
     ) -> Result<(), Invalid> {
         let known = self.petitions.get(&petition.address) == Some(&petition);
         if !known && !petition.verify(network, &section.petitioner(&petition)?.key) {
             return Err(Invalid::Forged);
+        }
+        if is_informed {
+            self.evidence.informed.insert(petition.address);
         }
         self.petitions.insert(petition.address, petition);
         Ok(())
@@ -313,9 +322,13 @@ impl Agenda {
             .partition(|address| section.is_adult(address));
         let revoked_newcomers = revoked_newcomers.into_iter().filter(|address| room.name(*address));
         batch.findings.extend(revoked_newcomers.map(Finding::Revoked));
-        let granted = |petition: &&Petition| match petition.wish {
-            Wish::Leave => room.take(petition.address, 1),
-            Wish::Serve(_) => room.name(petition.address),
+        let mut radii = Radii::new(network, section);
+        let granted = |&&Petition { address, wish, .. }: &&Petition| match wish {
+            Wish::Leave => room.take(address, 1),
+            Wish::Serve(radius) => {
+                let is_informed = self.evidence.informed.contains(&address);
+                radii.grant(address, radius, is_informed) && room.name(address)
+            }
         };
         batch.petitions = self.petitions.values().filter(granted).copied().collect();
         // Last of those that cost an adult, as the floor holds for the batch as a whole.
@@ -349,6 +362,39 @@ impl Agenda {
         batch.proofs =
             credentials.flat_map(|(c, _)| section.notices.proofs(c, cx.notices)).collect();
         (batch.changes() > 0).then_some(Change::Batch(batch))
+    }
+}
+
+/// The adults' radii, less what a batch that is being filled takes from them.
+///
+/// An adult gives up only addresses that enough others cover. But neighbours fill up together, and each
+/// would count on the other. So a shrinking that leaves fewer than the planned copies is granted only
+/// on the very radii that its author saw. Members repeat their petitions after each entry.
+struct Radii {
+    prefix: Prefix,
+    planned: usize,
+    adults: BTreeMap<Address, Radius>,
+    has_shrunk: bool,
+}
+
+impl Radii {
+    fn new(network: &Network, section: &Section) -> Self {
+        let planned = section.planned_copies(network.params());
+        let adults = section.places().collect();
+        Self { prefix: section.prefix(), planned, adults, has_shrunk: false }
+    }
+
+    fn grant(&mut self, address: Address, to: Radius, is_informed: bool) -> bool {
+        let Some(&from) = self.adults.get(&address).filter(|from| to < **from) else { return true };
+        let others = self.adults.iter().map(|(a, r)| (*a, *r)).filter(|(a, _)| *a != address);
+        let left = Coverage::new(others).least_given_up(self.prefix, address, from, to);
+        let is_safe =
+            is_informed && !self.has_shrunk || left.is_none_or(|left| left >= self.planned);
+        if is_safe {
+            self.adults.insert(address, to);
+            self.has_shrunk = true;
+        }
+        is_safe
     }
 }
 

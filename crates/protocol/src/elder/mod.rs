@@ -260,7 +260,7 @@ impl Elder {
             }
             // A notice has no answer. What is turned down here is late or a lie, and an honest
             // sender repeats itself for as long as it matters.
-            notice => self.stirred |= self.take_up(cx, from, notice, liveness).is_ok(),
+            notice => self.stirred |= self.take_up(cx, from, (note.mark, notice), liveness).is_ok(),
         }
     }
 
@@ -268,7 +268,7 @@ impl Elder {
         &mut self,
         cx: &mut Context,
         from: PublicKey,
-        notice: Notice,
+        (mark, notice): (Mark, Notice),
         liveness: &mut Liveness,
     ) -> Result<(), Invalid> {
         let (network, section) = (cx.network, cx.section);
@@ -285,7 +285,7 @@ impl Elder {
             }
             Notice::Ready(said) => self.agenda.add_ready(network, said),
             Notice::Petition(petition) if self.throttles.allow(cx.now, section, &petition) => {
-                self.agenda.add_petition(network, section, petition)
+                self.agenda.add_petition(network, section, petition, mark == section.mark())
             }
             Notice::Equivocation(evidence) => self.agenda.add_ban(network, section, *evidence),
             _ => Err(Invalid::NotDue),

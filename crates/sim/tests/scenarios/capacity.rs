@@ -75,6 +75,20 @@ fn s41_a_node_whose_capacity_is_halved_gets_below_it_and_no_chunk_is_short_meanw
 }
 
 #[test]
+fn adults_that_fill_up_together_do_not_count_on_each_other() {
+    let mut world = one_section(41, 7, 15);
+    world.stock(600, LEN);
+    for node in world.nodes() {
+        world.set_capacity(node, world.disk(node).used_bytes() * 10 / 9);
+    }
+    world.run_for(secs(120));
+    let section = root(&world);
+    assert!(section.places().any(|(_, radius)| radius < Radius::UNLIMITED));
+    assert!(section.least_coverage(section.prefix()) >= 5);
+    world.await_repair();
+}
+
+#[test]
 fn s41_a_section_that_fills_up_keeps_its_radii_and_has_room_to_repair() {
     let mut world = one_section(41, 13, 30);
     let disks = set_disks(&mut world, |_| 200);
