@@ -491,7 +491,7 @@ No fault test's limit, timing or seed changed. The only changes of workload are 
 - **The root's new key brings back writes that a missing list has stopped.** They no longer stop, so the last write would succeed without it. `SECURITY.md` cites the test for this.
 
 The repair is a further case: after the notice without a list, add nodes until a chunk's holders are newcomers with neither list. Demand that they give no receipt under
-the revoked grant, and that an honest write fails, and succeeds once the key is replaced. **It has not been written yet.**
+the revoked grant, and that an honest write fails, and succeeds once the key is replaced. It is now `holders_that_have_neither_list_take_no_write…`.
 
 ### As strict as before, or stricter
 
@@ -505,3 +505,12 @@ the revoked grant, and that an honest write fails, and succeeds once the key is 
 | `a_running_service_lets_readers…`, `s46`, the staff's guide, `the_questions_withstand…` | They gain steps, a demand or a message. |
 | The sweep's `Extra`, the gauge's `trains`, the client's `with_chunks_of`, the lab's `--data-seed` (not listed above) | Options for new tests. The old ones keep their values and their dice. |
 | The browser's `rebound.example`, `dist/test`, two plants, the fuzz target `deny_list`, the cache's test of free space (not listed) | They add a case or follow code that moved. |
+
+## Four faults of tests on a busy machine: not yet checked
+
+| test | change |
+|---|---|
+| `an_allowance_is_never_passed…` | It took each file in `chunks/` for 1 MiB, also the sample collection's of 3 kB, and once found 44 MB "fetched" with 39.5 MB used. It now counts whole mebibytes. |
+| `a_volunteer_answers_questions…` | Its terminal starts with the default action for SIGHUP. Under `nohup` the node inherited "ignore", and outlived its window. |
+| The lab's `every_lie_is_a_violation` | Its lying gateway yields once before it cuts a reply, so that the lie is always sent. |
+| `an_audit_resumes…` | Its loop has a deadline. |
