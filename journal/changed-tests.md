@@ -511,6 +511,6 @@ the revoked grant, and that an honest write fails, and succeeds once the key is 
 | test | change |
 |---|---|
 | `an_allowance_is_never_passed…` | It took each file in `chunks/` for 1 MiB, also the sample collection's of 3 kB, and once found 44 MB "fetched" with 39.5 MB used. It now counts whole mebibytes. |
-| `a_volunteer_answers_questions…` | Its terminal starts with the default action for SIGHUP. Under `nohup` the node inherited "ignore", and outlived its window. |
+| `a_volunteer_answers_questions…` | Its terminal starts with the default action for SIGHUP. Under `nohup` the node inherited "ignore", and outlived its window. And its stand-in for `systemctl stop` now really waits for the node's end: it looked at open files, which another user namespace cannot see. |
 | The lab's `every_lie_is_a_violation` | Its lying gateway yields once before it cuts a reply, so that the lie is always sent. |
 | `an_audit_resumes…` | Its loop has a deadline. |

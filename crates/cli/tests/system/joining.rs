@@ -24,7 +24,7 @@ start)
     ;;
 stop)
     pid=$(<~/pid) && rm ~/pid
-    while [[ -e /proc/$pid/fd/2 ]]; do sleep 0.1; done
+    while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.1; done
     ;;
 *) SYSTEMD_OFFLINE=1 exec /usr/bin/systemctl "$@" ;;
 esac
