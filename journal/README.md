@@ -10,7 +10,7 @@ Reasoning that was never measured says so.
 
 | What went wrong, and how we look for it | |
 |---|---|
-| [bugs.md](bugs.md) | What is still open, and every bug that was fixed. |
+| [bugs.md](bugs.md) | Every bug that was fixed. The open ones are in [docs/known-issues.md](../docs/known-issues.md). |
 | [simulator.md](simulator.md) | How the simulator works, what it cannot see, and its sweeps. |
 | [checker.md](checker.md) | Judging real processes from outside, and every run. |
 | [planted-bugs.md](planted-bugs.md) | Whether the checks can fail, and which bugs got through. |

@@ -1,128 +1,10 @@
-# Bugs
+# Bugs that were fixed
 
-Those that are [open](#open) come first. All the rest are fixed, and each has its symptom, cause and fix, and the seed or test that showed it.
+Each bug here has its symptom, cause and fix, and the seed or test that showed it. Those that are still open are in
+[docs/known-issues.md](../docs/known-issues.md). Some are in rules that have since been removed, such as the proved "not found".
+
 A seed replays a failure only on the commit that had it, as any change to the protocol changes every trace. The seeds stay in
 `seeds_that_once_failed` all the same, and where the situation can be built by hand it has a named test too.
-
-## Open
-
-The worst come first. [docs/promises.md](../docs/promises.md#where-they-end) says where the promises end by design.
-
-### Wrong answers and missed alarms
-
-**A thief of the steward's key can destroy a record,** by surrounding it and filling the honest disks. That is outside the promises. [SECURITY.md](../SECURITY.md#the-stewards-key) has this and what else replacing the key does not undo.
-
-**A captured section whose prefix ends in 0 can take over its sibling** in the map of whoever asks it, as a proof has an absorb's header and not the seal.
-It can repeat that for each 0 at the end of its prefix. The real sibling's entries then pass for those before its seal, so no alarm need come. It takes a quorum of lying elders, so it is
-outside the promises. See the absorb in `an_absorb_cannot_undo_its_siblings_entries`, which has no seal. If the service's map is taken in, its checkpoint passes that on to all new parties.
-The seal alone would not cure it, as the liars can invent its signers. A proof would need the sibling's steps up to the seal too, and so become a tree.
-
-**Rivals more than 32 entries apart can still pass without an alarm**, until both have changed elders. See "Limits" in [forks.md](forks.md#limits).
-
-**`get` takes about 2 s for 64 MiB on mixed homes,** where the aim is 1.5, as its window starts narrow. **A publisher at a terabyte a day** raises readers' p99 by half or more
-among 60 mixed homes, where the aim is a quarter, and often gets only 10 MB/s. See [progress.md](progress.md).
-
-**A withdrawn record is still served** from the cache of a gateway that cannot reach the network, and for some seconds by a node that restarts between a notice and its list.
-See [withdrawal.md](withdrawal.md).
-
-**A gateway forgets what its deny list covered when it restarts.** Paths are refused at once, but a denied folder's files are served by their own
-links until its manifests have been read again. See [takedowns.md](takedowns.md#limits).
-
-### A section stops, or does less than it should
-
-**A dead elder sits for 8 to 12 s**, so five deaths among 13 within that time still cost the quorum. A successor that has just died, and
-does not sit yet, holds a handover up until it is removed itself, for about 8 s. Two ways to shorten that cost more than they gave:
-see [ready.md](ready.md#a-successor-that-has-just-died) and [elders.md](elders.md#deaths-that-add-up).
-
-**Two holders that can tell a forwarded write from an elder's inquiry can still block writes**, by reading. The nonce gives it away, as they have seen it
-from the publisher ([write-path.md](write-path.md#limits)). One lying elder can also undo any demotion at once.
-
-**Well-placed liars can keep four dead neighbours members**, as an adult keeps quiet once four are overdue (by reading).
-
-**Without a stable contact, two parts of a section that have all moved while apart** find each other only through a fresh ticket, or a party that meets both. The
-sweep has no contact, and gives that ticket only to a node that is alone, so a seed can fail for this. So do nodes that come back together after all others that they
-knew have left. A contact mends that: see [notice.md](notice.md#stranded-nodes).
-
-**A chunk under a revoked grant is not handed over between sections,** by reading. A holder that does not know that it lacks one takes it only from its own section's members. So if its only copies
-are in the other half of a split, it stays unreadable, and their nodes may wait to leave.
-
-**An entry can still end up on no running node**, if all who have it stop before their successors have fetched it. For a step, that now
-takes those who voted on it too. No promise depends
-on it, but `audit` then fails for good, unless it was an absorbed side's. [simulator.md](simulator.md) counts them.
-
-**A lying holder in another section can delay a leaver** that has chunks of that section, by showing a generation that does not exist. With a lead that
-stays stale as well, it can keep it waiting. Found by reading: see [checker.md](checker.md).
-
-**Two full holders can keep a leaver waiting** for as long as they stay full. By reading, so can two silent liars that hold a chunk of another section which it has too. See [not-found.md](not-found.md#limits).
-
-**A node can stay above a lowered capacity in a full section.** A radius shrinks from the outside in, and stops at addresses that only four others cover. That
-happened in 11 of 120 runs that filled unequal disks under churn. **A section that loses more disk than its spares' room stays short of copies**, even if its
-sibling has room, and its leavers wait. See [custody-review.md](custody-review.md#not-fixed).
-
-**A full node that restarts forgets for a moment that it is full**, so a read of a chunk that lies beyond it can get a 503 until it has looked at its disk
-(6 of 32 other seeds of the scenario in which 14 full nodes restart).
-
-**Some scenarios' thresholds depend on the addresses.** With `SIM_SEED`, those that count stripes or fetches fail on some seeds, with no promise broken.
-
-**A member can add 160 entries by shrinking step by step**, and again after each new admission: by reading, 7,680 a day. It delays no removal or handover.
-
-**Small disks resize every night**, and fetch about a quarter of the first night's copies again. See [custody-review.md](custody-review.md#not-fixed).
-
-**Two addresses can use up what a monthly allowance leaves for readers**, by sending rubbish. **A notice whose revocations are never announced** stops writes as new nodes come.
-**A chunk under a revoked grant does not cross into another section.** See [years-review.md](years-review.md#not-closed), which also has what a purge cannot see.
-
-**Many leavers at once can take over 180 s to go,** as each that goes voids the others' proofs. One that has closed is then still a holder and takes no chunk, though others
-stand in for it. The simulator counts that against promise 5 (seed 1000000418 of `sim takedowns`, one of 1,500, with 5% loss; it was run just before that command was committed, and may not replay).
-
-### Under load
-
-**A member, or a crawler behind a gateway, can use up what a monthly allowance leaves for others**, and nodes that run out in the same month were never simulated beyond a tenth. See [allowance.md](allowance.md#limits).
-
-**Repair misses its 3 minutes after a large loss.** At full size and with the default of 4 spares, some section is late after one in six to one in
-four drops of 5% of the nodes, and after under 1% of the drops of 2% ([custody.md](custody.md)).
-
-**Cutting off a fifth of the nodes can still starve a crowded fleet**, and a node whose machine is full is then removed. In a model it now takes
-under 1.7% of a core for each node, where it took under 3%. See [starved.md](starved.md). With 2.4% on average, 74 of 9,900 real nodes were removed,
-nearly all on the slowest machine ([scale.md](../docs/scale.md)).
-
-**Some waits among 9,900 processes are not traced.** In the fill, 1% of writes took over 23 s. And three of 30 clients needed 22 to 42 s to fetch the history
-that a cut had made, where the others needed at most 6 s. Two of them then missed the plan's end, as a `finish` phase leaves only a quarter of its time for the last fetch.
-
-**A client with thousands of connections and too little processor time once did not recover.** Its dials are bounded now, but the failure was
-never reproduced, so the cure is not proved. See [starved.md](starved.md#a-clients-dials).
-
-**A section that restarts at once on under 1% of a core for each node is slow to calm down**, in a model of that. The failure
-detector and its lookups then still reach two thirds of the section. See [starved.md](starved.md).
-
-**Reads under faults miss their aims.** At `f7e2546`, on three fleets of 60 machines, p99 was 338 to 429 ms in a storm, against 320, and 326 to 828 on mixed homes, against 460.
-The worst run was not traced. A gateway takes 14 to 21 processor seconds for a GiB from mixed homes, against 9. See [performance.md](../docs/performance.md#on-home-links).
-
-**A write waits about 8 s if two of its chunk's holders are dead**, until they are removed. See [ingest.md](ingest.md#writes-that-wait-for-seconds).
-
-**A gateway that is short of processor refuses new reads for the sake of slow downloads** that are under way, unless the cache has them. 5,000 downloads at 0.9 Mbit/s need
-about four cores, and the process then takes about 600 MiB more than its buffers and cache, which its allocator keeps. See
-[slow-readers.md](slow-readers.md#limits). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the floods that are not defended.
-
-**Losing a relay stalls the homes that depend on relays for 2 to 6 s**, and makes each party that used it close its direct
-connections too. That works around a queue in iroh. See [relays.md](relays.md), which has the other limits of relays.
-
-**An idle node at full size costs more than it should**, an elder by half. See [guest.md](guest.md#idle).
-
-**Repair fills an uplink of 1 Mbit/s or less, and a newcomer's downlink,** unless its node has a limit. See [uplinks.md](uplinks.md#uplinks-under-4-mbits).
-
-**A far client's writes to a busy section take seconds**, as a confirmation takes three round trips. See [confirmation.md](confirmation.md#a-busy-section).
-
-### Small costs
-
-**`put` saves a chunk once for each file that has it.** Each time takes its own receipts and confirmation, so 10,000 files of the same byte took 5.5 s, and as many different ones 9.3 s
-(a debug build, 8 nodes, a busy machine). The publisher could remember the addresses of one pass.
-
-**After fast growth, a few old nodes are in everyone's routing table** for some minutes: over 130 peers at 25,000 nodes, against a mean of
-10. See [scale.md](../docs/scale.md).
-
-**An elder that is alone in a height repeats itself** every 5 s (sweep seed 2007505). By our reading that ends with the next
-entry or roll call, after about ten minutes at most, and holds nothing up. We left it: the repeats are also what wakes elders
-that return after a lost quorum, and a few small notes are not worth a risk to that.
 
 ## In the protocol
 
@@ -322,7 +204,7 @@ second, and can undo a demotion, as the waits between admissions and promotions 
 the other side was still asking its own elders for the entries, so `audit` would have failed for ever. Now the absorbed
 members are asked first, and an elder takes no request to leave while it is filling a gap. It gives up after twelve failures
 in a row. Waiting for the history *before* the absorb was rejected without a trial: one lost entry would then stop a merge for
-good. Some holes remain: see "Open". Test:
+good. Some holes [remain](../docs/known-issues.md#writes-that-stop-and-nodes-that-are-stuck). Test:
 `the_history_of_an_absorbed_side_outlives_all_of_its_members`.
 
 **One adult could keep its new neighbours from ever being promoted.** It offered chunks that do not exist, and was "busy"

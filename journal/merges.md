@@ -33,3 +33,10 @@ time that the far side needs. It refuses them only between its seal and the next
 
 A pledge cannot be taken back, even if the small side grows again. The merge completes and the section splits afresh.
 Taking it back would need the other side's consent, which is the rollback that we set out to avoid.
+
+## A false absorb
+
+This is still [open](../docs/known-issues.md). A proof has an absorb's header and not the seal. So a quorum of lying elders in a 0-child can claim to have
+absorbed their sibling, and the real sibling's entries then pass for those before its seal. See the absorb in
+`an_absorb_cannot_undo_its_siblings_entries`, which has no seal. The seal alone would not cure it, as the liars can invent its signers. A proof
+would need the sibling's steps up to the seal too, and so become a tree.

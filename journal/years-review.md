@@ -1,7 +1,7 @@
 # An attack on notices, names and purges
 
 A reviewer who wrote none of it attacked the three keys, revocation, checkpoints, re-founding, upgrades, names, takedowns and the monthly allowance. Five faults were
-shown by a failing test and are fixed, of which three could lose saved records or versions. What is left is in [SECURITY.md](../SECURITY.md) and [bugs.md](bugs.md#open).
+shown by a failing test and are fixed, of which three could lose saved records or versions. What is left is in [SECURITY.md](../SECURITY.md) and [known-issues.md](../docs/known-issues.md).
 
 ## Fixed
 
@@ -21,7 +21,7 @@ For the fourth we did not let a node without either list take any genuine grant.
 reaches one node at a time, and half of the time without its lists. Beside all the sweep's checks, no node may keep what is purged or serve what is withdrawn, and all else must be read in the end.
 
 Seeds 0 to 299, and 1,200 harsh ones from 1000000000, made 23,700 purges, and none went wrong. One seed, 1000000418, missed the 180 s of promise 5 for a chunk that was not taken down: nodes
-were still leaving. That is [open](bugs.md#open).
+were still leaving. That is [open](../docs/known-issues.md).
 
 With a planted bug that lets a node fetch a purged chunk again, four of the test's eight seeds fail. The lab's checker still does not withdraw or purge.
 
