@@ -506,7 +506,7 @@ the revoked grant, and that an honest write fails, and succeeds once the key is 
 | The sweep's `Extra`, the gauge's `trains`, the client's `with_chunks_of`, the lab's `--data-seed` (not listed above) | Options for new tests. The old ones keep their values and their dice. |
 | The browser's `rebound.example`, `dist/test`, two plants, the fuzz target `deny_list`, the cache's test of free space (not listed) | They add a case or follow code that moved. |
 
-## Four faults of tests on a busy machine: not yet checked
+## Faults of tests on a busy machine: not yet checked
 
 | test | change |
 |---|---|
@@ -514,3 +514,4 @@ the revoked grant, and that an honest write fails, and succeeds once the key is 
 | `a_volunteer_answers_questions…` | Its terminal starts with the default action for SIGHUP. Under `nohup` the node inherited "ignore", and outlived its window. And its stand-in for `systemctl stop` now really waits for the node's end: it looked at open files, which another user namespace cannot see. |
 | The lab's `every_lie_is_a_violation` | Its lying gateway yields once before it cuts a reply, so that the lie is always sent. |
 | `an_audit_resumes…` | Its loop has a deadline. |
+| `the_months_count_is_no_less…` | It saves 48 MiB and not 20. By its address the home keeps as little as half, and once moved less than the 10 MB that the test demands. |

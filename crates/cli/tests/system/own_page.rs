@@ -76,7 +76,7 @@ fn the_months_count_is_no_less_than_what_has_crossed_the_network_card() -> Resul
     for nat in [Nat::Preserving, Nat::Random] {
         let village = Village::found(nat)?;
         village.founder.machine.run(
-            "sectionstore steward grant > grant; head -c 20M /dev/urandom > scans
+            "sectionstore steward grant > grant; head -c 48M /dev/urandom > scans
              sectionstore put scans --ticket ticket --grant grant",
         )?;
         let home = village.start_home("SECTIONSTORE_NODE_MONTHLY_TRAFFIC=500GB")?;
