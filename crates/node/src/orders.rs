@@ -78,7 +78,12 @@ pub fn set_capacity(dir: &Path, bytes: u64) -> io::Result<()> {
 
 /// Has the node in `dir` keep off the network, also after a restart, or come back.
 pub fn set_paused(dir: &Path, is_paused: bool) -> io::Result<()> {
-    if is_paused { put(dir, PAUSED, "") } else { remove(dir, PAUSED).map(drop) }
+    if is_paused {
+        return put(dir, PAUSED, "");
+    }
+    remove(dir, PAUSED)?;
+    // Or a power cut could bring the pause back, and the node would stay off unnoticed.
+    sectionstore_store::sync_parent(&dir.join(PAUSED))
 }
 
 /// Whether the node in `dir` has been told to pause.

@@ -25,3 +25,4 @@ pub use error::StoreError;
 pub use files::replace;
 pub use folder::{Condition, Store};
 pub use journal::JournalFile;
+pub use sectionstore_os::sync_parent;
