@@ -513,6 +513,8 @@ gateway's reads waited for seconds behind its proofs** ([maps.md](maps.md#a-cold
 for iroh's `close`, which waits for every peer, and after that dropping the endpoint no longer aborts it. So the old socket outlived the rest, once by 24 s, and paused nodes still sent packets.
 A node now retires its endpoint as it does for a replacement, and waits until the port is free (`a_node_that_closes_while_a_peer_is_silent`).
 
+**A power cut undid `node resume`** (`upkeep.py`, seed 13 at 3d1c8d9). The file `paused` was removed without a sync of its folder, so the node came back paused, and stayed off.
+
 ## Found by trials of the gateway and the commands
 
 **The deny list refused too much and too little.** One denied bag took `bagit.txt` from all others, and a stranger's folder that listed the collection took

@@ -506,7 +506,7 @@ the revoked grant, and that an honest write fails, and succeeds once the key is 
 | The sweep's `Extra`, the gauge's `trains`, the client's `with_chunks_of`, the lab's `--data-seed` (not listed above) | Options for new tests. The old ones keep their values and their dice. |
 | The browser's `rebound.example`, `dist/test`, two plants, the fuzz target `deny_list`, the cache's test of free space (not listed) | They add a case or follow code that moved. |
 
-## Faults of tests on a busy machine: not yet checked
+## Faults of tests on a busy machine
 
 | test | change |
 |---|---|
@@ -515,3 +515,12 @@ the revoked grant, and that an honest write fails, and succeeds once the key is 
 | The lab's `every_lie_is_a_violation` | Its lying gateway yields once before it cuts a reply, so that the lie is always sent. |
 | `an_audit_resumes…` | Its loop has a deadline. |
 | `the_months_count_is_no_less…` | It saves 48 MiB and not 20. By its address the home keeps as little as half, and once moved less than the 10 MB that the test demands. |
+
+Someone who wrote none of these has read them, without running them, and finds each as strict as before. No assertion or limit has changed. The allowance's test now leaves out only bytes that were
+never fetched. With 48 MiB, the count of a home's traffic has less idle traffic in it, but the same bounds. The same reader accepts the new `holders_that_have_neither_list…`: the honest write that fails
+is the one that succeeds after the change of key, so the refusal has no other cause.
+
+## `outside.py` took a lost quorum for a fork
+
+It compared all that `status` says of a generation, and that now includes `confirmed`. With seed 21 it so reported four forks, in which only that flag differed. It now leaves that one field out, and
+`doctor` has a fork that it must catch. The same record then has no violation. Someone else has read and accepted the change.

@@ -259,3 +259,60 @@ Only six leavers took their disks, and the record does not show whether any leav
 - A leaver needs as many verified proofs as before, from different adults. A wrong one only lets it ask one more, which a liar could already get by refusing.
 - We found no new way to a false "not found". Heirs may be any adults already, and the leaver's place stays a vacancy until the holders have its chunks.
 - "Four of the next five holders" in the documents means five that neither leave nor lie. An heir can be further off.
+
+## The check of names, takedowns and volunteers
+
+It was done by someone who had written none of the code, and who then wrote the two fixes below. Seeds were listed beforehand, but for 14 and 16204. Every run that was started is here.
+Two ran at a time, on a machine of 32 cores with other work, at a load of 50 to 320.
+
+**Where the older checks were blind.** `lab run` seats 7 elders unless told otherwise, and neither it nor `outside.py` signs a notice, drops history, limits traffic, pauses a node through its own
+command or takes a disk away. On one machine nothing lost an unsynced write. So [`upkeep.py`](../docs/checker.md#upkeep) was written from the documents. Its 23 doctored records all fail. With the syncs of chunks
+turned off by a preloaded library, its power cuts left 61 of 74 saved files on no disk; that run was then stopped.
+
+`lab run --isolate --seed S --rounds 2 --name-rate 3 --leavers-stay-away --file-rate 10`, with 4 spares. *19* is `--nodes 260 --parameters '--elders 19 --split-at 30 --merge-at 22'`, and *defaults* is
+the same with 45 and 20. *Liars* are the seven kinds in the guide. *Calm* is the longest time to a census with all copies in place and a history that stands still.
+
+| seed | commit, and other flags | seconds | faults | writes | reads | versions | splits, merges | calm, s | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 15106 | 48d22ba | 655 | 154 | 9,159 | 34,382 | 170 | 6, 6 | 143 | 0 |
+| 16101 | 2692376, 19 | 624 | 141 | 8,663 | 33,219 | 185 | 4, 4 | 154 | 0 |
+| 16201 | adc06a4, 19, liars | 497 | 147 | 9,119 | 36,072 | 139 | 7, 5 | 38 | 0 |
+| 15106 | adc06a4, `--faults loss,delay,one-way,kill,pause` | 531 | 120 | 9,098 | 35,118 | 138 | 6, 6 | 125 | 0 |
+| 16202 | 3d1c8d9, defaults, `--storm 120` | 399 | 96 | 7,408 | 28,779 | 115 | 3, 3 | 58 | 0 |
+| 16203 | 3d1c8d9, 19 on 130 nodes, `--storm 120`, no files, disks of 2, 4, 8 and 40 MB | 390 | 106 | 6,326 | 26,246 | 148 | 4, 4 | 38 | 0 |
+
+In the last, radii changed 467 times and 5,965 deletions were checked. The three long calms came at loads of about 200 to 300. In the one that we read, sections were still deciding entries after 124 s.
+A run of 14 nodes with one jump of a clock and no other fault (seed 16204, 3d1c8d9) broke no promise, and was refused as vacuous, as it should be. `outside.py` with seed 21 at adc06a4 had 12 faults, and
+no violation once [a fault of its own](changed-tests.md#outsidepy-took-a-lost-quorum-for-a-fork) was mended.
+
+`upkeep.py run BINARY OUT S`. Faults leave out joins, and each put is a folder.
+
+| seed | commit | seconds | faults | puts | reads | calm, s | violations |
+|---|---|---|---|---|---|---|---|
+| 0 | a build from before dc136b7 | 524 | | | | | **nodes ended, and paused ones sent packets.** The script's own order of steps was wrong too, and it was cut short. |
+| 1 | 2692376 | 508 | 50 | 270 | 27,548 | 89 | 0 |
+| 11 | adc06a4 | 368 | 66 | 178 | 34,917 | 28 | 0 |
+| 12 | adc06a4 | 409 | 63 | 195 | 22,137 | 26 | 0 |
+| 13 | 3d1c8d9 | 486 | 57 | 269 | 40,989 | | **a node stayed paused,** and so two purged chunks stayed on a disk; **a withdrawn record was read** |
+| 14 | 3d1c8d9 | 371 | 69 | 218 | 40,246 | 25 | **a withdrawn record was read** |
+| 13 | 50c8ea4, with the fix for `resume` | 348 | 60 | 290 | 42,001 | 22 | 0. The read of a withdrawn record is a race, which is not fixed and did not recur. |
+
+| promise | verdict |
+|---|---|
+| 1. Saved means four durable receipts, and is not lost | Held, also through twelve emulated power cuts of the whole network. |
+| 2. The right bytes, or an error | Held. |
+| 3. One history | Held. |
+| 4. No stale authority | Held. |
+| 5. Five holders within 3 minutes | Held. At each last census of `upkeep.py`, every chunk that was not purged had nine copies or more. |
+| Versions form one chain, `get` gives the newest, and a gateway lags by 5 s at most and never goes back | Held. |
+| A withdrawn record is refused | **Broken twice,** each time while the steward's key was being replaced: [open](../docs/known-issues.md). Otherwise the last read began 11 s after the command. |
+| It is still repaired, an undo or a new key brings it back, and shared files are spared | Held. |
+| A purge deletes every copy and nothing else | Held, but for the run with the node that stayed paused. |
+| A revoked grant, or one that a new key has voided, writes nothing; a revoked invite's node is removed | Held. |
+| Readers with an old map or none, and nodes that slept, get in after history has been dropped | Held. The old map took each section from a checkpoint. |
+| The allowance is never passed, and a node steps aside and comes back | Held. But 100 MB has a margin of 65 MB, and the kernel counted at most 46, so a small miscount would pass. |
+| A paused node sends nothing, and resumes | **Broken, and fixed twice:** its socket outlived the pause (2692376), and a power cut undid `resume` (50c8ea4). |
+| A node carries on after its disk or its `chunks/` has gone | **Broken** by that socket, and held since. |
+
+**Not checked:** real power cuts, home links, relays and NATs, re-foundings, upgrades, Windows, `withdraw --written-by`, a thief of the service's key, a month's end, readers' shares of an allowance, floods,
+the pages, liars together with takedowns, a section that is quite full, and anything that takes more than megabytes or minutes.

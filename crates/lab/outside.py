@@ -358,7 +358,9 @@ def judge(events):
         figures["status: " + ("done" if status["sections"] else "failed")] += 1
         for section in status["sections"]:
             prefix, generation = section["prefix"], section["generation"]
-            check("fork", seen.setdefault((prefix, generation), section) == section, status)
+            # Whether a quorum has answered just now is no part of the section's state.
+            state = section | dict(confirmed=None)
+            check("fork", seen.setdefault((prefix, generation), state) == state, status)
             check("went back", generation >= latest.get(prefix, 0), status)
             latest[prefix] = generation
     for sample in of("disks"):
@@ -391,6 +393,7 @@ DOCTORED = [
     ("listing", dict(kind="listing"), dict(entries=[])),
     ("get", dict(kind="get", due=True), dict(got=None)),
     ("went back", dict(kind="status"), dict(sections=[dict(prefix="", generation=0)])),
+    ("fork", dict(kind="status"), dict(sections=[dict(prefix="", generation=0, hash=h) for h in "ab"])),
     ("capacity", dict(kind="disks"), dict(disks={0: (2, 1)})),
     ("five holders", dict(kind="census"), dict(short=1)),
     ("five holders", dict(kind="fault"), dict(end=-REPAIR_S)),
