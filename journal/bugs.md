@@ -431,7 +431,7 @@ empty ticket, and could never join. A ticket now falls back on members that are 
 These were found with `lab`, on a 32-core machine that other work kept busy.
 
 **Reads failed in a long repair storm** (680 of 3,030, with upload limits). BBR3's estimate of a holder's link sank to a quarter of
-it. See [uplinks.md](uplinks.md). No test holds this one but `crates/lab/home-links.sh storm`.
+it. See [uplinks.md](uplinks.md). No test holds this one but `testing/lab/home-links.sh storm`.
 
 **One hiccup let repair crowd readers out for good.** The gauge took a bunch of acknowledgments for a faster link, and never went below
 half of that again. Reads took up to 20 s, and some failed. See [storms.md](storms.md). Test:

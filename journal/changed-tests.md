@@ -206,7 +206,7 @@ in 100 kB, so the network did not start. Its nodes now have 200 kB. The file tha
 
 ## One harness
 
-The runs of `cli/tests/checker.rs` and of `plants/run` moved from `checker` to `lab` with every limit, time, seed and
+The runs of `cli/tests/checker.rs` and of `testing/plants/run` moved from `checker` to `lab` with every limit, time, seed and
 random draw as it was. Their chunks have the same lengths, but take their bytes from the lab's generator. Node keys are new in each run,
 so no run ever depended on those bytes. A listing of a node's chunks now fails on an unexpected error, where it used to skip the file.
 
@@ -238,7 +238,7 @@ The specification has changed ([ready.md](ready.md)), and these tested the old r
 ## The second custody (`d8d2519`)
 
 The specification changed: nothing says "not found", a copy is deleted only to make room and on any five proofs from ahead, spares are
-refilled at once, and a split does not wait for chunks. These tests changed with it. `git show d8d2519 -- crates/sim` has each.
+refilled at once, and a split does not wait for chunks. These tests changed with it. `git show d8d2519 -- testing/sim` has each.
 
 | test | change |
 |---|---|

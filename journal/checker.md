@@ -150,7 +150,7 @@ once for each chunk. Counters in nftables showed 2.7 to 3.9 GB on the nodes' TCP
 
 **The simulator passed** 3,550 new seeds at df75f96, with `sim sweep` from 7700000 and from 1007700000, about half each.
 
-**The seven planted bugs** were each caught by their `cargo test`. `plants/run` fails all the same, as the checker missed two:
+**The seven planted bugs** were each caught by their `cargo test`. `testing/plants/run` fails all the same, as the checker missed two:
 
 - **`unsynced-vote` passed the checker,** in 19 stalls. It had been caught only once in each run before. Only the store's
   `power_loss` test holds that promise reliably.

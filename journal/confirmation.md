@@ -14,7 +14,7 @@ holders and retired elders still have their keys, and may answer willingly. Cloc
 
 The client sends a nonce, and a quorum of generation g's elders sign "I am at g and have precommitted no value after it".
 Any certificate for g+1 would share an honest signer with that quorum, so g was current after the nonce was made. A write
-is confirmed *after* its receipts, with a nonce that covers them. `spec/` finds the stale acknowledgment when confirmation
+is confirmed *after* its receipts, with a nonce that covers them. `testing/spec/` finds the stale acknowledgment when confirmation
 is left out. Bytes need no authority, as the address proves them.
 
 ## Choices made while writing it

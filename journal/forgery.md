@@ -15,7 +15,7 @@ There were three causes:
 
 ## What there is now
 
-| part | in `crates/sim` | what it does |
+| part | in `testing/sim` | what it does |
 |---|---|---|
 | tampering | `src/liar/tamper.rs` | Turns any message into a tree of fields, and changes one. A signature becomes garbage, the liar's own, another from the same message, or one heard earlier. Or the signatures stay, and a number, hash, list or byte beside them changes. New fields are attacked without new code. |
 | claims | `src/liar/forger.rs` | Makes up what would pay if it passed: another's leave, a ban, a removal, a join, a seat, votes for all, an entry or a re-founding that it alone has signed, a contact, a chunk without a stamp, an empty slice, and signatures for another network. |

@@ -12,7 +12,7 @@ builds. Times are therefore only rough. Where no commit is named, they were reco
 Random bytes never get past a signature or name the current slot. So the targets start from a simulated network's real
 traffic, under a signature scheme that accepts anything from the liars. A node starts from its recorded disk and hears its
 recorded messages, with the fuzzer's in between: 506 of its 679 seeds get it to accept an entry. The commands are in
-[fuzz/README.md](../fuzz/README.md).
+[testing/fuzz/README.md](../testing/fuzz/README.md).
 
 | target | inputs | edges: from the seeds; at the end | findings |
 |---|---|---|---|

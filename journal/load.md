@@ -9,7 +9,7 @@ The figures below were recorded in bb35c31.
 
 ## What it refuses to hide
 
-These follow from reasoning, and each is held by a test against a fake gateway (`crates/lab/src/load/tests.rs`).
+These follow from reasoning, and each is held by a test against a fake gateway (`testing/lab/src/load/tests.rs`).
 
 - **Stalls.** A fixed set of clients stops asking while the store stalls, so a long stall costs only a few samples. Arrivals
   are therefore a Poisson schedule on a thread of their own, and times run from when a request was due. The closed loop is

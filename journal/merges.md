@@ -13,7 +13,7 @@ step that might have to be undone.
 
 The 1-child *seals* (a last entry) and the 0-child *absorbs* the seal in an ordinary entry. A small model, a trial before
 the code, forked in 5 steps when an old seal was replayed after the prefix had merged and split again. So each state
-keeps, for each bit of its prefix, the split that made it, and seals must share it. `spec/` now holds such a model.
+keeps, for each bit of its prefix, the split that made it, and seals must share it. `testing/spec/` now holds such a model.
 
 ## What changed when we wrote it
 

@@ -7,7 +7,7 @@ A node that is behind looks its own section up, and a lookup ends at a member of
 sweep showed the hole. A split was decided, and no member of one child received the entry. They were told that they were behind,
 asked the other child, and were sent back to each other for ever. That child's addresses had no working section.
 
-The model in `spec/` could not see this. It has no messages, and takes a certified entry to be known.
+The model in `testing/spec/` could not see this. It has no messages, and takes a certified entry to be known.
 
 **First fix (ef5b29e).** A node that applies a split computes both children, so it answered a lookup by a member of the other
 child from its map. That was ten lines, and passed a test that drops every announcement of a split. But the other child is kept

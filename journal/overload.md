@@ -12,7 +12,7 @@ chunk before it finds that it has no room. So it served a third of what it could
 Fetches queue, with 4 MiB under way for each node of the network. While anyone has waited half a second, a new request is
 answered from the cache or gets 503 at once. A response that has begun is never refused a chunk.
 
-`crates/lab/overload.sh`, three times each in turn, on a quiet machine. The network has 4 cores and the readers 12 others.
+`testing/lab/overload.sh`, three times each in turn, on a quiet machine. The network has 4 cores and the readers 12 others.
 They ask for 3,000 records a second, of 1,000, for 8 s. Between the two commits lie also [endpoints and hashing](lanes.md),
 which did not change the capacity on so few cores.
 

@@ -8,7 +8,7 @@ A model put the floor at 125 ms without loss, and at 181 with it (p99: 232).
 
 ## What was measured
 
-`RECORDS=200 LENGTH=55 crates/lab/home-links.sh calm`: 60 nodes, 569 reads at 10 a second, one call to each source. Five networks ran side by side
+`RECORDS=200 LENGTH=55 testing/lab/home-links.sh calm`: 60 nodes, 569 reads at 10 a second, one call to each source. Five networks ran side by side
 on 32 cores that did nothing else, with 3 to 4% of the packets over 10 ms late. A scratch build, which was not kept, had a switch for each idea.
 Each row is one run on a layout of its own, so p99 is its sixth slowest read, and differs by 40 ms between equal runs. No read failed.
 

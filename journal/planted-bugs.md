@@ -1,11 +1,11 @@
 # Planted bugs: can the checks fail?
 
-We keep bugs as patches in `plants/`, each with the commands that must catch it. That is how we know that the checks can fail. Several got
+We keep bugs as patches in `testing/plants/`, each with the commands that must catch it. That is how we know that the checks can fail. Several got
 through at first, and this file says which, and how the holes were closed.
 
 A run without violations means nothing unless a wrong system would have had some. So we broke the system on purpose, one
-bug at a time. Each bug is a patch in `plants/`, and never a switch in the code. The patch names the commands that must
-catch it and what they must say. `plants/run [PLANT...]` applies it to a scratch copy and runs them, and `.ci/run` fails when
+bug at a time. Each bug is a patch in `testing/plants/`, and never a switch in the code. The patch names the commands that must
+catch it and what they must say. `testing/plants/run [PLANT...]` applies it to a scratch copy and runs them, and `.ci/run` fails when
 a patch no longer applies.
 
 ## What caught what
@@ -33,7 +33,7 @@ Some of these bugs can be made in a second place, so there are four more plants:
 | `unsynced-name`: the file is synced, its folder is not | `power_loss` | The checker was not tried: the file's own sync would stall and hide it. |
 | `unverified-disk`: a holder does not hash what it reads | `store`'s `a_torn_or_flipped_file_is_never_served…` | The checker was not tried: clients verify too, so no reader would get a wrong byte. |
 
-`spec/` shares no code with the system, so no plant can reach it. It has flaws of its own, three of which match plants here:
+`testing/spec/` shares no code with the system, so no plant can reach it. It has flaws of its own, three of which match plants here:
 no confirmation, confirming despite a precommit, and a restart that forgets a precommit. The simulator replaces `store`, so
 it cannot see the plants in that.
 
@@ -96,7 +96,7 @@ and in one of those the storms had again decided nothing.
 Without a plant, no trial gave a violation: 30 nodes with each of the two plants' commands, and 210 to 238 with all faults and six kinds of
 liar (`--seed 8001 --rounds 1`, 13 sections). The run with `--faults kill,lost-quorum` was rightly refused for its idle storms.
 
-`plants/run` then passed twice, in 25 minutes each on a busy machine. Each plant failed its `cargo test`, as in the tables above. In the second
+`testing/plants/run` then passed twice, in 25 minutes each on a busy machine. Each plant failed its `cargo test`, as in the tables above. In the second
 run, three plants also got **Vacuity**: their storms decided nothing. In the two that we looked at, every quorum was gone within seconds. The checker said:
 
 | plant | check | violations, with these changes on 89f1ec1 | at 4bd3815 |
@@ -112,7 +112,7 @@ run, three plants also got **Vacuity**: their storms decided nothing. In the two
 ## All plants again, at 0e7aeed
 
 The patches of `unproved-deletion` and `unverified-read` had moved with their code (9e51a98, 1ac32c6), and had not been run since. So someone who
-wrote none of the code ran `plants/run` once, in 27 minutes on a very busy machine. **All 11 plants were caught, by all 18 commands**: 11 of
+wrote none of the code ran `testing/plants/run` once, in 27 minutes on a very busy machine. **All 11 plants were caught, by all 18 commands**: 11 of
 `cargo test` and 7 of the checker.
 
 | plant | check | violations |
@@ -134,7 +134,7 @@ our guess at the cause, and was not tested. The checker might miss these two in 
 ## The 21 that got through
 
 Every plant above was chosen by us. Trials from outside then planted 21 others at 53fe7d7, and all but `three-fifths-quorum` passed `cargo test` and 600 seeds.
-[forgery.md](forgery.md) says why, and what has changed. `plants/run` now catches all 21, each by the test below. The last column is how many seeds of
+[forgery.md](forgery.md) says why, and what has changed. `testing/plants/run` now catches all 21, each by the test below. The last column is how many seeds of
 `sim forgery --seeds 40` fail as well, just after d7a14c9. Without a plant none does. That run is the second half of each seed of `sim sweep`.
 
 | plant | the test that catches it | seeds of 40 |

@@ -31,7 +31,7 @@ And a sitting elder that never says "ready" now keeps its seat, for as long as i
 one handover by about 12 s, and then sit.
 
 We rejected, by reasoning, seating whoever is ready (the proposer could leave out the honest), and never waiting (it would seat the dead in place of the living).
-[`spec/src/succession.rs`](../spec/src/succession.rs) checks the rule for seven seats.
+[`testing/spec/src/succession.rs`](../testing/spec/src/succession.rs) checks the rule for seven seats.
 
 ## A successor that has just died
 

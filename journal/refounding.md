@@ -67,6 +67,6 @@ Old elders whom the new ones do know are reminded for two months.
 - The history of a prefix begins again, so `audit` no longer replays what came before, unless it did so earlier.
 - An order for a section that has been absorbed is refused, and the root must name the wider prefix. A captured section whose prefix ends in 0 can
   force that with a false absorb, in maps that ask it first.
-- A captured section can use a later order for another section to outbid its own, in maps that have missed that ([the model](../spec/README.md)). So re-found it last.
+- A captured section can use a later order for another section to outbid its own, in maps that have missed that ([the model](../testing/spec/README.md)). So re-found it last.
 - If the sibling's elders miss the delivery and absorb an old seal, two sections own the same addresses. The root must then re-found their parent.
 - A fresh node's zone is its invite's label or else "unknown", as no elder has seen its packets.

@@ -97,7 +97,7 @@ was never reproduced. In eight later runs, each of the 72 homes ended in a real 
 
 ## What it costs when idle
 
-`unshare --net crates/lab/relay-cost.sh target/release/sectionstore NODES RELAYS`, one minute each, on loopback:
+`unshare --net testing/lab/relay-cost.sh target/release/sectionstore NODES RELAYS`, one minute each, on loopback:
 
 | commit | nodes | relays | a node's processor | its PSS | both relays, for each node |
 |---|---|---|---|---|---|

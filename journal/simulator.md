@@ -7,7 +7,7 @@ signatures, so its times are a floor.
 ## The problem
 
 The failures that matter need a split, a handover and a power cut within one second of each other, in one of 400 sections.
-Real processes reach that rarely and never twice. So the protocol is a pure state machine, and `crates/sim` is a second
+Real processes reach that rarely and never twice. So the protocol is a pure state machine, and `testing/sim` is a second
 driver for it: one queue of events, one seed. What it has found is in [bugs.md](bugs.md).
 
     cargo run --profile sim --bin sim -- sweep --seeds 1000      # small networks, random faults

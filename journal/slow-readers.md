@@ -14,7 +14,7 @@ a failure in 18 s. With packets of 1,460 bytes, 80 of the 300 were cut off, and 
 (`lab slow-readers --readers 300 --records 8 --seconds 18`, on 6d35a22).
 
 **Cached records that were refused in an overload had the same cause.** We suspected the cache of evicting them, and logged for each request
-of `crates/lab/overload.sh` whether its first chunk was cached and how much was reserved. In seven floods, 44 requests for a cached chunk were
+of `testing/lab/overload.sh` whether its first chunk was cached and how much was reserved. In seven floods, 44 requests for a cached chunk were
 refused, every one with all 1,024 MiB reserved; in floods that stayed under that there was none. First reads had reserved the memory while they
 queued, in the tenth of a second before the queue counted as an overload. A cached read then had to wait for memory, and in an overload whatever
 would wait is refused.
@@ -63,7 +63,7 @@ So the responses keep within their 1 GiB, but **the process does not**: it takes
 with a load of 60 to 120 failed as the earlier ones did, with 1,600 to 2,900 slow readers refused. One of them had `MALLOC_ARENA_MAX=4`, which halved the
 memory but got no other read through, so we left the arenas alone.
 
-A flood of ten times the capacity (`CACHE_MIB=48 crates/lab/overload.sh`), with 411 reads of two favourites from the same address in each:
+A flood of ten times the capacity (`CACHE_MIB=48 testing/lab/overload.sh`), with 411 reads of two favourites from the same address in each:
 
 | version | failed in each flood | their median, ms | their p99, ms |
 |---|---|---|---|

@@ -10,7 +10,7 @@ homes its p99 was 612 ms, against 343 on equal ones.
 
 ## What we tried
 
-All figures are p50; p99 in ms for uncached records of 2 MiB, at 10 a second, from `[LINKS=--mixed] crates/lab/home-links.sh calm`. They are single runs of
+All figures are p50; p99 in ms for uncached records of 2 MiB, at 10 a second, from `[LINKS=--mixed] testing/lab/home-links.sh calm`. They are single runs of
 450 to 1,200 reads, so 5 to 12 lie beyond a p99. Other work kept the machine busy, and 2 to 10% of the packets were late unless noted. Compare only within a table.
 [performance.md](../docs/performance.md) has repeated runs.
 

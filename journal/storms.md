@@ -4,7 +4,7 @@ Reads took seconds in a repair storm because one hiccup could make a node overra
 cured that, and probably made repair slower. What was left of the slow reads came from chunks with few copies, so nodes have since come to
 [keep more](custody.md).
 
-**The problem.** In `crates/lab/home-links.sh storm` p99 was 2,159 ms, and 640 if the nodes were given limits. Without limits repair
+**The problem.** In `testing/lab/home-links.sh storm` p99 was 2,159 ms, and 640 if the nodes were given limits. Without limits repair
 also moved a third less. [uplinks.md](uplinks.md) ends without knowing why.
 
 All figures are from that emulator, one run of 3,030 reads each. Scratch builds traced every stripe and every look of every gauge, and

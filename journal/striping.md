@@ -6,7 +6,7 @@ A long read is cut into stripes, which are asked of all copies at once, as one h
 This is how stripes came to be, up to 0.2.0. How they are cut and hedged today is in [sources.md](sources.md).
 
 A home uplink needs 480 ms for one chunk, so no choice of holder could bring the slowest 1% of 2 MiB records under 500 ms.
-Whole chunks with hedges gave 1,319 ms. Figures are from `crates/lab/home-links.sh calm`, at 10 reads a second, one run
+Whole chunks with hedges gave 1,319 ms. Figures are from `testing/lab/home-links.sh calm`, at 10 reads a second, one run
 each; [docs/performance.md](../docs/performance.md) has the set-up and the other cases. The variants were switches in a
 scratch build.
 

@@ -21,7 +21,7 @@ ones were built and run.
 
 ## The run
 
-`upgrade/run` is scenario 50, with a second build that differs in a message, a stored format and a rule. One run, on a busy machine:
+`testing/upgrade/run` is scenario 50, with a second build that differs in a message, a stored format and a rule. One run, on a busy machine:
 
 | | |
 |---|---|
@@ -39,6 +39,6 @@ A second run, on later code, ended with 60 of 60 upgraded after 66 kills, 937 wr
 ## What is not shown
 
 - The next release is made up, and small. Nothing has changed the encoding of an entry, which takes two releases.
-- `upgrade/run` needs a second build, so `.ci/run` leaves it out, and `next.patch` can go stale unnoticed until it is run. The simulator's
+- `testing/upgrade/run` needs a second build, so `.ci/run` leaves it out, and `next.patch` can go stale unnoticed until it is run. The simulator's
   scenarios in `upgrades.rs` and the conversion's own tests do run there.
 - What a node runs is its own word. A liar can claim a release that it lacks, and is then a silent elder like any other liar.

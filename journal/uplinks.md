@@ -6,7 +6,7 @@ wrong one cannot hold them back. Repair is slower for it, and still fills an upl
 **The problem.** With nodes failing, the slowest 1% of reads took 1.7 times as long as when calm, and in a storm 3 s. With
 `--upload-limit`, which should have cured that, 680 of 3,030 reads got 503, and nobody knew why.
 
-"Emulator" is `crates/lab/home-links.sh`, on a machine that other work kept busy. "27 machines" is `crates/lab/home-fleet.sh` with
+"Emulator" is `testing/lab/home-links.sh`, on a machine that other work kept busy. "27 machines" is `testing/lab/home-fleet.sh` with
 one node on each, `MACHINES=27 RECORDS=135 RATE=5`. Each figure is one run. The traces came from print statements that were never
 committed. [docs/performance.md](../docs/performance.md) has the final figures. Those here were recorded in 5d48b71 and 667d8fc.
 
@@ -91,7 +91,7 @@ Not measured: a household's own uploads beside ours, round trips that differ, an
 Delay cannot tell a slow link from a fast one with jitter, which is why the rate had a floor. But [packet trains](bursts.md) can. Where they show under 4 Mbit/s the floor is
 half of their speed, one late look is enough to cut the rate, and near their speed it rises by only 0.5% a look.
 
-`MB=60 LENGTH=40 crates/lab/household.sh --up 2 --down 20` has three newcomers fetch from seven nodes, with no limit set, and samples all ten routers' queues (100 ms at most).
+`MB=60 LENGTH=40 testing/lab/household.sh --up 2 --down 20` has three newcomers fetch from seven nodes, with no limit set, and samples all ten routers' queues (100 ms at most).
 The machine was busy. Each figure is one run.
 
 | 2 Mbit/s up | queue, median ms | 95th percentile | MB between nodes |

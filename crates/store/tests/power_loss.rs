@@ -237,7 +237,7 @@ fn copy(from: &Path, to: &Path) {
     File::open(to).unwrap().sync_all().unwrap();
 }
 
-/// The folder is made in `OLD_FOLDER`, unless it is there already. So `upgrade/run` has one release
+/// The folder is made in `OLD_FOLDER`, unless it is there already. So `testing/upgrade/run` has one release
 /// make it, and the next convert it. Its node is an elder between its prevote and its precommit.
 #[test]
 fn a_crash_or_power_cut_at_any_sync_of_a_conversion_loses_nothing() {

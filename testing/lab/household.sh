@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures what repair adds to a household's round trips, with no limit set: see journal/uplinks.md.
 #
-#     crates/lab/household.sh --up 2 --down 20    # or any other options of `lab homes`
+#     testing/lab/household.sh --up 2 --down 20    # or any other options of `lab homes`
 #
 # Seven nodes each have every chunk, and NEW more fetch them all. Needs what home-links.sh does.
 set -eu

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What an idle node costs with a relay and without, and what it costs the relay.
-# As root: unshare --net crates/lab/relay-cost.sh BINARY NODES RELAYS [SECONDS]
+# As root: unshare --net testing/lab/relay-cost.sh BINARY NODES RELAYS [SECONDS]
 set -euo pipefail
 binary=$(realpath "$1") nodes=$2 relays=$3 seconds=${4:-60}
 dir=$(mktemp -d) && cd "$dir"

@@ -10,7 +10,7 @@ mod stage;
 // Decoders that their crates keep private are compiled here from the same files. That also spares
 // the fuzzer QUIC and HTTP, of which they need only the names of two errors.
 #[allow(dead_code)]
-#[path = "../../crates"]
+#[path = "../../../crates"]
 mod private {
     #[path = "store/src/chunk_file.rs"]
     pub mod chunk_file;

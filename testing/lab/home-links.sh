@@ -1,10 +1,10 @@
 #!/bin/bash
 # Measures reads from a network of real processes behind home links: see docs/performance.md.
 #
-#     crates/lab/home-links.sh calm ranges slow crowd faults storm
-#     LINKS=--mixed crates/lab/home-links.sh calm faults
-#     LINKS=--mixed LENGTH=60 crates/lab/home-links.sh calm publish
-#     crates/lab/home-links.sh links paths turns    # or any other figure of readers.sh
+#     testing/lab/home-links.sh calm ranges slow crowd faults storm
+#     LINKS=--mixed testing/lab/home-links.sh calm faults
+#     LINKS=--mixed LENGTH=60 testing/lab/home-links.sh calm publish
+#     testing/lab/home-links.sh links paths turns    # or any other figure of readers.sh
 #
 # Needs Linux with /dev/net/tun, iproute2, curl and jq, and 15 GB in $TMPDIR for the storm.
 set -eu

@@ -1,5 +1,5 @@
 //! When a section starts on the next protocol's rules. The nodes here only say that they run another
-//! release. Scenario 50, with two real builds, is `upgrade/run`.
+//! release. Scenario 50, with two real builds, is `testing/upgrade/run`.
 
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::Standing;

@@ -3,8 +3,8 @@
 # Each figure starts gateways of its own with empty caches, so to them nobody has read anything.
 #
 #     export TICKET=ticket DIR=scratch                         # home-links.sh does all this on one machine
-#     SECTIONSTORE_TOKEN=... crates/lab/readers.sh save URL    # once, through a gateway that takes uploads
-#     crates/lab/readers.sh links paths other-paths turns short-runs masters beside-masters tiles restart
+#     SECTIONSTORE_TOKEN=... testing/lab/readers.sh save URL    # once, through a gateway that takes uploads
+#     testing/lab/readers.sh links paths other-paths turns short-runs masters beside-masters tiles restart
 #
 # Needs `sectionstore` and `lab` in the PATH, curl and jq.
 set -eu
