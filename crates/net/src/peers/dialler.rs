@@ -13,8 +13,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::config::Role;
 use crate::sync::lock;
 
-/// Covers four tries of the first packet, so a peer that comes back is found within 2 s.
+/// Covers two to four tries of the first packet, so a peer that comes back is found within 2 s.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(4);
+/// A first packet is then sent again after 2 s.
+const MOST_PATIENT_RTT: Duration = Duration::from_millis(666);
 /// Bounds what peers that answer slowly on purpose can make us wait for others.
 const SLOWEST: Duration = Duration::from_secs(4);
 /// A node's dials under way, and the least time after which one that is late gives up its turn,
@@ -39,6 +41,12 @@ impl Dialler {
     /// What a handshake has lately taken.
     pub fn usual(&self) -> Duration {
         *lock(&self.usual)
+    }
+
+    /// The round trip to assume for a dial that is in no hurry. iroh repeats its probes for a hole
+    /// after a tenth of that, so this lets the first be answered.
+    pub fn patient_rtt(&self) -> Duration {
+        (12 * self.usual()).min(MOST_PATIENT_RTT)
     }
 
     /// How long a handshake may take, in either direction.

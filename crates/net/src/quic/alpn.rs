@@ -4,7 +4,9 @@
 //! that no longer speaks that one closes the connection with [`TOO_OLD`]. It could fail the handshake
 //! instead, but then the other side would not learn that it is the one to be upgraded.
 
-use iroh::endpoint::{ConnectError, ConnectOptions, Connection, ConnectionError, VarInt};
+use iroh::endpoint::{
+    ConnectError, ConnectOptions, Connection, ConnectionError, QuicTransportConfig, VarInt,
+};
 use iroh::{Endpoint, EndpointAddr};
 use sectionstore_protocol::release::FIRST_PROTOCOL;
 
@@ -25,10 +27,12 @@ pub async fn connect(
     config: &Config,
     endpoint: &Endpoint,
     to: EndpointAddr,
+    settings: QuicTransportConfig,
 ) -> Result<Connection, ConnectError> {
     let mut older = names(config);
     let newest = older.remove(0);
-    let options = ConnectOptions::new().with_additional_alpns(older);
+    let options =
+        ConnectOptions::new().with_additional_alpns(older).with_transport_config(settings);
     Ok(endpoint.connect_with_opts(to, &newest, options).await?.await?)
 }
 

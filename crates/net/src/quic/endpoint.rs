@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{
-    BindOpts, MtuDiscoveryConfig, NetReportConfig, PortmapperConfig, QuicTransportConfig, presets,
+    BindOpts, MtuDiscoveryConfig, NetReportConfig, PortmapperConfig, QuicTransportConfig,
+    QuicTransportConfigBuilder, presets,
 };
 use iroh::{Endpoint, RelayMap, RelayMode};
 
@@ -35,8 +36,16 @@ const CLIENT_WINDOW: u32 = 8 * CLIENT_STREAM_WINDOW;
 /// A few packets, so that a stream moves under the lowest download limit.
 const MIN_STREAM_WINDOW: u64 = 4096;
 
-/// A first packet that gets no answer is sent again after three times this, and then ever later.
-const INITIAL_RTT: Duration = Duration::from_millis(100);
+/// The round trip that a dial assumes when somebody waits for it. A first packet that gets no answer
+/// is sent again after three times this, and then ever later.
+pub const EAGER_RTT: Duration = Duration::from_millis(100);
+/// The one that the callee assumes. iroh punches holes on every connection, also on a direct one, and
+/// repeats its probe after a tenth of this. Each repeat that is too early costs four packets, one of
+/// them full. The callee loses little by waiting, as the caller repeats what a handshake has lost.
+const CALLEE_RTT: Duration = Duration::from_secs(1);
+/// The callee sends a keep-alive after 5 s of silence, and iroh allows no more. The caller's is early
+/// enough to arrive before that, or the two would cross and both be acknowledged.
+const CALLER_KEEP_ALIVE: Duration = Duration::from_millis(4600);
 
 /// Just over half the way from QUIC's least packet to Ethernet's. So a connection tries 1,452 bytes
 /// at once, and then 1,325. The usual search in four steps was half of a short one's bytes.
@@ -78,7 +87,7 @@ pub async fn bind(
         .net_report_config(probes)
         .portmapper_config(mapping)
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
-        .transport_config(quic(config, gauge))
+        .transport_config(quic(config, gauge).initial_rtt(CALLEE_RTT).build())
         .clear_ip_transports();
     if config.role == Role::Node {
         builder = builder.alpns(alpn::names(config));
@@ -97,7 +106,12 @@ pub async fn bind(
     builder.bind().await.map_err(|error| BindError::new(listen, &error))
 }
 
-fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
+/// The settings of a connection that we dial, and that assumes `rtt` until it has measured one.
+pub fn for_dial(config: &Config, gauge: &Arc<Gauge>, rtt: Duration) -> QuicTransportConfig {
+    quic(config, gauge).initial_rtt(rtt).keep_alive_interval(CALLER_KEEP_ALIVE).build()
+}
+
+fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfigBuilder {
     let (stream_window, window, calls, notes) = match config.role {
         Role::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
         Role::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
@@ -112,7 +126,6 @@ fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
     QuicTransportConfig::builder()
         .congestion_controller_factory(Arc::new(congestion::Factory(gauge.clone())))
         .mtu_discovery_config(Some(probes))
-        .initial_rtt(INITIAL_RTT)
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())
         .stream_receive_window(stream_window.min(limited.unwrap_or(u32::MAX)).into())
@@ -123,5 +136,4 @@ fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfig {
         .send_fairness(false)
         .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
         .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
-        .build()
 }

@@ -23,6 +23,7 @@ use crate::hub::Hub;
 use crate::meter::HANDSHAKE_BYTES;
 use crate::peers::line::Line;
 use crate::peers::link::Link;
+use crate::quic::endpoint::{EAGER_RTT, for_dial};
 use crate::quic::socket::Bound;
 use crate::quic::{alpn, punch};
 use crate::sync::lock;
@@ -99,6 +100,10 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
         let relays = relays.into_iter().map(TransportAddr::Relay);
         EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
     };
+    // A reader waits for a client's dial. Through a relay, punching holes is what makes it direct.
+    let is_eager = hub.config.role == Role::Client || reach.is_behind_nat();
+    let rtt = if is_eager { EAGER_RTT } else { hub.dialler.patient_rtt().max(EAGER_RTT) };
+    let settings = for_dial(&hub.config, &hub.gauge, rtt);
     lock(&hub.counted).dials += 1;
     loop {
         let Bound { endpoint, retired } = hub.socket.bound().await;
@@ -108,7 +113,8 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
             }
             sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
             hub.relays.doubt();
-            alpn::connect(&hub.config, &endpoint, at(hub.lookout.everywhere())).await
+            alpn::connect(&hub.config, &endpoint, at(hub.lookout.everywhere()), settings.clone())
+                .await
         };
         let handshake = hub.dialler.run(|| link.is_awaited(), async {
             let home = hub.lookout.at_home(reach.relay);
@@ -122,7 +128,7 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
             }
             let at_home = at(Vec::from_iter(home));
             tokio::select! {
-                connected = alpn::connect(&hub.config, &endpoint, at_home) => connected,
+                connected = alpn::connect(&hub.config, &endpoint, at_home, settings.clone()) => connected,
                 connected = everywhere => connected,
             }
         });

@@ -86,7 +86,10 @@ async fn call_peer(
 fn is_glance(request: &Request) -> bool {
     matches!(
         request,
-        Request::Map { .. } | Request::Notices(_) | Request::Custody(custody::Request::Stock)
+        Request::Map { .. }
+            | Request::FindNode(_)
+            | Request::Notices(_)
+            | Request::Custody(custody::Request::Stock)
     )
 }
 
@@ -146,6 +149,7 @@ async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) ->
         return deliver_own(hub, Delivery::Note(hub.key, note, None)).await;
     }
     let note = &note;
+    link.is_worth_keeping.store(true, Relaxed);
     exchange(hub, link, to, |line| async move {
         let frame = &Frame::new(line.protocol, Priority::Agreement, note.clone());
         let mut to = Sender::new(line.connection.open_uni().await.map_err(|_| Fault::Lost)?);

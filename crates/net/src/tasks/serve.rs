@@ -22,7 +22,7 @@ use crate::sync::lock;
 const NODE_LINGER: Duration = Duration::from_secs(30);
 /// A reader would notice the handshake, so a client waits longer.
 const CLIENT_LINGER: Duration = Duration::from_secs(300);
-/// Unless it has only asked the way, or how the node is. That goes round all of the network, and
+/// Either does not wait if it has only asked the way, or how the node is. That goes round all of the network, and
 /// this ends the connection before its first keep-alive.
 const GLANCE_LINGER: Duration = Duration::from_secs(4);
 /// On a [tour](crate::Touring), which makes a thousand connections a second.
@@ -65,12 +65,12 @@ pub fn adopt(
 /// Serves `line` until it closes, and closes it once it is unused.
 async fn serve(hub: Arc<Hub>, link: Arc<Link>, line: Arc<Line>) {
     let dialled = line.connection.side().is_client();
-    let linger = || match (dialled, hub.config.role) {
+    let linger = || match (link.is_worth_keeping.load(Relaxed), hub.config.role) {
+        _ if !dialled => ACCEPTED_LINGER,
         (true, Role::Node) => NODE_LINGER,
-        (true, Role::Client) if link.is_worth_keeping.load(Relaxed) => CLIENT_LINGER,
-        (true, Role::Client) if hub.config.touring.is_on() => TOUR_LINGER,
-        (true, Role::Client) => GLANCE_LINGER,
-        (false, _) => ACCEPTED_LINGER,
+        (true, Role::Client) => CLIENT_LINGER,
+        (false, _) if hub.config.touring.is_on() => TOUR_LINGER,
+        (false, _) => GLANCE_LINGER,
     };
     let unused = async {
         while line.used_at().elapsed() < linger() {
