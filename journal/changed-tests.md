@@ -524,3 +524,9 @@ is the one that succeeds after the change of key, so the refusal has no other ca
 
 It compared all that `status` says of a generation, and that now includes `confirmed`. With seed 21 it so reported four forks, in which only that flag differed. It now leaves that one field out, and
 `doctor` has a fork that it must catch. The same record then has no violation. Someone else has read and accepted the change.
+
+## `a_node_joins_comes_back…` took the joiner's rank for granted
+
+Two adults have one seat, and it goes to the one whose address ranks first. An address is a hash that covers the genesis, so any change to the
+parameters tossed a coin. If the joiner won, it rightly became the elder, and the test waited in vain for the standing `Adult`. The system was right.
+The test now picks an invite that loses, with the same assertions and limit. A second test runs the same steps with one that wins, and demands `Elder`.

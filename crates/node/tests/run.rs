@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use sectionstore_node::{Config, Error, Status, Store, StoreError, run};
 use sectionstore_protocol::disk::Identity;
+use sectionstore_protocol::history::Section;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::{Invite, Params, Peer, Reach};
@@ -69,15 +70,22 @@ async fn standing(dir: &Path, standing: Standing) -> Status {
     status(dir, |status| status.standing == standing).await
 }
 
-/// A running founder, and an invite that leads to it.
-async fn found() -> (TempDir, Running, Invite) {
-    let (dir, cast) = (tempdir().unwrap(), Cast::new(Params::default()));
+/// A running founder, and an invite that leads to it and then to the standing `Adult` or `Elder`.
+///
+/// Two adults have one seat. It goes to the one whose address ranks first, which is a matter of hashes.
+async fn found(outcome: Standing) -> (TempDir, Running, Invite) {
+    let (dir, mut cast) = (tempdir().unwrap(), Cast::new(Params::default()));
+    let leads_there = |number: &u32| {
+        let (_, section) = cast.grow(&Section::genesis(&cast.network), [*number]);
+        section.due_handover(cast.network.params()).is_some() == (outcome == Standing::Elder)
+    };
+    let number = (1..).find(leads_there).unwrap();
     let identity = Identity { key: key("node", 0), invite: cast.invite(0, None) };
     Store::create(dir.path(), &identity).unwrap();
     let founder = Running::start(config(dir.path(), None));
     let sockets = standing(dir.path(), Standing::Elder).await.sockets;
     assert!(sockets.iter().all(|socket| socket.ip().is_loopback()));
-    let mut invite = cast.invite(1, None);
+    let mut invite = cast.invite(number, None);
     let reach = Arc::new(Reach { sockets, relay: None });
     invite.ticket.peers.push(Peer { key: identity.key.public(), reach });
     (dir, founder, invite)
@@ -85,13 +93,22 @@ async fn found() -> (TempDir, Running, Invite) {
 
 #[tokio::test]
 async fn a_node_joins_comes_back_as_it_was_and_leaves() {
-    let ((_dir, _founder, invite), dir) = (found().await, tempdir().unwrap());
+    join_come_back_and_leave(Standing::Adult).await;
+}
+
+#[tokio::test]
+async fn a_node_that_outranks_the_founder_takes_its_seat_comes_back_with_it_and_leaves() {
+    join_come_back_and_leave(Standing::Elder).await;
+}
+
+async fn join_come_back_and_leave(outcome: Standing) {
+    let ((_dir, _founder, invite), dir) = (found(outcome).await, tempdir().unwrap());
     let node = Running::start(config(dir.path(), Some(invite)));
-    let before = standing(dir.path(), Standing::Adult).await;
+    let before = standing(dir.path(), outcome).await;
     node.stop().await;
 
     let node = Running::start(config(dir.path(), None));
-    let after = standing(dir.path(), Standing::Adult).await;
+    let after = standing(dir.path(), outcome).await;
     assert_eq!((after.key, after.sockets), (before.key, before.sockets));
     assert!(after.generation >= before.generation && before.generation > 0);
     node.leave().await;
@@ -100,7 +117,7 @@ async fn a_node_joins_comes_back_as_it_was_and_leaves() {
 
 #[tokio::test]
 async fn a_second_node_on_a_folder_is_refused_and_disturbs_nothing() {
-    let (dir, founder, _) = found().await;
+    let (dir, founder, _) = found(Standing::Adult).await;
     let second = run(config(dir.path(), None), pending(), pending()).await;
     assert!(matches!(second, Err(Error::Store(StoreError::InUse(_)))));
     assert_eq!(Status::read(dir.path()).unwrap().standing, Standing::Elder);
@@ -109,7 +126,7 @@ async fn a_second_node_on_a_folder_is_refused_and_disturbs_nothing() {
 
 #[tokio::test]
 async fn a_second_use_of_an_invite_says_why_it_waits() {
-    let (_dir, _founder, invite) = found().await;
+    let (_dir, _founder, invite) = found(Standing::Adult).await;
     let (first, second) = (tempdir().unwrap(), tempdir().unwrap());
     let _first = Running::start(config(first.path(), Some(invite.clone())));
     standing(first.path(), Standing::Adult).await;
