@@ -139,18 +139,18 @@ impl Unconfirmed {
 
 /// Fails if the client has ever seen two certified histories.
 pub async fn raise_alarm(client: &Client) -> Result<()> {
-    for rivals in client.map().await?.retired_rivals() {
-        let (prefix, rival) = (rivals.prefix, rivals.rival.header.hash());
+    for fork in client.map().await?.retired_forks() {
+        let (prefix, conflicting) = (fork.prefix, fork.conflicting.header.hash());
         note(format_args!(
-            "warning: retired elders of /{prefix} have signed {rival}; it is ignored"
+            "warning: retired elders of /{prefix} have signed {conflicting}; it is ignored"
         ));
     }
-    let Some(rivals) = client.rivals().await?.into_iter().next() else { return Ok(()) };
-    let prefix = rivals.prefix;
+    let Some(fork) = client.forks().await?.into_iter().next() else { return Ok(()) };
+    let prefix = fork.prefix;
     bail!(
         "FORK in section /{prefix}: its elders signed both {} and {}; stop writing, and tell the \
          steward",
-        rivals.accepted,
-        rivals.rival.header.hash()
+        fork.accepted,
+        fork.conflicting.header.hash()
     )
 }

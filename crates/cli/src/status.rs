@@ -158,7 +158,7 @@ impl Shown {
                 "  sealed for a merge: takes no writes"
             } else if !section.takes_writes() {
                 "  takes no writes until it has five adults"
-            } else if section.pledge.is_some() {
+            } else if section.prepared_merge.is_some() {
                 "  about to merge"
             } else {
                 ""

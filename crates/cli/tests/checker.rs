@@ -18,7 +18,7 @@ use sectionstore_checker::record::{
 use sectionstore_lab::kit::Kit;
 use sectionstore_lab::plan::Plan;
 use sectionstore_lab::run::{Options, run};
-use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Finding, Header};
+use sectionstore_protocol::history::{Authority, Certified, Change, Entry, Header, Observation};
 use sectionstore_protocol::{Address, Hash, Signature};
 
 type Doctor = fn(&mut Vec<Event>);
@@ -53,13 +53,13 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
             Event::Accepted(accepted) => Some(accepted.clone()),
             _ => None,
         });
-        let rival = record::Accepted { hash: Hash([0; 32]), ..accepted.next_back().unwrap() };
-        events.push(Event::Accepted(rival));
+        let fork = record::Accepted { hash: Hash([0; 32]), ..accepted.next_back().unwrap() };
+        events.push(Event::Accepted(fork));
     }),
     (Check::Chain, "is followed by all of", |events| {
-        let mut rival = entry(events).clone();
-        certified(&mut rival).header.change = Hash([0; 32]);
-        events.push(Event::Entry(rival));
+        let mut fork = entry(events).clone();
+        certified(&mut fork).header.change = Hash([0; 32]);
+        events.push(Event::Entry(fork));
     }),
     (Check::Chain, "no chain has", |events| {
         events.retain(|event| !matches!(event, Event::Entry(e) if e.header().generation == 2));
@@ -363,12 +363,14 @@ fn entry(events: &mut [Event]) -> &mut Entry {
 /// The statements in the first handover to four elders, or in the first split if the run had none,
 /// and an elder-to-be who may not be silent: it had no seat before, and was never ranked last.
 fn readiness(events: &mut [Event]) -> (&mut BTreeMap<Address, Option<Signature>>, Address) {
-    let findings = Vec::from_iter(entries(events).flat_map(|entry| match &*entry.change {
-        Change::Batch(batch) => Vec::from_iter(batch.findings.iter().cloned()),
+    let observations = Vec::from_iter(entries(events).flat_map(|entry| match &*entry.change {
+        Change::Batch(batch) => Vec::from_iter(batch.observations.iter().cloned()),
         _ => Vec::new(),
     }));
-    let is_fit =
-        |a| !findings.contains(&Finding::Unfit(a)) && !findings.contains(&Finding::Refuses(a));
+    let is_fit = |a| {
+        !observations.contains(&Observation::Inactive(a))
+            && !observations.contains(&Observation::Refuses(a))
+    };
     let changes = entries(events).filter_map(|Entry { certified, change, .. }| {
         let (is_split, ready) = match Arc::make_mut(change) {
             Change::Handover { ready } => (false, ready),

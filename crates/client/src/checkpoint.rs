@@ -43,7 +43,7 @@ impl Service<'_> {
         let (network, last) = (self.client.network(), self.last()?);
         let survey = self.client.confirmed_survey().await?;
         let (mut notices, alarms) =
-            (self.notices(last.as_ref()).await?, self.client.rivals().await?);
+            (self.notices(last.as_ref()).await?, self.client.forks().await?);
         // Every party that started from the old key's checkpoints gives up its map for the new key's
         // first. Signed from a map that the thief has misled, that would carry off nearly all nodes.
         let (epoch, map) = (Some(notices.service_key(network).epoch), self.client.map().await?);

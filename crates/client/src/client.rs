@@ -17,9 +17,9 @@ use sectionstore_protocol::client::{
     Client as Machine, OpId, Outcome, Proof, ReadError, WriteError, WriteOptions,
 };
 use sectionstore_protocol::contact::Book;
-use sectionstore_protocol::history::{Mark, Section};
+use sectionstore_protocol::history::{Section, Tip};
 use sectionstore_protocol::lookup::{Directions, LookupError};
-use sectionstore_protocol::map::{Map, Rivals};
+use sectionstore_protocol::map::{Fork, Map};
 use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::{Call, Reply};
@@ -194,10 +194,10 @@ impl Client {
     }
 
     /// Gives the head with which the version's name has reached its number.
-    pub(crate) async fn petition(&self, stamped: StampedVersion) -> Result<Head, Error> {
+    pub(crate) async fn member_request(&self, stamped: StampedVersion) -> Result<Head, Error> {
         match self.op(move |machine, now| machine.publish(now, stamped)).await? {
             Outcome::Published(result) => result.map_err(Error::NotPublished),
-            other => unreachable!("a petition ended in {other:?}"),
+            other => unreachable!("publishing a version ended in {other:?}"),
         }
     }
 
@@ -229,9 +229,8 @@ impl Client {
                 return Ok(survey);
             }
             let turns = Semaphore::new(CONFIRMATIONS_AT_ONCE);
-            let marks =
-                try_join_all(new.iter().map(|prefix| self.confirm(*prefix, &turns))).await?;
-            confirmed.extend(marks.into_iter().flatten().map(|mark| mark.prefix));
+            let tips = try_join_all(new.iter().map(|prefix| self.confirm(*prefix, &turns))).await?;
+            confirmed.extend(tips.into_iter().flatten().map(|tip| tip.prefix));
             asked.extend(new);
             failed = survey.unreached;
         }
@@ -239,14 +238,14 @@ impl Client {
     }
 
     /// What a quorum confirms for the first address of `prefix`, which may be another prefix by now.
-    async fn confirm(&self, prefix: Prefix, turns: &Semaphore) -> Result<Option<Mark>, Error> {
+    async fn confirm(&self, prefix: Prefix, turns: &Semaphore) -> Result<Option<Tip>, Error> {
         let turn = turns.acquire().await;
         let mut op = pin!(self.op(move |machine, now| machine.confirm(now, prefix.first())));
         let early = timeout(CONFIRMATION_TURN, &mut op).await;
         drop(turn);
         let outcome = if let Ok(outcome) = early { outcome } else { op.await };
         match outcome? {
-            Outcome::Confirmed(mark) => Ok(mark),
+            Outcome::Confirmed(tip) => Ok(tip),
             other => unreachable!("a confirmation ended in {other:?}"),
         }
     }
@@ -330,8 +329,8 @@ impl Client {
     }
 
     /// The certified contradictions seen so far. Each is an alarm for the network's steward.
-    pub async fn rivals(&self) -> Result<Vec<Rivals>, Error> {
-        self.look(|driver| driver.machine.map().rivals().cloned().collect()).await
+    pub async fn forks(&self) -> Result<Vec<Fork>, Error> {
+        self.look(|driver| driver.machine.map().forks().cloned().collect()).await
     }
 
     /// What this client has sent and received.

@@ -213,7 +213,7 @@ impl Driver {
             },
             Incoming::Request(id, ..) => {
                 let response = Response::Refused(Refusal::NotResponsible);
-                let reply = Reply { mark: Default::default(), response };
+                let reply = Reply { tip: Default::default(), response };
                 self.endpoints.execute(NetOp::Reply { id, reply });
             }
             // Notes are for members.

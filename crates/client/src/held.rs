@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use sectionstore_protocol::history::Mark;
+use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::network::RECEIPTS;
 use sectionstore_protocol::wire::{Call, Response, custody};
 use sectionstore_protocol::{Address, PublicKey};
@@ -23,11 +23,11 @@ impl Client {
     /// The chunks under `link` that at least four of their holders say they have.
     pub async fn held(&self, link: &Link) -> Result<BTreeSet<Address>, Error> {
         let chunks = self.reader().chunks(link).await?;
-        let mut shares = BTreeMap::<PublicKey, (Mark, Vec<Address>)>::new();
+        let mut shares = BTreeMap::<PublicKey, (Tip, Vec<Address>)>::new();
         for section in self.survey().await?.sections {
             for chunk in chunks.range(section.prefix().range()) {
                 for (_, holder) in section.holders(chunk) {
-                    shares.entry(holder).or_insert((section.mark(), Vec::new())).1.push(*chunk);
+                    shares.entry(holder).or_insert((section.tip(), Vec::new())).1.push(*chunk);
                 }
             }
         }
@@ -43,7 +43,7 @@ impl Client {
     }
 
     /// Those of `chunks` that `holder` says it has; none if it does not answer.
-    async fn claimed(&self, holder: PublicKey, known: Mark, chunks: &[Address]) -> Vec<Address> {
+    async fn claimed(&self, holder: PublicKey, known: Tip, chunks: &[Address]) -> Vec<Address> {
         let request = custody::Request::Has { chunks: chunks.to_vec() }.into();
         let reply = self.call(holder, Call { known, request }, TIMEOUT).await;
         let Ok(Response::Custody(custody::Response::Held(held))) = reply.map(|r| r.response) else {

@@ -115,7 +115,7 @@ impl Client {
         let sections = &self.sections().await?;
         let ask = async |section: &Section, holder, address| {
             let request = custody::Request::Stamp { address }.into();
-            let reply = self.call(holder, Call { known: section.mark(), request }, TIMEOUT).await;
+            let reply = self.call(holder, Call { known: section.tip(), request }, TIMEOUT).await;
             let Response::Custody(custody::Response::Stamp(stamp)) = reply.ok()?.response else {
                 return None;
             };

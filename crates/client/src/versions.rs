@@ -204,8 +204,8 @@ impl Client {
 
     async fn decide(&self, stamped: StampedVersion) -> Result<Version, Error> {
         let (own, reader) = (Version::new(stamped.version.clone()), self.reader());
-        let head = self.petition(stamped).await?;
-        // The name may have moved on already, from this version or from its rival.
+        let head = self.member_request(stamped).await?;
+        // The name may have moved on already, from this version or from its competitor.
         let decided = match head.number == own.number() {
             true => head.record,
             false => {
@@ -223,7 +223,7 @@ impl Client {
         for (_, holder) in section.holders(&address) {
             let request = custody::Request::Fetch { address, need: custody::Need::Spare }.into();
             let reply =
-                self.call(holder, Call { known: section.mark(), request }, FETCH_TIMEOUT).await;
+                self.call(holder, Call { known: section.tip(), request }, FETCH_TIMEOUT).await;
             if let Ok(Response::Custody(custody::Response::Chunk(chunk))) =
                 reply.map(|r| r.response)
                 && chunk.verify(self.network(), address).is_ok()

@@ -152,7 +152,7 @@ impl Health {
                 Verdict { condition: Condition::Unknown, tally: Tally::default(), room: None };
             let mut verdict =
                 anchor.section().map_or(unknown, |section| judge(section, params, &answers));
-            if map.rivals().any(|rivals| rivals.prefix.overlaps(*prefix)) {
+            if map.forks().any(|fork| fork.prefix.overlaps(*prefix)) {
                 verdict.condition = Condition::Forked;
             }
             (*prefix, verdict)

@@ -118,14 +118,14 @@ fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
         sections.get_or_create(&[("condition", condition.name())]).set(count);
     }
     describe_releases(&mut registry, health);
-    let forks = health.map.rivals().count() as u64;
+    let forks = health.map.forks().count() as u64;
     for (name, help, value) in [
         ("buffer_bytes", "Bytes reserved for responses under way", buffer_bytes),
         ("members", "Nodes in the verified map", total.members as u64),
         ("silent_members", "Members that did not answer when last asked", total.silent as u64),
         ("wanted_copies", "Copies that members say they have yet to fetch", total.wanted),
         ("short_copies", "Those of them whose chunks have fewer than five", total.short),
-        ("forks", "Pairs of certified rival entries seen: alert above zero", forks),
+        ("forks", "Pairs of certified conflicting entries seen: alert above zero", forks),
     ] {
         registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
     }

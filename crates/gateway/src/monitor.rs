@@ -159,8 +159,8 @@ impl Monitor {
             known.draw_at = Instant::now() + DRAW_EVERY;
             (known.health.clone(), known.answers.clone())
         };
-        for rivals in map.rivals().filter(|rivals| before.map.rivals().all(|old| old != *rivals)) {
-            error!("section /{} has two certified histories: tell the steward", rivals.prefix);
+        for fork in map.forks().filter(|fork| before.map.forks().all(|old| old != *fork)) {
+            error!("section /{} has two certified histories: tell the steward", fork.prefix);
         }
         let health = Health::new(self.client.network().params(), map, answers, before.most_wanted);
         let mut known = self.known();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sectionstore_net::{Config, Incoming, Transport};
-use sectionstore_protocol::history::Mark;
+use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Call, Reply, Request, Response};
@@ -24,7 +24,7 @@ async fn serve(config: Config, chunk: Bytes, ready: mpsc::Sender<Peer>) {
     let reach = Arc::new(Reach { sockets: node.sockets(), relay: None });
     ready.send(Peer { key, reach }).expect("the reader waits");
     while let Incoming::Request(id, ..) = node.next().await {
-        let reply = Reply { mark: Mark::default(), response: Response::Whole(chunk.clone()) };
+        let reply = Reply { tip: Tip::default(), response: Response::Whole(chunk.clone()) };
         node.execute(NetOp::Reply { id, reply });
     }
 }
@@ -41,7 +41,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut reader = Transport::bind(Config::client(network, key("reader", 0), &[])).await?;
     let (start, mut times) = (Instant::now(), Vec::new());
     let request = Request::Read { address: Address([0; 32]), range: None };
-    let call = Call { known: Mark::default(), request };
+    let call = Call { known: Tip::default(), request };
     // A call's id is the time at which it began.
     let clock = || start.elapsed().as_nanos() as u64;
     let read = || NetOp::Call {

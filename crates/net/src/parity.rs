@@ -271,7 +271,7 @@ mod tests {
     /// A reply of `len` bytes, and its stream on a path with this `loss`.
     fn sent(len: usize, loss: f64) -> (Reply, Vec<u8>) {
         let bytes = (0..len).map(|at| (at % 251) as u8).collect();
-        let reply = Reply { mark: Default::default(), response: Response::Whole(bytes) };
+        let reply = Reply { tip: Default::default(), response: Response::Whole(bytes) };
         let encoder = Encoder::new(&Frame::new(PROTOCOL, Priority::Reader, reply.clone()), loss);
         let parity = (encoder.parity_bytes > 0).then(|| encoder.parity());
         (reply, encoder.data.into_iter().chain(parity).flatten().collect())

@@ -200,11 +200,11 @@ impl Transport {
         let called = outbound::call(self.hub.clone(), to, call, timeout, watch);
         let called = AbortOnDropHandle::new(self.runtime.spawn(called));
         let finished = async move {
-            let Reply { mark, response } = called.await.unwrap_or_else(|error| {
+            let Reply { tip, response } = called.await.unwrap_or_else(|error| {
                 assert!(error.is_cancelled(), "a call has panicked: {error}");
                 Err(CallError::Unreachable)
             })?;
-            Ok(Reply { mark, response: then(response).await })
+            Ok(Reply { tip, response: then(response).await })
         };
         self.calls.insert(id, self.running.spawn(async move { (id, finished.await) }));
     }

@@ -271,16 +271,16 @@ impl<T: Tap> Driver<T> {
                     status.voting_error = Some(error);
                 });
             }
-            Event::Rivals(rivals) => {
-                let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
-                let alarm = format!("the certified entries {accepted} and {rival} are rivals");
+            Event::Fork(fork) => {
+                let (accepted, conflicting) = (fork.accepted, fork.conflicting.header.hash());
+                let alarm = format!("the certified entries {accepted} and {conflicting} conflict");
                 error!("ALARM: {alarm}; tell the steward");
                 self.report(|status| status.rivals = Some(alarm));
             }
-            Event::RetiredRivals(rivals) => {
-                let (accepted, rival) = (rivals.accepted, rivals.rival.header.hash());
+            Event::RetiredFork(fork) => {
+                let (accepted, conflicting) = (fork.accepted, fork.conflicting.header.hash());
                 warn!(
-                    "retired elders have signed {rival} in the place of {accepted}; it is ignored"
+                    "retired elders have signed {conflicting} in the place of {accepted}; it is ignored"
                 );
             }
             Event::Misled => return Err(Error::Misled),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::chunk::BadChunk;
 use crate::contact::Book;
 use crate::disk::DiskOp;
-use crate::history::{Mark, Member, Section};
+use crate::history::{Member, Section, Tip};
 use crate::wire::{Call, Note, Notice, Refusal, Reply, Request, Response};
 use crate::{Address, Network, Notices, Peer, PublicKey, SecretKey, Stamp};
 
@@ -141,7 +141,7 @@ pub struct Progress {
     pub idle: Duration,
 }
 
-/// What the callee said, without its mark.
+/// What the callee said, without its tip.
 pub(crate) fn said(result: CallResult) -> Result<Response, CallError> {
     result.map(|reply| reply.response)
 }
@@ -166,7 +166,7 @@ pub enum NetOp {
 #[derive(Clone, Debug, Default)]
 pub struct Outbox {
     /// A node's own section, which goes out with its replies and notes.
-    pub mark: Mark,
+    pub tip: Tip,
     net: VecDeque<NetOp>,
     disk: VecDeque<(DiskId, DiskOp)>,
     issued: u64,
@@ -174,7 +174,7 @@ pub struct Outbox {
 
 impl Outbox {
     /// Calls `to`, who is taken to be in the section `known`.
-    pub fn call(&mut self, to: Peer, known: Mark, request: Request, timeout: Duration) -> CallId {
+    pub fn call(&mut self, to: Peer, known: Tip, request: Request, timeout: Duration) -> CallId {
         self.issued += 1;
         let id = CallId(self.issued);
         self.net.push_back(NetOp::Call { id, to, call: Call { known, request }, timeout });
@@ -188,7 +188,7 @@ impl Outbox {
 
     /// Answers a request.
     pub fn reply(&mut self, id: RequestId, response: Response) {
-        self.net.push_back(NetOp::Reply { id, reply: Reply { mark: self.mark, response } });
+        self.net.push_back(NetOp::Reply { id, reply: Reply { tip: self.tip, response } });
     }
 
     /// Answers a request with another node's reply.
@@ -198,7 +198,7 @@ impl Outbox {
 
     /// Sends a notice.
     pub fn notify(&mut self, to: Peer, notice: Notice) {
-        self.net.push_back(NetOp::Notify { to, note: Note { mark: self.mark, notice } });
+        self.net.push_back(NetOp::Notify { to, note: Note { tip: self.tip, notice } });
     }
 
     /// Gives the disk work.
@@ -243,7 +243,7 @@ pub struct Context<'a> {
 impl Context<'_> {
     /// Calls a member of the node's own section.
     pub fn call(&mut self, to: PublicKey, request: Request, timeout: Duration) -> CallId {
-        self.out.call(self.book.peer(to), self.section.mark(), request, timeout)
+        self.out.call(self.book.peer(to), self.section.tip(), request, timeout)
     }
 
     /// Tells a member of the node's own section.

@@ -195,7 +195,7 @@ impl Version {
     }
 }
 
-/// A version with the stamp of its chunk. It is its own petition, and anyone may bring it.
+/// A version with the stamp of its chunk. It is all the evidence that its entry needs, and anyone may bring it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StampedVersion {
     /// The version.

@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 
 use crate::crypto::{Ed25519, Scheme};
 use crate::history::{
-    Batch, Candidate, Certificate, Certified, Change, Draft, Entry, Finding, Join, Motion,
-    Petition, Ready, Report, Seat, SeatIndex, Section, SignedConsent, Vote, VoteKind, Wish,
+    Batch, Candidate, Certificate, Certified, Change, Draft, Entry, Intent, Join, MemberRequest,
+    Observation, Ready, RefoundingProposal, Report, Seat, SeatIndex, Section, SignedConsent, Vote,
+    VoteKind,
 };
 use crate::names::{StampedVersion, Version};
 use crate::notice::{self, Epoch, Notices, StewardKey, StewardNotice};
@@ -182,35 +183,48 @@ impl Cast {
         Candidate { join: self.join(section, number, None), consent }
     }
 
-    /// The motion to re-found `section` with these nodes.
-    pub fn motion(&mut self, section: &Section, numbers: impl IntoIterator<Item = u32>) -> Motion {
+    /// The proposal to re-found `section` with these nodes.
+    pub fn proposal(
+        &mut self,
+        section: &Section,
+        numbers: impl IntoIterator<Item = u32>,
+    ) -> RefoundingProposal {
         let candidates = numbers.into_iter().map(|n| self.candidate(section, n)).collect();
         let (prefix, stopped) = (section.prefix(), vec![section.clone()]);
-        Motion { prefix, stopped, neighbour: None, candidates }
+        RefoundingProposal { prefix, stopped, neighbour: None, candidates }
     }
 
-    /// A member's petition.
-    pub fn petition(&self, section: &Section, address: Address, wish: Wish) -> Petition {
+    /// A member's request.
+    pub fn member_request(
+        &self,
+        section: &Section,
+        address: Address,
+        intent: Intent,
+    ) -> MemberRequest {
         let member = section.members[&address];
         let since = member.since;
-        Petition::new(&self.network, self.secret(&member.key), address, since, wish)
+        MemberRequest::new(&self.network, self.secret(&member.key), address, since, intent)
     }
 
-    /// A bare quorum's reports of `findings`.
-    pub fn reports(&self, section: &Section, findings: &[Finding]) -> BTreeMap<SeatIndex, Report> {
-        let findings: BTreeSet<_> = findings.iter().copied().collect();
+    /// A bare quorum's reports of `observations`.
+    pub fn reports(
+        &self,
+        section: &Section,
+        observations: &[Observation],
+    ) -> BTreeMap<SeatIndex, Report> {
+        let observations: BTreeSet<_> = observations.iter().copied().collect();
         let report = |seat: &Seat| {
-            Report::new(&self.network, self.secret(&seat.key), section.slot(), findings.clone())
+            Report::new(&self.network, self.secret(&seat.key), section.slot(), observations.clone())
         };
         let quorum = section.authority.indexed().take(section.authority.quorum());
         quorum.map(|(index, seat)| (index, report(seat))).collect()
     }
 
-    /// A batch that acts on `findings`.
-    pub fn find(&self, section: &Section, findings: &[Finding]) -> Change {
-        let reports = self.reports(section, findings);
+    /// A batch that acts on `observations`.
+    pub fn find(&self, section: &Section, observations: &[Observation]) -> Change {
+        let reports = self.reports(section, observations);
         Change::Batch(Batch {
-            findings: findings.iter().copied().collect(),
+            observations: observations.iter().copied().collect(),
             reports,
             ..Batch::default()
         })
@@ -240,7 +254,7 @@ impl Cast {
             .map(|(index, seat)| (index, self.network.sign(self.secret(&seat.key), &vote)))
             .collect();
         let certificate = Certificate { round: 0, precommits };
-        Entry { certified: Arc::new(Certified { header, certificate, mandate: None }), change }
+        Entry { certified: Arc::new(Certified { header, certificate, approval: None }), change }
     }
 
     /// Decides a valid change, and gives its entry and the resulting sections.
@@ -262,12 +276,12 @@ impl Cast {
         let addresses: Vec<_> = joins.iter().map(|j| j.invitation.address(&self.network)).collect();
         let (admit, next) =
             self.decide(section, Change::Batch(Batch { joins, ..Batch::default() }));
-        let petitions = addresses
+        let member_requests = addresses
             .iter()
-            .map(|a| self.petition(&next[0], *a, Wish::Serve(Radius::UNLIMITED)))
+            .map(|a| self.member_request(&next[0], *a, Intent::Serve(Radius::UNLIMITED)))
             .collect();
         let (promote, mut next) =
-            self.decide(&next[0], Change::Batch(Batch { petitions, ..Batch::default() }));
+            self.decide(&next[0], Change::Batch(Batch { member_requests, ..Batch::default() }));
         (vec![admit, promote], next.remove(0))
     }
 }

@@ -44,18 +44,18 @@ fn batch(fill: impl FnOnce(&mut Batch)) -> Change {
     Change::Batch(batch)
 }
 
-/// A 0-child that has pledged, and its change that absorbs its sealed sibling.
+/// A 0-child that has prepared to merge, and its change that absorbs its sealed sibling.
 fn about_to_absorb() -> (Cast, Section, Change) {
     let (cast, root) = grown(SMALL, 24);
     let children = cast.decide(&root, cast.succession(&root).unwrap()).1;
     let [zero, one] = [0, 1].map(|side| {
-        let reports = cast.reports(&children[side], &[Finding::MergeAsked(0)]);
-        next(&cast, &children[side], Change::Pledge { depth: 0, reports })
+        let reports = cast.reports(&children[side], &[Observation::MergeAsked(0)]);
+        next(&cast, &children[side], Change::PrepareMerge { depth: 0, reports })
     });
-    let reports = cast.reports(&one, &[Finding::SiblingWaits]);
+    let reports = cast.reports(&one, &[Observation::SiblingWaits]);
     let sealed = next(&cast, &one, Change::Seal { reports });
-    let reports = cast.reports(&zero, &[Finding::SiblingSealed(sealed.head())]);
-    (cast, zero, Change::Absorb { sealed, reports })
+    let reports = cast.reports(&zero, &[Observation::SiblingSealed(sealed.head())]);
+    (cast, zero, Change::CommitMerge { sealed, reports })
 }
 
 /// Two genuine votes of the first elder that contradict each other.
@@ -80,15 +80,15 @@ fn a_change_with_any_byte_altered_is_refused() {
     let (join, leaver) = (cast.join(&section, 99, None), cast.address(3));
     check(&cast, &section, batch(|b| b.joins.push(join.clone())));
     check(&cast, &section, batch(|b| b.bans.push(double_vote(&cast, &section))));
-    check(&cast, &section, cast.find(&section, &[Finding::Unreachable(leaver)]));
+    check(&cast, &section, cast.find(&section, &[Observation::Unreachable(leaver)]));
     check(&cast, &section, cast.succession(&section).unwrap());
     let section = next(&cast, &section, batch(|b| b.joins.push(join)));
-    let petition = cast.petition(
+    let member_request = cast.member_request(
         &section,
         cast.address(99),
-        Wish::Serve(sectionstore_protocol::Radius::UNLIMITED),
+        Intent::Serve(sectionstore_protocol::Radius::UNLIMITED),
     );
-    check(&cast, &section, batch(|b| b.petitions.push(petition)));
+    check(&cast, &section, batch(|b| b.member_requests.push(member_request)));
 
     let (cast, section, absorb) = about_to_absorb();
     check(&cast, &section, absorb);
@@ -97,12 +97,12 @@ fn a_change_with_any_byte_altered_is_refused() {
 #[test]
 fn an_entry_with_any_byte_altered_is_refused() {
     let (cast, section) = grown(SMALL, 5);
-    let removal = cast.find(&section, &[Finding::Unreachable(cast.address(3))]);
+    let removal = cast.find(&section, &[Observation::Unreachable(cast.address(3))]);
     let entry = cast.decide(&section, removal).0;
     assert_tamper_proof(&entry, |entry| entry.verify(&cast.network).is_ok());
 
     let refounding =
-        cast.clone().motion(&section, 0..4).order(&cast.network, cast.root(), 1).unwrap();
+        cast.clone().proposal(&section, 0..4).approve(&cast.network, cast.root(), 1).unwrap();
     assert_tamper_proof(&refounding, |entry| entry.verify(&cast.network).is_ok());
 }
 
@@ -133,8 +133,8 @@ fn one_elders_signature_under_other_seats_is_refused() {
         forged.certificate.precommits.insert(seat, genuine.certificate.precommits[&0]);
         assert_eq!(forged.verify(&cast.network), Err(BadCertificate::Forged));
     }
-    let finding = [Finding::Unreachable(cast.address(3))];
-    let Change::Batch(mut removal) = cast.find(&section, &finding) else { panic!() };
+    let observation = [Observation::Unreachable(cast.address(3))];
+    let Change::Batch(mut removal) = cast.find(&section, &observation) else { panic!() };
     removal.reports.insert(2, removal.reports[&0].clone());
     assert_eq!(judge(&cast, &section, Change::Batch(removal)), Err(Invalid::NoEvidence));
 }
@@ -151,10 +151,10 @@ fn an_invite_or_a_grant_from_another_network_of_the_same_steward_is_refused() {
 #[test]
 fn a_ready_is_refused_as_a_consent() {
     let (mut cast, section) = grown(SMALL, 5);
-    let mut motion = cast.motion(&section, 0..4);
+    let mut proposal = cast.proposal(&section, 0..4);
     let ready = cast.network.sign(&key("node", 0), &Ready(section.slot()));
-    motion.candidates[0].consent.signature = ready;
-    assert_eq!(motion.order(&cast.network, cast.root(), 1), Err(Invalid::Forged));
+    proposal.candidates[0].consent.signature = ready;
+    assert_eq!(proposal.approve(&cast.network, cast.root(), 1), Err(Invalid::Forged));
 }
 
 #[test]
@@ -175,25 +175,28 @@ fn a_ready_in_anothers_name_is_refused() {
 }
 
 #[test]
-fn an_absorb_of_another_state_than_the_sealed_one_is_refused() {
+fn a_merge_commit_of_another_state_than_the_sealed_one_is_refused() {
     let (cast, section, mut absorb) = about_to_absorb();
-    let Change::Absorb { sealed, .. } = &mut absorb else { panic!() };
+    let Change::CommitMerge { sealed, .. } = &mut absorb else { panic!() };
     std::sync::Arc::make_mut(&mut sealed.state).members.pop_first();
     assert_eq!(judge(&cast, &section, absorb), Err(Invalid::Forged));
 }
 
 #[test]
-fn a_petition_in_anothers_name_is_refused() {
+fn a_member_request_in_anothers_name_is_refused() {
     let (mut cast, section) = grown(SMALL, 5);
     let join = cast.join(&section, 9, None);
     let section = next(&cast, &section, batch(|b| b.joins.push(join)));
-    let Petition { address, since, wish, .. } = cast.petition(
+    let MemberRequest { address, since, intent, .. } = cast.member_request(
         &section,
         cast.address(9),
-        Wish::Serve(sectionstore_protocol::Radius::UNLIMITED),
+        Intent::Serve(sectionstore_protocol::Radius::UNLIMITED),
     );
-    let forged = Petition::new(&cast.network, &key("node", 1), address, since, wish);
-    assert_eq!(judge(&cast, &section, batch(|b| b.petitions.push(forged))), Err(Invalid::Forged));
+    let forged = MemberRequest::new(&cast.network, &key("node", 1), address, since, intent);
+    assert_eq!(
+        judge(&cast, &section, batch(|b| b.member_requests.push(forged))),
+        Err(Invalid::Forged)
+    );
 }
 
 #[test]
@@ -218,10 +221,10 @@ fn a_join_with_a_public_invitation_but_without_its_key_is_refused() {
 #[test]
 fn a_refounding_that_one_of_its_elders_has_not_consented_to_is_refused() {
     let (mut cast, section) = grown(SMALL, 8);
-    let entry = cast.motion(&section, 0..4).order(&cast.network, cast.root(), 1).unwrap();
+    let entry = cast.proposal(&section, 0..4).approve(&cast.network, cast.root(), 1).unwrap();
     let mut certified = Certified::clone(&entry.certified);
     assert!(certified.verify(&cast.network).is_ok());
-    std::sync::Arc::make_mut(certified.mandate.as_mut().unwrap()).consents.pop();
+    std::sync::Arc::make_mut(certified.approval.as_mut().unwrap()).consents.pop();
     assert!(certified.verify(&cast.network).is_err());
 }
 

@@ -278,10 +278,10 @@ fn outsiders() -> Vec<Vec<u8>> {
 
 /// The simulated network has none.
 fn relays() -> Vec<Vec<u8>> {
-    let (relays, mark) = (&RELAYS.1, Default::default());
+    let (relays, tip) = (&RELAYS.1, Default::default());
     let swap = || Box::new(relays.swap(Some(&Default::default())));
-    let call = Call { known: mark, request: wire::Request::Notices(swap()) };
-    let reply = Reply { mark, response: wire::Response::Notices(swap()) };
+    let call = Call { known: tip, request: wire::Request::Notices(swap()) };
+    let reply = Reply { tip, response: wire::Response::Notices(swap()) };
     let frames = [
         Frame::new(PROTOCOL, Priority::Agreement, call),
         Frame::new(PROTOCOL, Priority::Agreement, reply),

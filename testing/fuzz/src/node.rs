@@ -43,7 +43,7 @@ pub fn accepted(input: &[u8]) -> usize {
     let heads = events.filter_map(|event| match event {
         Event::Accepted(section) => Some(section.head()),
         Event::VotingFailed(error) => panic!("{error}"),
-        Event::Rivals(_) => panic!("a false alarm"),
+        Event::Fork(_) => panic!("a false alarm"),
         _ => None,
     });
     heads.inspect(|head| assert!(STAGE.heads.contains(head), "a fork")).count()
@@ -87,5 +87,5 @@ fn proposal(scene: &NodeScene, node: &Node, round: u32, change: Change) -> Optio
     let draft = section.draft(&scene.network, change.into()).ok()?;
     let signature = Signature([0; 32], [0; 32]);
     let message = Message::Proposal(Proposal { round, valid_round: None, draft, signature });
-    Some(Note { mark: section.mark(), notice: Notice::Consensus(message) })
+    Some(Note { tip: section.tip(), notice: Notice::Consensus(message) })
 }

@@ -46,7 +46,7 @@ pub fn run(input: &[u8]) {
     for claim in script(claims) {
         let true_so_far = check(network, &mut map, section, claim)
             && map.anchors().values().all(|anchor| STAGE.heads.contains(&anchor.head))
-            && map.rivals().next().is_none();
+            && map.forks().next().is_none();
         assert!(captured || true_so_far, "a lie was accepted");
         assert!(tiles(Prefix::ROOT, map.anchors().keys().copied()));
     }
@@ -61,7 +61,7 @@ fn check(network: &Network, map: &mut Map, section: &Section, claim: Claim) -> b
             let correction = Correction { steps: vec![], section: Some(other), contacts: vec![] };
             if let (Ok(()), Some(other)) = (map.correct(network, &correction), correction.section) {
                 // What an elder does with a section across a merge.
-                section.merge_finding(&other);
+                section.merge_observation(&other);
             }
         }
         Claim::Entry(Entry { certified, change }) => {

@@ -165,7 +165,7 @@ impl Observer {
         for entry in pages.into_iter().flatten().flatten() {
             if seen.fetched.insert(entry.header().hash()) {
                 seen.wanted.insert(entry.header().parent, entry.header().authority.prefix);
-                if let Change::Absorb { sealed, .. } = &*entry.change {
+                if let Change::CommitMerge { sealed, .. } = &*entry.change {
                     seen.wanted.insert(sealed.head(), sealed.prefix());
                 }
                 self.recorder.add(Event::Entry(entry));
@@ -195,7 +195,7 @@ impl Observer {
         for section in
             lock(&self.seen).sections.iter().filter(|section| section.prefix().overlaps(prefix))
         {
-            members.extend(section.members.values().map(|member| (member.key, section.mark())));
+            members.extend(section.members.values().map(|member| (member.key, section.tip())));
         }
         fastrand::shuffle(&mut members);
         let answers = stream::iter(members.into_iter().take(ASKED)).map(|(key, known)| {

@@ -13,7 +13,7 @@ use sectionstore_net::{Config as NetConfig, Incoming, Transport};
 use sectionstore_node::{Config, Status, Store, run};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::disk::Identity;
-use sectionstore_protocol::history::Mark;
+use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::testing::{Cast, key};
@@ -123,7 +123,7 @@ impl Section {
         let config = NetConfig::node(network, key("stranger", 0), listen);
         let mut transport = Transport::bind(config).await.unwrap();
         let request = Request::Read { address: Address::of_chunk(RECORD), range: None };
-        let call = Call { known: Mark::default(), request };
+        let call = Call { known: Tip::default(), request };
         transport.execute(NetOp::Call {
             id: CallId(0),
             to: self.peer(node),

@@ -1,5 +1,5 @@
 //! One random run that hunts for a chunk that is stranded far from its holders. Whole neighbourhoods
-//! of a few chunks leave, die, join, restart and fill up, while copies and petitions are held back
+//! of a few chunks leave, die, join, restart and fill up, while copies and requests are held back
 //! for long. Meanwhile a chunk must be readable whenever a node within a reader's reach has it. Then
 //! the faults stop and the dead come back, but not those who have left. Every chunk must be on its
 //! five holders within 180 s, and be read.
@@ -107,8 +107,8 @@ impl Exodus {
                 let kinds = [
                     Envelope::is_copy,
                     Envelope::is_copy,
-                    Envelope::is_petition,
-                    Envelope::is_petition,
+                    Envelope::is_member_request,
+                    Envelope::is_member_request,
                     is_custody,
                 ];
                 let is_held_back = kinds[world.dice.usize(..kinds.len())];

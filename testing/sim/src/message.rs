@@ -93,9 +93,9 @@ impl Envelope {
         self.kind == Kind::Write || self.is_fetch()
     }
 
-    /// Whether it tells an elder of a member's wish.
-    pub fn is_petition(&self) -> bool {
-        self.message.note().is_some_and(|note| matches!(note.notice, Notice::Petition(_)))
+    /// Whether it tells an elder of a member's request.
+    pub fn is_member_request(&self) -> bool {
+        self.message.note().is_some_and(|note| matches!(note.notice, Notice::MemberRequest(_)))
     }
 }
 
@@ -118,7 +118,7 @@ pub enum Kind {
     Consensus,
     Report,
     Ready,
-    Petition,
+    MemberRequest,
     Suspect,
     Equivocation,
     Merge,
@@ -135,7 +135,7 @@ impl From<&Request> for Kind {
             Request::Entries { .. } | Request::Split(_) | Request::Refound { .. } => Self::Entries,
             Request::Contacts(_) | Request::Notices(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
-            Request::Publish(_) => Self::Petition,
+            Request::Publish(_) => Self::MemberRequest,
             Request::Recall => Self::Recall,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,
             Request::Read { .. } => Self::Read,
@@ -153,7 +153,7 @@ impl From<&Notice> for Kind {
             Notice::Consensus(_) => Self::Consensus,
             Notice::Report(_) => Self::Report,
             Notice::Ready(_) => Self::Ready,
-            Notice::Petition(_) | Notice::Leaving => Self::Petition,
+            Notice::MemberRequest(_) | Notice::Leaving => Self::MemberRequest,
             Notice::Suspect(_) => Self::Suspect,
             Notice::Equivocation(_) => Self::Equivocation,
             Notice::Merge => Self::Merge,

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use sectionstore_protocol::Time;
 use sectionstore_protocol::client::Outcome;
-use sectionstore_protocol::history::{Change, Finding, Wish};
+use sectionstore_protocol::history::{Change, Intent, Observation};
 
 use crate::{Decision, HostId, Op, World};
 
@@ -48,12 +48,15 @@ impl Tally {
 
     /// Adds the members that have been removed or demoted since `start`, and were not `gone`.
     pub fn add_evictions(&mut self, world: &World, start: Time, gone: impl Fn(HostId) -> bool) {
-        let findings = world.history().since(start).iter().flat_map(|d| match d.change() {
-            Change::Batch(batch) => Vec::from_iter(&batch.findings),
+        let observations = world.history().since(start).iter().flat_map(|d| match d.change() {
+            Change::Batch(batch) => Vec::from_iter(&batch.observations),
             _ => Vec::new(),
         });
-        let evicts = |finding: &&Finding| matches!(finding, Finding::Unreachable(a) | Finding::Refuses(a) if !gone(world.node_at(a)));
-        self.add("nodes: healthy ones removed or demoted", findings.filter(evicts).count() as u64);
+        let evicts = |observation: &&Observation| matches!(observation, Observation::Unreachable(a) | Observation::Refuses(a) if !gone(world.node_at(a)));
+        self.add(
+            "nodes: healthy ones removed or demoted",
+            observations.filter(evicts).count() as u64,
+        );
     }
 
     /// Adds a world's whole life.
@@ -75,7 +78,7 @@ impl Tally {
                 Outcome::Read(result) => format!("read: {:?}", result.as_ref().map(drop)),
                 Outcome::Written(result) => format!("write: {:?}", result.as_ref().map(drop)),
                 Outcome::Located(result) => format!("lookup: {:?}", result.as_ref().map(drop)),
-                Outcome::Confirmed(mark) => format!("confirmation: {}", mark.is_some()),
+                Outcome::Confirmed(tip) => format!("confirmation: {}", tip.is_some()),
                 Outcome::Published(result) => format!("version: {:?}", result.as_ref().map(drop)),
             };
             self.add(end.replace("Ok(())", "ok"), 1);
@@ -90,10 +93,12 @@ impl Tally {
                 Change::Batch(_) => "batch",
                 Change::Handover { .. } => "handover",
                 Change::Split { .. } => "split",
-                Change::Pledge { reports, .. } if reports.is_empty() => "pledge, when too small",
-                Change::Pledge { .. } => "pledge, when asked",
+                Change::PrepareMerge { reports, .. } if reports.is_empty() => {
+                    "prepare merge, when too small"
+                }
+                Change::PrepareMerge { .. } => "prepare merge, when asked",
                 Change::Seal { .. } => "seal",
-                Change::Absorb { .. } => "absorb",
+                Change::CommitMerge { .. } => "absorb",
                 Change::Refound { .. } => "re-founding",
             };
             self.add(format!("entry: {kind}"), 1);
@@ -107,14 +112,17 @@ impl Tally {
         let Change::Batch(batch) = decision.change() else { return };
         self.add("member: admitted", batch.joins.len() as u64);
         self.add("member: banned", batch.bans.len() as u64);
-        let granted = batch.petitions.iter().map(|petition| match petition.wish {
-            Wish::Serve(_) if decision.before.is_adult(&petition.address) => "member: resized",
-            Wish::Serve(_) => "member: promoted",
-            Wish::Leave => "member: let go",
-        });
-        let found = batch.findings.iter().map(|finding| match finding {
-            Finding::Refuses(_) => "member: demoted",
-            Finding::Unfit(_) => "member: ranked last",
+        let granted =
+            batch.member_requests.iter().map(|member_request| match member_request.intent {
+                Intent::Serve(_) if decision.before.is_adult(&member_request.address) => {
+                    "member: resized"
+                }
+                Intent::Serve(_) => "member: promoted",
+                Intent::Leave => "member: let go",
+            });
+        let found = batch.observations.iter().map(|observation| match observation {
+            Observation::Refuses(_) => "member: demoted",
+            Observation::Inactive(_) => "member: ranked last",
             _ => "member: removed",
         });
         granted.chain(found).for_each(|name| self.add(name, 1));

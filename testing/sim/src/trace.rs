@@ -3,7 +3,7 @@
 use std::fmt;
 
 use sectionstore_protocol::Time;
-use sectionstore_protocol::history::{Batch, Change, Wish};
+use sectionstore_protocol::history::{Batch, Change, Intent};
 use sectionstore_protocol::{Address, Network};
 
 /// How much of a run is printed.
@@ -61,30 +61,33 @@ pub fn describe(network: &Network, change: &Change, name: impl Fn(&Address) -> S
         Change::Batch(batch) => format!("batch [{}]", list(network, batch, &name).join(", ")),
         Change::Handover { ready } => format!("handover to {}", names(&mut ready.keys())),
         Change::Split { ready, .. } => format!("split to {}", names(&mut ready.keys())),
-        Change::Pledge { depth, .. } => format!("pledge to merge up to depth {depth}"),
+        Change::PrepareMerge { depth, .. } => format!("prepare to merge up to depth {depth}"),
         Change::Seal { .. } => "seal".into(),
-        Change::Absorb { sealed, .. } => format!("absorb {:?}", sealed.prefix()),
+        Change::CommitMerge { sealed, .. } => format!("absorb {:?}", sealed.prefix()),
         Change::Refound(state) => format!("re-found by {}", names(&mut state.members.keys())),
     }
 }
 
 fn list(network: &Network, batch: &Batch, name: impl Fn(&Address) -> String) -> Vec<String> {
-    use sectionstore_protocol::history::Finding::{Refuses, Unfit, Unreachable};
+    use sectionstore_protocol::history::Observation::{Inactive, Refuses, Unreachable};
 
     let joins =
         batch.joins.iter().map(|j| format!("admit {}", name(&j.invitation.address(network))));
-    let petitions = batch.petitions.iter().map(|petition| match petition.wish {
-        Wish::Serve(radius) => format!("{} serves with {radius:?}", name(&petition.address)),
-        Wish::Leave => format!("let go {}", name(&petition.address)),
-    });
+    let member_requests =
+        batch.member_requests.iter().map(|member_request| match member_request.intent {
+            Intent::Serve(radius) => {
+                format!("{} serves with {radius:?}", name(&member_request.address))
+            }
+            Intent::Leave => format!("let go {}", name(&member_request.address)),
+        });
     let bans = batch.bans.iter().map(|ban| format!("ban key {:?}", ban.voter()));
-    let findings = batch.findings.iter().map(|finding| match finding {
+    let observations = batch.observations.iter().map(|observation| match observation {
         Unreachable(address) => format!("remove {}", name(address)),
         Refuses(address) => format!("demote {}", name(address)),
-        Unfit(address) => format!("rank last {}", name(address)),
+        Inactive(address) => format!("rank last {}", name(address)),
         other => format!("{other:?}"),
     });
     let versions =
         batch.versions.iter().map(|v| format!("{}@{}", v.version.name, v.version.number));
-    joins.chain(petitions).chain(bans).chain(findings).chain(versions).collect()
+    joins.chain(member_requests).chain(bans).chain(observations).chain(versions).collect()
 }

@@ -1,5 +1,5 @@
-//! Handover, split, pledge, seal and absorb, as in the protocol's `history/rules.rs` and
-//! `State::merge_finding`.
+//! Handover, split and merge (prepare, seal, commit), as in the protocol's `history/rules.rs` and
+//! `State::merge_observation`.
 //!
 //! A step certifies one entry, on top of any head. Sections know each other only through messages
 //! that may be of any age, so a step may cite *any state that has ever existed* as its evidence.
@@ -11,8 +11,8 @@ use stateright::{Model, Property};
 /// The invariant of promise 3.
 pub const ONE_CHAIN: &str = "the entries that cover an address form one chain";
 /// A sealed section takes no writes, so it must not have to wait for its sibling's consent.
-pub const SEALS_ARE_AWAITED: &str = "a seal's sibling is whole and has pledged";
-/// No seal or pledge waits for something that cannot come.
+pub const SEALS_ARE_AWAITED: &str = "a seal's sibling is whole and has prepared to merge";
+/// No seal or merge prepare waits for something that cannot come.
 pub const MERGES_FINISH: &str = "an unfinished merge has a next step";
 
 /// The first `depth` bits of an address.
@@ -56,7 +56,7 @@ pub struct Section {
     absorbed: Option<Name>,
     /// For each bit of the prefix, the state that was split to make it.
     splits: Vec<Name>,
-    pledge: Option<u8>,
+    prepared_merge: Option<u8>,
     sealed: bool,
 }
 
@@ -102,9 +102,10 @@ impl History {
     }
 
     fn seals_are_awaited(&self) -> bool {
-        let has_pledged =
-            |prefix| self.heads().any(|head| head.prefix() == prefix && head.pledge.is_some());
-        self.heads().filter(|head| head.sealed).all(|seal| has_pledged(seal.prefix().sibling()))
+        let has_prepared = |prefix| {
+            self.heads().any(|head| head.prefix() == prefix && head.prepared_merge.is_some())
+        };
+        self.heads().filter(|head| head.sealed).all(|seal| has_prepared(seal.prefix().sibling()))
     }
 
     fn merges_to(&self, prefix: Prefix) -> usize {
@@ -120,11 +121,11 @@ pub enum Change {
     /// Creates both children.
     Split,
     /// Binds the section to merge up to this depth.
-    Pledge(u8),
+    PrepareMerge(u8),
     /// The 1-child's last entry.
     Seal,
     /// The 0-child takes over this seal.
-    Absorb(Name),
+    CommitMerge(Name),
 }
 
 /// A rule to leave out.
@@ -132,12 +133,12 @@ pub enum Change {
 pub enum Flaw {
     /// A seal names only its prefix, and not the split that it undoes.
     SealsNameNoSplit,
-    /// The same for a pledge.
-    PledgesNameNoSplit,
+    /// The same for a merge prepare.
+    PreparesNameNoSplit,
     /// The absorbing entry takes the next generation of the 0-child, whatever the seal's.
-    AbsorbIgnoresGeneration,
-    /// A section may split although it has pledged.
-    PledgedSectionsSplit,
+    CommitIgnoresGeneration,
+    /// A section may split although it has prepared to merge.
+    PreparedSectionsSplit,
 }
 
 /// The rules, and the bounds of the search.
@@ -159,57 +160,60 @@ impl Rules {
 
     /// What the state `other` makes due in the merging of `own`.
     fn merge_step(&self, own: &Section, other: &Section) -> Option<Change> {
-        let (depth, prefix) = (other.pledge?, own.prefix());
+        let (depth, prefix) = (other.prepared_merge?, own.prefix());
         let shares_split = |depth: u8, flaw| {
             let [ours, theirs] = [own, other].map(|state| state.splits.get(usize::from(depth)));
             prefix.truncate(depth) == other.prefix().truncate(depth)
                 && ours.is_some()
                 && (ours == theirs || self.has(flaw))
         };
-        let flaw = if other.sealed { Flaw::SealsNameNoSplit } else { Flaw::PledgesNameNoSplit };
+        let flaw = if other.sealed { Flaw::SealsNameNoSplit } else { Flaw::PreparesNameNoSplit };
 
         if own.sealed || !shares_split(depth, flaw) {
             None
-        } else if own.pledge.is_none_or(|own| depth < own) {
-            Some(Change::Pledge(depth))
+        } else if own.prepared_merge.is_none_or(|own| depth < own) {
+            Some(Change::PrepareMerge(depth))
         } else if other.prefix() != prefix.sibling() || !shares_split(prefix.depth - 1, flaw) {
             None
         } else if prefix.is_one_child() {
             Some(Change::Seal)
         } else {
-            other.sealed.then_some(Change::Absorb(other.name))
+            other.sealed.then_some(Change::CommitMerge(other.name))
         }
     }
 
     /// What `own` may do by itself. Members come and go at will, so it may always be too large or
     /// too small.
     fn own_steps(&self, history: &History, own: &Section) -> impl Iterator<Item = Change> {
-        let (depth, free) = (own.prefix().depth, own.pledge.is_none());
-        let may_split = depth < self.depth && (free || self.has(Flaw::PledgedSectionsSplit));
+        let (depth, free) = (own.prefix().depth, own.prepared_merge.is_none());
+        let may_split = depth < self.depth && (free || self.has(Flaw::PreparedSectionsSplit));
         let steps = [
             (history.handovers < self.handovers).then_some(Change::Handover),
             may_split.then_some(Change::Split),
-            depth.checked_sub(1).filter(|_| free).map(Change::Pledge),
+            depth.checked_sub(1).filter(|_| free).map(Change::PrepareMerge),
         ];
         steps.into_iter().flatten().filter(|_| !own.sealed)
     }
 
     fn absorb(&self, own: &Section, seal: &Section) -> Section {
         let mut next = own.next();
-        if !self.has(Flaw::AbsorbIgnoresGeneration) {
+        if !self.has(Flaw::CommitIgnoresGeneration) {
             next.name.generation = next.name.generation.max(seal.name.generation + 1);
         }
         next.name.prefix = own.prefix().truncate(own.prefix().depth - 1);
         next.absorbed = Some(seal.name);
         next.splits.pop();
-        next.pledge = own.pledge.min(seal.pledge).filter(|depth| *depth < next.prefix().depth);
+        next.prepared_merge = own
+            .prepared_merge
+            .min(seal.prepared_merge)
+            .filter(|depth| *depth < next.prefix().depth);
         next
     }
 
-    /// Each merge step shortens a pledge, seals or absorbs, so if there always is one, they end.
+    /// Each merge step prepares, seals or commits, so if there always is one, they end.
     fn merges_finish(&self, history: &History) -> bool {
         let heads: Vec<_> = history.heads().collect();
-        heads.iter().all(|head| head.pledge.is_none())
+        heads.iter().all(|head| head.prepared_merge.is_none())
             || heads
                 .iter()
                 .any(|own| heads.iter().any(|other| self.merge_step(own, other).is_some()))
@@ -249,9 +253,11 @@ impl Model for Rules {
         next.states.extend(match change {
             Change::Handover => vec![own.next()],
             Change::Split => vec![child(0), child(1)],
-            Change::Pledge(depth) => vec![Section { pledge: Some(depth), ..own.next() }],
+            Change::PrepareMerge(depth) => {
+                vec![Section { prepared_merge: Some(depth), ..own.next() }]
+            }
             Change::Seal => vec![Section { sealed: true, ..own.next() }],
-            Change::Absorb(seal) => vec![self.absorb(own, history.get(seal)?)],
+            Change::CommitMerge(seal) => vec![self.absorb(own, history.get(seal)?)],
         });
         Some(next)
     }
@@ -272,9 +278,9 @@ impl Model for Rules {
             Property::<Self>::sometimes(
                 "a section merges with a side that has split",
                 |_, history| {
-                    let pledged_from_below =
-                        |s: &Section| s.prefix().depth == 2 && s.pledge == Some(0);
-                    history.states.iter().any(pledged_from_below)
+                    let prepared_from_below =
+                        |s: &Section| s.prefix().depth == 2 && s.prepared_merge == Some(0);
+                    history.states.iter().any(prepared_from_below)
                         && history.merges_to(Prefix::default()) > 0
                 },
             ),
@@ -307,22 +313,22 @@ mod tests {
     fn a_seal_that_names_no_split_is_absorbed_twice() {
         let steps = broken_by(Flaw::SealsNameNoSplit, ONE_CHAIN);
         let absorbs: Vec<_> =
-            steps.iter().filter(|(_, c)| matches!(c, Change::Absorb(_))).collect();
+            steps.iter().filter(|(_, c)| matches!(c, Change::CommitMerge(_))).collect();
         assert!(matches!(absorbs[..], [(_, first), (_, second)] if first == second));
     }
 
     #[test]
-    fn a_pledge_that_names_no_split_gets_a_seal_that_nobody_awaits() {
-        broken_by(Flaw::PledgesNameNoSplit, SEALS_ARE_AWAITED);
+    fn a_merge_prepare_that_names_no_split_gets_a_seal_that_nobody_awaits() {
+        broken_by(Flaw::PreparesNameNoSplit, SEALS_ARE_AWAITED);
     }
 
     #[test]
-    fn an_absorb_that_ignores_the_seals_generation_repeats_one() {
-        broken_by(Flaw::AbsorbIgnoresGeneration, ONE_CHAIN);
+    fn a_merge_commit_that_ignores_the_seals_generation_repeats_one() {
+        broken_by(Flaw::CommitIgnoresGeneration, ONE_CHAIN);
     }
 
     #[test]
-    fn a_split_after_a_pledge_leaves_a_seal_waiting() {
-        broken_by(Flaw::PledgedSectionsSplit, SEALS_ARE_AWAITED);
+    fn a_split_after_a_merge_prepare_leaves_a_seal_waiting() {
+        broken_by(Flaw::PreparedSectionsSplit, SEALS_ARE_AWAITED);
     }
 }

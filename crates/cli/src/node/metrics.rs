@@ -26,7 +26,7 @@ pub fn describe(status: &Status, page: &mut Page) {
     }
     page.counter("voting_errors", "Errors that kept it from voting", status.voting_errors);
     page.gauge("cut_off", "Whether half of its neighbours are silent", health.is_cut_off);
-    page.gauge("forks_seen", "Whether it has seen rival histories", status.rivals.is_some());
+    page.gauge("forks_seen", "Whether it has seen forked histories", status.rivals.is_some());
     page.gauge("chunks", "Chunks on its disk", custody.chunks);
     page.gauge("stored_bytes", "The room that they take up", custody.bytes);
     page.gauge("chunks_set_aside", "Unreadable copies, not yet replaced", custody.set_aside);

@@ -29,16 +29,16 @@ impl Args {
         let clear = async |client: &Client| {
             client.survey().await?;
             let (map, mut entries) = (client.map().await?, Vec::new());
-            for rivals in map.rivals() {
-                let (prefix, rival) = (rivals.prefix, rivals.rival.header.hash());
-                let entry = map.ended_by(&rivals.rival.header).with_context(|| {
+            for fork in map.forks() {
+                let (prefix, conflicting) = (fork.prefix, fork.conflicting.header.hash());
+                let entry = map.ended_by(&fork.conflicting.header).with_context(|| {
                     format!(
-                        "the elders who signed {rival} still sit in /{prefix}: revoke their \
+                        "the elders who signed {conflicting} still sit in /{prefix}: revoke their \
                          invites, or re-found the section"
                     )
                 })?;
                 note(format_args!(
-                    "/{prefix}: {entry} has ended the term that also signed {rival}"
+                    "/{prefix}: {entry} has ended the term that also signed {conflicting}"
                 ));
                 entries.push(entry);
             }

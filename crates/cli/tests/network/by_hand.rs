@@ -90,7 +90,7 @@ fn two_founders_with_one_key_fork_the_history_and_readers_raise_the_alarm() -> R
         await_adults(witness, &ticket, 2).map(|_| [first, second])
     };
     drop(grow("founder", &reader)?);
-    let _rivals = grow("twin", &Shell::new())?;
+    let _forks = grow("twin", &Shell::new())?;
     for command in ["status", "audit"] {
         let output = reader.command(&format!("{command} --ticket {ticket}")).output()?;
         let error = String::from_utf8(output.stderr)?;

@@ -50,11 +50,11 @@ fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result
 
     let key = old.members[&elder.address.to_string().parse()?].key;
     let ask = |request| {
-        let call = Call { known: old.mark(), request };
+        let call = Call { known: old.tip(), request };
         runtime.block_on(client.call(key, call, Duration::from_secs(2)))
     };
     let confirm = || ask(Request::Confirm { nonce: Hash([1; 32]) });
-    let is_stale = || Ok(ask(Request::Ping)?.mark.generation < new.generation);
+    let is_stale = || Ok(ask(Request::Ping)?.tip.generation < new.generation);
     assert!(wait_for("the elder to run", is_stale)?);
     let since = Instant::now();
     while since.elapsed() < ALONE {
@@ -66,7 +66,7 @@ fn an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up() -> Result
     let first = wait_for("a confirmation", || {
         let reply = confirm()?;
         ensure!(matches!(reply.response, Response::Confirmed(_)), "{reply:?}");
-        Ok(reply.mark.generation)
+        Ok(reply.tip.generation)
     })?;
     assert!(first >= new.generation);
     network.settle()?;

@@ -164,7 +164,7 @@ impl Twins {
     }
 
     /// Has `reader` meet the false network's nodes, which it asks only if its own do not answer.
-    fn show_rival(&self, reader: &Shell) -> Result<String> {
+    fn show_fork(&self, reader: &Shell) -> Result<String> {
         let own = &self.nodes[8..];
         own.iter().try_for_each(|node| node.signal(Signal::STOP))?;
         let output = reader.command(&format!("status --ticket {}", self.tickets[1])).output()?;
@@ -195,7 +195,7 @@ impl Twins {
 }
 
 #[test]
-fn s46_the_founders_rival_past_stops_nothing_after_a_checkpoint_and_only_the_root_clears_an_alarm()
+fn s46_the_founders_forked_past_stops_nothing_after_a_checkpoint_and_only_the_root_clears_an_alarm()
 -> Result<()> {
     let twins = Twins::grow()?;
     let (staff, early, late, ticket) =
@@ -205,7 +205,7 @@ fn s46_the_founders_rival_past_stops_nothing_after_a_checkpoint_and_only_the_roo
         await_adults(shell, ticket, 5)?;
     }
     for shell in [staff, &early] {
-        let warnings = twins.show_rival(shell)?;
+        let warnings = twins.show_fork(shell)?;
         assert!(warnings.contains("FORK"), "{warnings}");
     }
     staff.refuses(&checkpoint, "has a fork alarm");
@@ -219,7 +219,7 @@ fn s46_the_founders_rival_past_stops_nothing_after_a_checkpoint_and_only_the_roo
     wait_for("a checkpoint", || staff.run(&checkpoint))?;
 
     late.run(&format!("status --ticket {ticket}"))?;
-    let warnings = twins.show_rival(&late)?;
+    let warnings = twins.show_fork(&late)?;
     assert!(warnings.contains("it is ignored") && !warnings.contains("FORK"), "{warnings}");
     wait_for("a write", || twins.put(&late, "saved too")).map(drop)
 }

@@ -111,7 +111,7 @@ pub trait Nodes {
 
 impl Nodes for Client {
     async fn call(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
-        let reply = Self::call(self, node, Call { known: section.mark(), request }, TIMEOUT).await;
+        let reply = Self::call(self, node, Call { known: section.tip(), request }, TIMEOUT).await;
         reply.ok().map(|reply| reply.response)
     }
 }

@@ -6,7 +6,7 @@
 //! ancestors of one head at a time, and remembers of them only what later heads can need.
 //!
 //! An entry that nobody gives makes a [`Gap`]. What follows a gap has no state to be judged by, but
-//! must be certified and have no rival. A gap is no fault if nodes may have dropped the entry for its
+//! must be certified, and none may conflict with it. A gap is no fault if nodes may have dropped the entry for its
 //! age, or if it ended a side that has dwindled and been absorbed or re-founded.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,11 +118,11 @@ impl Bookmark {
 /// The hash and prefix of an entry's parent, and of the seal that it absorbs. A re-founding has neither.
 pub(super) fn parents(entry: &Entry) -> impl Iterator<Item = (Hash, Prefix)> {
     let seal = match &*entry.change {
-        Change::Absorb { sealed, .. } => Some((sealed.head(), sealed.prefix())),
+        Change::CommitMerge { sealed, .. } => Some((sealed.head(), sealed.prefix())),
         _ => None,
     };
     let parent = (entry.header().parent, entry.header().authority.prefix);
-    entry.certified.mandate.is_none().then_some(parent).into_iter().chain(seal)
+    entry.certified.approval.is_none().then_some(parent).into_iter().chain(seal)
 }
 
 /// Checks that each entry is signed by elders whom its parent names. For entries that cannot be
@@ -132,7 +132,7 @@ fn check_signers(entries: &[Entry]) -> Result<(), Fault> {
     let names = |parent: &&Header, header: &Header| {
         parent.outcomes.iter().any(|outcome| outcome.authority == header.authority.id())
     };
-    let mut elected = entries.iter().filter(|e| e.certified.mandate.is_none()).map(Entry::header);
+    let mut elected = entries.iter().filter(|e| e.certified.approval.is_none()).map(Entry::header);
     let usurper = elected.find(|h| headers.get(&h.parent).is_some_and(|parent| !names(parent, h)));
     usurper.map_or(Ok(()), |header| Err(fork(header)))
 }
@@ -156,7 +156,7 @@ pub(super) struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// Nothing `witnessed` may turn out to be a rival.
+    /// Nothing `witnessed` may turn out to conflict with the history.
     pub fn new(
         network: &'a Network,
         start: &'a Bookmark,
@@ -226,8 +226,9 @@ impl<'a> Replay<'a> {
     pub fn finish(mut self) -> (Histories, Result<Bookmark, Fault>) {
         let prefixes = self.heads.iter().map(|head| head.prefix());
         let untiled = (!tiles(Prefix::ROOT, prefixes)).then_some(Fault::Untiled);
-        let rival = self.witnessed.values().flatten().find(|seen| self.is_rival(seen));
-        self.found.fault = untiled.or(self.found.fault).or(rival.map(|seen| fork(&seen.header)));
+        let conflicting = self.witnessed.values().flatten().find(|seen| self.is_fork(seen));
+        self.found.fault =
+            untiled.or(self.found.fault).or(conflicting.map(|seen| fork(&seen.header)));
         self.found.sections = self.heads.len();
         let bookmark = Bookmark {
             audits: self.start.audits + 1,
@@ -266,7 +267,7 @@ impl<'a> Replay<'a> {
         let (term, generation) = (header.authority.id(), header.generation);
         self.witnessed.remove(&header.hash());
         let known = self.terms.get(&term).cloned();
-        if certified.mandate.is_none() && known.as_ref().is_some_and(|k| k.contains(&generation)) {
+        if certified.approval.is_none() && known.as_ref().is_some_and(|k| k.contains(&generation)) {
             return Err(fork(header));
         }
         let first = if generation == header.authority.since + 1 { 0 } else { generation };
@@ -317,19 +318,21 @@ impl<'a> Replay<'a> {
         match &*entry.change {
             Change::Handover { .. } => self.found.handovers += 1,
             Change::Split { .. } => self.found.splits += 1,
-            Change::Absorb { sealed, .. } => {
+            Change::CommitMerge { sealed, .. } => {
                 self.absorb(header, sealed)?;
                 self.found.merges += 1;
             }
-            Change::Batch(_) | Change::Pledge { .. } | Change::Seal { .. } | Change::Refound(_) => {
-            }
+            Change::Batch(_)
+            | Change::PrepareMerge { .. }
+            | Change::Seal { .. }
+            | Change::Refound(_) => {}
         }
         self.found.entries += 1;
         self.owners.extend(next.into_iter().map(|section| (section.prefix(), section)));
         Ok(())
     }
 
-    /// Ends the chain of the `sealed` side. If that has a gap, the absorb brings the state to go on with.
+    /// Ends the chain of the `sealed` side. If that has a gap, the merge commit brings the state to go on with.
     fn absorb(&mut self, absorb: &Header, sealed: &Section) -> Result<(), Fault> {
         if !self.unjudged.contains_key(&sealed.head()) {
             return self.take(sealed.prefix(), sealed.head()).map(drop).ok_or_else(|| fork(absorb));
@@ -359,7 +362,7 @@ impl<'a> Replay<'a> {
 
     /// An entry outside the history is harmless if it is forged or abandoned, or if it lies before or
     /// after the entries that are known.
-    fn is_rival(&self, seen: &Certified) -> bool {
+    fn is_fork(&self, seen: &Certified) -> bool {
         let (term, generation) = (seen.header.authority.id(), seen.header.generation);
         self.terms.get(&term).is_some_and(|known| known.contains(&generation))
             && seen.verify(self.network).is_ok()

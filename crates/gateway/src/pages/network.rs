@@ -45,11 +45,11 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
 fn alarms(health: &Health) -> Markup {
     let stopped = health.count(Condition::NoQuorum);
     html! {
-        @for rivals in health.map.rivals() {
+        @for fork in health.map.forks() {
             p role="alert" {
                 strong { "Fork alarm. " }
-                "Section " (section_link(rivals.prefix)) " has two certified histories: entry "
-                code { (rivals.accepted) } " and entry " code { (rivals.rival.header.hash()) }
+                "Section " (section_link(fork.prefix)) " has two certified histories: entry "
+                code { (fork.accepted) } " and entry " code { (fork.conflicting.header.hash()) }
                 ". Too many of its elders have lied. Tell the network's steward."
             }
         }

@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use axum::response::Response;
 use maud::{Markup, html};
 use sectionstore_client::audit::glance;
-use sectionstore_protocol::history::{Batch, Change, Entry, Finding, Role, Section, Wish};
+use sectionstore_protocol::history::{Batch, Change, Entry, Intent, Observation, Role, Section};
 use sectionstore_protocol::{Address, Network, Prefix, Radius};
 
 use super::{Site, badge, figure, home, number, section_link, short};
@@ -62,7 +62,7 @@ fn summary(health: &Health, section: &Section) -> Markup {
             (badge(verdict.condition))
             @if section.sealed { ". It is sealed for a merge, and takes no writes until that is done." }
             @else if !section.takes_writes() { ". It takes no writes until it has five adults." }
-            @else if section.pledge.is_some() { ". It is about to merge." }
+            @else if section.prepared_merge.is_some() { ". It is about to merge." }
         }
         @if section.was_refounded() {
             p { "Its history has a " strong { "re-founding" } " in it: the steward once replaced "
@@ -142,9 +142,9 @@ fn tell(network: &Network, entry: &Entry) -> Markup {
             Change::Batch(batch) => (tell_batch(network, batch)),
             Change::Handover { ready } => { "Handed over to new elders, " (ready.len()) " in all." }
             Change::Split { .. } => { "Split /" (entry.header().authority.prefix) " in two." }
-            Change::Pledge { .. } => "Pledged to merge.",
+            Change::PrepareMerge { .. } => "Prepared to merge.",
             Change::Seal { .. } => "Sealed, to be absorbed.",
-            Change::Absorb { sealed, .. } => { "Absorbed /" (sealed.prefix()) "." }
+            Change::CommitMerge { sealed, .. } => { "Absorbed /" (sealed.prefix()) "." }
             Change::Refound(state) => {
                 strong { "Re-founded" } " without a quorum, by the root key and "
                 (state.members.len()) " adults."
@@ -155,18 +155,18 @@ fn tell(network: &Network, entry: &Entry) -> Markup {
 
 fn tell_batch(network: &Network, batch: &Batch) -> Markup {
     let joins = batch.joins.iter().map(|join| ("Admitted", join.invitation.address(network)));
-    let wishes = batch.petitions.iter().map(|petition| match petition.wish {
-        Wish::Serve(Radius::UNLIMITED) => ("Promoted", petition.address),
-        Wish::Serve(_) => ("Set the radius of", petition.address),
-        Wish::Leave => ("Let go", petition.address),
+    let intents = batch.member_requests.iter().map(|member_request| match member_request.intent {
+        Intent::Serve(Radius::UNLIMITED) => ("Promoted", member_request.address),
+        Intent::Serve(_) => ("Set the radius of", member_request.address),
+        Intent::Leave => ("Let go", member_request.address),
     });
-    let findings = batch.findings.iter().filter_map(|finding| match *finding {
-        Finding::Unreachable(address) => Some(("Removed the silent", address)),
-        Finding::Refuses(address) => Some(("Demoted", address)),
-        Finding::Unfit(address) => Some(("Passed over for a seat", address)),
+    let observations = batch.observations.iter().filter_map(|observation| match *observation {
+        Observation::Unreachable(address) => Some(("Removed the silent", address)),
+        Observation::Refuses(address) => Some(("Demoted", address)),
+        Observation::Inactive(address) => Some(("Passed over for a seat", address)),
         _ => None,
     });
-    let mut deeds: Vec<(&str, Address)> = joins.chain(wishes).chain(findings).collect();
+    let mut deeds: Vec<(&str, Address)> = joins.chain(intents).chain(observations).collect();
     deeds.sort_by_key(|(deed, _)| *deed);
     html! {
         @for same in deeds.chunk_by(|a, b| a.0 == b.0) {
@@ -179,8 +179,8 @@ fn tell_batch(network: &Network, batch: &Batch) -> Markup {
             "Published " (version.name) "@" (version.number) ". "
         }
         @if !batch.bans.is_empty() { "Banned " (batch.bans.len()) " for voting twice." }
-        @for finding in &batch.findings {
-            @if let Finding::Upgraded(protocol) = finding { "Started on the rules of protocol " (protocol) "." }
+        @for observation in &batch.observations {
+            @if let Observation::Upgraded(protocol) = observation { "Started on the rules of protocol " (protocol) "." }
         }
     }
 }

@@ -22,8 +22,8 @@ async fn the_page_shows_sections_and_a_fork() {
     let bygone = text(site.get("/section/01", &[]).await).await;
     assert!(bygone.contains("split or merged") && bygone.contains("History"), "{bygone}");
 
-    let (_, rival) = cast.decide(&cast.decide(&genesis, Change::empty()).1[0], Change::empty());
-    assert!(map.adopt(&rival[0]).is_err());
+    let (_, fork) = cast.decide(&cast.decide(&genesis, Change::empty()).1[0], Change::empty());
+    assert!(map.adopt(&fork[0]).is_err());
     site.monitor.draw(map);
     assert!(text(site.get("/", &[]).await).await.contains("Fork alarm"));
     assert_eq!(site.get("/healthz", &[]).await.status(), 200);

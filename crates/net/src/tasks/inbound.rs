@@ -158,7 +158,7 @@ impl Caller {
                 return Ok(Frame::new(
                     self.line.protocol,
                     header.priority,
-                    Reply { mark: call.known, response },
+                    Reply { tip: call.known, response },
                 ));
             }
             // A zone is recorded for good, and the line may be from before the node was removed.

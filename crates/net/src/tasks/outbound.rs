@@ -41,7 +41,7 @@ pub async fn call(
     limit: Duration,
     watch: Option<Watch>,
 ) -> CallResult {
-    let mark = call.known;
+    let tip = call.known;
     let replied = async {
         if to.key == hub.key {
             let (request, answer) =
@@ -54,8 +54,8 @@ pub async fn call(
     };
     match timeout(limit, replied).await.unwrap_or(Err(Fault::Slow)) {
         Ok(reply) => Ok(reply),
-        // The callee's machine has not spoken, so the mark brings no news.
-        Err(Fault::Busy) => Ok(Reply { mark, response: Response::Refused(Refusal::Busy) }),
+        // The callee's machine has not spoken, so the tip brings no news.
+        Err(Fault::Busy) => Ok(Reply { tip, response: Response::Refused(Refusal::Busy) }),
         Err(Fault::Slow) => Err(CallError::TimedOut),
         Err(Fault::Malformed) => Err(CallError::Malformed),
         Err(Fault::Unreachable | Fault::Lost | Fault::Abandoned) => Err(CallError::Unreachable),

@@ -4,7 +4,7 @@ use iroh::dns::DnsResolver;
 use iroh::endpoint::{Connection, NetReportConfig, presets};
 use iroh::{Endpoint, EndpointAddr, EndpointId};
 use sectionstore_net::{Config, Incoming};
-use sectionstore_protocol::history::Mark;
+use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallError, NetOp};
 use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::wire::{self, Call, Note, Notice, Priority, Refusal, Request, Response};
@@ -44,7 +44,7 @@ pub fn frame(priority: u8, message_len: usize, payload_len: usize, rest: &[u8]) 
 }
 
 fn bad_frames() -> Vec<Vec<u8>> {
-    let call = |request| codec::encode(&Call { known: Mark::default(), request });
+    let call = |request| codec::encode(&Call { known: Tip::default(), request });
     let (ping, read) = (call(Request::Ping), call(read(1)));
     let padded = [&ping[..], &[0]].concat();
     vec![
@@ -106,7 +106,7 @@ fn copy(stream: u64, frame: &[u8]) -> bytes::Bytes {
 async fn a_request_whose_stream_brings_nothing_is_read_from_its_copy_and_only_once() {
     let (rogue, mut node) = (rogue(0).await, Party::node(1).await);
     let connection = dial(&rogue, &node.peer, PROTOCOL).await.unwrap();
-    let call = codec::encode(&Call { known: Mark::default(), request: read(100) });
+    let call = codec::encode(&Call { known: Tip::default(), request: read(100) });
     let request = frame(Priority::Reader as u8, call.len(), 0, &call);
     let (mut to, mut from) = connection.open_bi().await.unwrap();
     for stream in [0, 0, 7] {

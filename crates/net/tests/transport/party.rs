@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sectionstore_net::{Config, Incoming, Transport};
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::history::Mark;
+use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, RequestId};
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::wire::{Call, Note, Notice, Reply, Request, Response};
@@ -44,7 +44,7 @@ pub fn bytes(len: usize) -> Bytes {
 }
 
 pub fn note() -> Note {
-    Note { mark: Mark::default(), notice: Notice::Ahead }
+    Note { tip: Tip::default(), notice: Notice::Ahead }
 }
 
 pub async fn until(mut condition: impl FnMut() -> bool) {
@@ -80,7 +80,7 @@ impl Party {
 
     pub fn begin_within(&mut self, to: &Peer, request: Request, timeout: Duration) -> CallId {
         self.calls += 1;
-        let (id, call) = (CallId(self.calls), Call { known: Mark::default(), request });
+        let (id, call) = (CallId(self.calls), Call { known: Tip::default(), request });
         self.transport.execute(NetOp::Call { id, to: to.clone(), call, timeout });
         id
     }
@@ -124,8 +124,7 @@ impl Party {
             Request::Read { range: Some(range), .. } => Response::Whole(bytes(range.len())),
             _ => PONG,
         };
-        self.transport
-            .execute(NetOp::Reply { id, reply: Reply { mark: Mark::default(), response } });
+        self.transport.execute(NetOp::Reply { id, reply: Reply { tip: Tip::default(), response } });
     }
 
     /// Answers every request while `work` runs.

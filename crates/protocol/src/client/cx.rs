@@ -13,7 +13,7 @@ use super::round::Line;
 use super::speeds::{Load, Speeds};
 use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
-use crate::history::{Mark, Member, Role, Section};
+use crate::history::{Member, Role, Section, Tip};
 use crate::io::{CallId, CallResult, Outbox, back_off};
 use crate::lookup::{LookupError, Navigator, StableContacts};
 use crate::map::Map;
@@ -154,7 +154,7 @@ pub(super) struct Common {
     /// When it next wants [`Input::Wake`].
     pub due: Option<Time>,
     /// A node that has claimed to know a later generation than the map.
-    pub ahead: Option<(PublicKey, Mark)>,
+    pub ahead: Option<(PublicKey, Tip)>,
 }
 
 /// What an operation is lent for the length of one input.
@@ -218,7 +218,7 @@ impl Cx<'_> {
     }
 
     fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
-        let known = self.map().mark(&self.op.address);
+        let known = self.map().tip(&self.op.address);
         let peer = self.shared.navigator.book().peer(to);
         let id = self.shared.out.call(peer, known, request, timeout);
         let load = self.shared.speeds.begin(self.shared.now, to, id, len);
@@ -249,9 +249,9 @@ impl Cx<'_> {
         if result.is_ok() {
             self.shared.speeds.answered(self.shared.now, sent.to);
         }
-        let known = self.map().mark(&self.op.address);
-        if let Some(reply) = result.as_ref().ok().filter(|reply| reply.mark.is_ahead_of(known)) {
-            self.op.ahead = Some((sent.to, reply.mark));
+        let known = self.map().tip(&self.op.address);
+        if let Some(reply) = result.as_ref().ok().filter(|reply| reply.tip.is_ahead_of(known)) {
+            self.op.ahead = Some((sent.to, reply.tip));
             self.nudge();
         }
         sent
@@ -292,11 +292,11 @@ impl Cx<'_> {
         rounds.request(&mut line, self.id, self.op.address, digest);
     }
 
-    /// Believes no mark beyond "later than the map", so an inflated one costs a few questions.
+    /// Believes no tip beyond "later than the map", so an inflated one costs a few questions.
     fn look_up(&mut self) {
         let Shared { now, out, navigator, .. } = &mut *self.shared;
-        let (address, known) = (self.op.address, navigator.map().mark(&self.op.address));
-        let ahead = self.op.ahead.filter(|(_, mark)| mark.is_ahead_of(known));
+        let (address, known) = (self.op.address, navigator.map().tip(&self.op.address));
+        let ahead = self.op.ahead.filter(|(_, tip)| tip.is_ahead_of(known));
         let at_least = known.generation.saturating_add(ahead.is_some().into());
         let first = ahead.map(|(key, _)| navigator.book().peer(key));
         navigator.refresh(*now, out, address, at_least, first.into_iter().collect());

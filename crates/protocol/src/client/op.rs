@@ -73,7 +73,7 @@ impl Op {
                 None
             }
             (Kind::Confirm, Input::Confirmed(confirmed)) => {
-                Some(Outcome::Confirmed(confirmed.map(|confirmed| confirmed.section.mark())))
+                Some(Outcome::Confirmed(confirmed.map(|confirmed| confirmed.section.tip())))
             }
             (Kind::Confirm, _) => {
                 let nonce = cx.shared.nonces.draw();

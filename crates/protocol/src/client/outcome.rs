@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::proof::Proof;
 use crate::chunk::BadChunk;
-use crate::history::{Invalid, Mark, Section};
+use crate::history::{Invalid, Section, Tip};
 use crate::lookup::LookupError;
 use crate::names::Head;
 use crate::network::{HOLDERS, RECEIPTS};
@@ -24,8 +24,8 @@ pub enum Outcome {
     /// The section, as one of its nodes has just proved it.
     Located(Result<Section, LookupError>),
     /// A generation that was current at some moment of the operation. None if no quorum said so.
-    Confirmed(Option<Mark>),
-    /// The name has reached the version's number, with this version or with a rival.
+    Confirmed(Option<Tip>),
+    /// The name has reached the version's number, with this version or with a competitor.
     Published(Result<Head, PublishError>),
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The version goes to all elders, and one is enough to have it proposed. Their answers promise
 //! nothing: the operation ends when a certified state has the name at that number or beyond. The
-//! version there may be a rival's, which the caller tells from the [`Head`].
+//! version there may be a competitor's, which the caller tells from the [`Head`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::cx::{Cx, Input};
 use super::outcome::{PublishError, WriteError};
 use crate::PublicKey;
-use crate::history::{Invalid, Mark};
+use crate::history::{Invalid, Tip};
 use crate::names::{Head, StampedVersion};
 use crate::wire::{Refusal, Reply, Request, Response};
 
@@ -23,9 +23,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Publish {
     stamped: StampedVersion,
     /// The elders that find it invalid, and at which generation.
-    refusals: BTreeMap<PublicKey, (Mark, Invalid)>,
+    refusals: BTreeMap<PublicKey, (Tip, Invalid)>,
     /// The generation that a quorum has said to be current since this began.
-    confirmed: Option<Mark>,
+    confirmed: Option<Tip>,
     is_confirming: bool,
     tries: u32,
 }
@@ -39,14 +39,14 @@ impl Publish {
         match input {
             Input::Reply(id, result) => {
                 let from = cx.receive(id, &result).to;
-                if let Ok(Reply { mark, response: Response::Refused(Refusal::Invalid(why)) }) =
+                if let Ok(Reply { tip, response: Response::Refused(Refusal::Invalid(why)) }) =
                     result
                 {
-                    self.refusals.insert(from, (mark, why));
+                    self.refusals.insert(from, (tip, why));
                 }
             }
             Input::Confirmed(confirmed) => {
-                self.confirmed = confirmed.map(|confirmed| confirmed.section.mark());
+                self.confirmed = confirmed.map(|confirmed| confirmed.section.tip());
                 self.is_confirming = false;
             }
             _ if cx.age() >= MAX_TIME => {
@@ -87,13 +87,13 @@ impl Publish {
         }
         // More than f include an honest one. Whoever is at another generation may know better or worse.
         let refusers = |why: Invalid| {
-            let said = |key| self.refusals.get(key) == Some(&(section.mark(), why));
+            let said = |key| self.refusals.get(key) == Some(&(section.tip(), why));
             section.authority.seats.iter().filter(|seat| said(&seat.key)).count()
         };
         let mut reasons = self.refusals.values().map(|(_, why)| *why);
         let why = reasons.find(|why| refusers(*why) > section.authority.tolerated())?;
         // They and the map may all be one entry behind, while another elder has taken the version.
-        if self.confirmed == Some(section.mark()) {
+        if self.confirmed == Some(section.tip()) {
             return Some(Err(PublishError::Refused(why)));
         } else if !std::mem::replace(&mut self.is_confirming, true) {
             let nonce = cx.shared.nonces.draw();

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::proof::Confirmed;
-use crate::history::{Generation, Mark, SeatIndex, Section};
+use crate::history::{Generation, SeatIndex, Section, Tip};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::lookup::Navigator;
 use crate::wire::{Confirmation, Forwarded, Reply, Request, Response};
@@ -82,7 +82,7 @@ pub(super) struct Round {
     latest: Tally,
     earlier: Vec<Tally>,
     /// Answers from beyond the latest generation, which cannot be checked yet.
-    ahead: BTreeMap<(PublicKey, Generation), (Mark, Option<Signature>)>,
+    ahead: BTreeMap<(PublicKey, Generation), (Tip, Option<Signature>)>,
     calls: BTreeMap<CallId, Ask>,
     /// How often it has asked through other elders.
     forwarded: usize,
@@ -122,7 +122,7 @@ impl Round {
             None => (ask.elder, request.into()),
             Some(via) => (via, Request::Forward { to: ask.elder, request }),
         };
-        let (peer, known) = (line.navigator.book().peer(callee), self.latest.section.mark());
+        let (peer, known) = (line.navigator.book().peer(callee), self.latest.section.tip());
         let id = line.out.call(peer, known, request, timeout);
         self.calls.insert(id, ask);
         id
@@ -130,12 +130,12 @@ impl Round {
 
     pub fn handle_reply(&mut self, line: &mut Line, id: CallId, result: CallResult) {
         let Ask { elder, .. } = self.calls.remove(&id).expect("a call belongs to its round");
-        let Ok(Reply { mark, response }) = result else { return };
+        let Ok(Reply { tip, response }) = result else { return };
         let signature = match response {
             Response::Confirmed(signature) => Some(signature),
             _ => None,
         };
-        self.file(line.network, elder, mark, signature);
+        self.file(line.network, elder, tip, signature);
         // Only more than f make sure of an honest one, so liars cause no lookups here.
         if self.elders_ahead().len() > self.latest.section.authority.tolerated() {
             self.look_up(line);
@@ -178,8 +178,8 @@ impl Round {
         };
         let next = Tally::new(section.clone(), self.latest.statement.nonce);
         self.earlier.push(std::mem::replace(&mut self.latest, next));
-        for ((elder, _), (mark, signature)) in std::mem::take(&mut self.ahead) {
-            self.file(line.network, elder, mark, signature);
+        for ((elder, _), (tip, signature)) in std::mem::take(&mut self.ahead) {
+            self.file(line.network, elder, tip, signature);
         }
         if !self.is_over(line.now) {
             self.look_up(line);
@@ -210,13 +210,13 @@ impl Round {
         })
     }
 
-    fn file(&mut self, network: &Network, elder: PublicKey, mark: Mark, said: Option<Signature>) {
-        if mark.is_ahead_of(self.latest.section.mark()) {
-            self.ahead.insert((elder, mark.generation), (mark, said));
+    fn file(&mut self, network: &Network, elder: PublicKey, tip: Tip, said: Option<Signature>) {
+        if tip.is_ahead_of(self.latest.section.tip()) {
+            self.ahead.insert((elder, tip.generation), (tip, said));
             return;
         }
         let mut tallies = self.earlier.iter_mut().chain([&mut self.latest]);
-        if let Some((tally, signature)) = tallies.find(|t| t.section.mark() == mark).zip(said) {
+        if let Some((tally, signature)) = tallies.find(|t| t.section.tip() == tip).zip(said) {
             tally.add(network, &elder, signature);
         }
     }

@@ -94,12 +94,12 @@ impl Evictor {
             if let Some(&len) = len.or(shelf.set_aside().get(&chunk))
                 && self.failures < MAX_FAILURES
                 && !self.is_deleting(&chunk)
-                && let Some((mark, mut candidates)) = peers.ahead(cx, &chunk, MOST_ASKED)
+                && let Some((tip, mut candidates)) = peers.ahead(cx, &chunk, MOST_ASKED)
             {
                 candidates.retain(|key| !peers.is_avoided(cx.now, key));
                 let tries = if candidates.len() < HOLDERS { 0 } else { MOST_ASKED };
                 let (needed, provers) = (HOLDERS, Vec::new());
-                let attempt = Attempt { chunk, len, mark, candidates, tries, needed, provers };
+                let attempt = Attempt { chunk, len, tip, candidates, tries, needed, provers };
                 self.proofs.pursue(cx, (peers, nonces), attempt);
             }
         }
@@ -119,7 +119,7 @@ impl Evictor {
         // Had this node moved on, it might be ahead of its provers now, and one of them might be
         // deleting on a proof that this node has just given.
         let is_current =
-            attempt.mark == cx.section.mark() || !cx.section.prefix().covers(&attempt.chunk);
+            attempt.tip == cx.section.tip() || !cx.section.prefix().covers(&attempt.chunk);
         if attempt.has_succeeded() && is_current {
             shelf.discard(cx, attempt.chunk);
             (self.failures, self.fruitless, self.deleted) = (0, 0, self.deleted + 1);

@@ -16,7 +16,7 @@ use super::proofs::MOST_ASKED;
 use super::shelf::{Purpose, Shelf, Work};
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
-use crate::history::{Mark, Section};
+use crate::history::{Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{PAGE, Request, Response};
@@ -44,7 +44,7 @@ struct Answers {
     /// How many must have it: fewer than is enough only if fewer are ahead of this node.
     needed: u8,
     have: u8,
-    lacking: Vec<(PublicKey, Mark)>,
+    lacking: Vec<(PublicKey, Tip)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,10 +60,10 @@ pub struct Handoff {
     is_finished: bool,
     round: (Time, Option<Address>),
     batch: BTreeMap<Address, Answers>,
-    calls: BTreeMap<CallId, ((PublicKey, Mark), Vec<Address>)>,
+    calls: BTreeMap<CallId, ((PublicKey, Tip), Vec<Address>)>,
     /// The chunks that are being read from the disk, and whom each is for.
-    loading: BTreeMap<Address, (PublicKey, Mark)>,
-    sending: BTreeMap<CallId, (PublicKey, Mark)>,
+    loading: BTreeMap<Address, (PublicKey, Tip)>,
+    sending: BTreeMap<CallId, (PublicKey, Tip)>,
 }
 
 impl Handoff {
@@ -173,10 +173,10 @@ impl Handoff {
                 self.hurry(cx.now + back_off(REST, self.unfinished - 1));
             }
         }
-        let mut questions = BTreeMap::<PublicKey, (Mark, Vec<Address>)>::new();
+        let mut questions = BTreeMap::<PublicKey, (Tip, Vec<Address>)>::new();
         let enough = if self.is_leaving { RECEIPTS } else { ENOUGH };
         for chunk in chunks {
-            let (mark, ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
+            let (tip, ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
             let needed = ahead.len().clamp(1, enough) as u8;
             self.batch.insert(chunk, Answers { needed, ..Answers::default() });
             // In the place of a holder that is dead or full, it asks the one that stands in.
@@ -185,13 +185,13 @@ impl Handoff {
                 .filter(|key| !peers.is_avoided(cx.now, key))
                 .take(enough + ASKED_BESIDES)
             {
-                questions.entry(*key).or_insert((mark, Vec::new())).1.push(chunk);
+                questions.entry(*key).or_insert((tip, Vec::new())).1.push(chunk);
             }
         }
-        for (key, (mark, chunks)) in questions {
+        for (key, (tip, chunks)) in questions {
             let has = Request::Has { chunks: chunks.clone() };
             let timeout = TIMEOUTS.0 + TIMEOUTS.1 * chunks.len() as u32 / PAGE as u32;
-            self.calls.insert(peers.call(cx, (key, mark), has, timeout), ((key, mark), chunks));
+            self.calls.insert(peers.call(cx, (key, tip), has, timeout), ((key, tip), chunks));
         }
     }
 

@@ -51,7 +51,7 @@ impl Leave {
         let adults = BTreeSet::from_iter(cx.section.adults().map(|(_, adult)| adult.key));
         let before = self.safe.len();
         self.safe.retain(|_, provers| provers.iter().all(|key| adults.contains(key)));
-        // Its share may have grown, too. That does not take back a wish that is on its way.
+        // Its share may have grown, too. That does not take back a request that is on its way.
         if self.safe.len() < before || self.owed() != Some(0) {
             self.owed = None;
         }
@@ -177,6 +177,6 @@ fn attempt(
     staying[..next_holders].sort_by_key(|adult| !claims(adult));
     staying[..next_holders].get(needed - 1).filter(|adult| claims(adult))?;
     let candidates = staying.into_iter().map(|(_, key)| key).collect();
-    let (len, mark, provers) = (known.len, cx.section.mark(), Vec::new());
-    Some(Attempt { chunk, len, mark, candidates, tries: HOLDERS, needed, provers })
+    let (len, tip, provers) = (known.len, cx.section.tip(), Vec::new());
+    Some(Attempt { chunk, len, tip, candidates, tries: HOLDERS, needed, provers })
 }

@@ -406,8 +406,8 @@ impl Custody {
     }
 
     /// The radius that the node should ask for: to be promoted with, or in place of its own.
-    pub fn wished_radius(&self) -> Option<Radius> {
-        self.repair.as_ref()?.wished_radius()
+    pub fn wanted_radius(&self) -> Option<Radius> {
+        self.repair.as_ref()?.wanted_radius()
     }
 
     /// The node's owner wants it to leave.

@@ -52,7 +52,7 @@ impl Neighbour {
     pub fn call(&self, cx: &mut Context, request: impl Into<Request>, timeout: Duration) -> CallId {
         let known = cx.book.get(&self.peer.key).map(|contact| &contact.peer);
         let peer = known.unwrap_or(&self.peer).clone();
-        cx.out.call(peer, cx.section.mark(), request.into(), timeout)
+        cx.out.call(peer, cx.section.tip(), request.into(), timeout)
     }
 
     pub fn answers(&self) -> bool {

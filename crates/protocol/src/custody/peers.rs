@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::{Generation, Mark, Section};
+use crate::history::{Generation, Section, Tip};
 use crate::io::{CallId, CallResult, Context};
 use crate::wire::custody::Request;
 use crate::wire::{Reply, Response};
@@ -28,7 +28,7 @@ pub struct Peers {
     asked: Option<Address>,
     /// A reply has shown this later generation. The next lookup must reach it, or one stale contact
     /// could name the same departed holders for ever.
-    shown: Option<Mark>,
+    shown: Option<Tip>,
     avoided: BTreeMap<PublicKey, Time>,
 }
 
@@ -40,14 +40,14 @@ impl Peers {
         cx: &Context,
         chunk: &Address,
         count: usize,
-    ) -> Option<(Mark, Vec<(Address, PublicKey)>)> {
+    ) -> Option<(Tip, Vec<(Address, PublicKey)>)> {
         self.foreign.retain(|foreign| foreign.until > cx.now);
         let mut sections = [cx.section].into_iter().chain(self.foreign.iter().map(|f| &f.section));
         let Some(section) = sections.find(|section| section.prefix().covers(chunk)) else {
             self.wanted = Some(*chunk);
             return None;
         };
-        Some((section.mark(), section.closest(chunk, count)))
+        Some((section.tip(), section.closest(chunk, count)))
     }
 
     /// The same for those who are ahead of this node, which is all if it is no adult there.
@@ -56,10 +56,10 @@ impl Peers {
         cx: &Context,
         chunk: &Address,
         count: usize,
-    ) -> Option<(Mark, Vec<PublicKey>)> {
-        let (mark, order) = self.order(cx, chunk, count)?;
+    ) -> Option<(Tip, Vec<PublicKey>)> {
+        let (tip, order) = self.order(cx, chunk, count)?;
         let ahead = order.into_iter().take_while(|(address, _)| *address != cx.address);
-        Some((mark, ahead.map(|(_, key)| key).collect()))
+        Some((tip, ahead.map(|(_, key)| key).collect()))
     }
 
     pub fn is_avoided(&self, now: Time, key: &PublicKey) -> bool {
@@ -69,30 +69,30 @@ impl Peers {
     pub fn call(
         &self,
         cx: &mut Context,
-        (key, mark): (PublicKey, Mark),
+        (key, tip): (PublicKey, Tip),
         request: Request,
         timeout: Duration,
     ) -> CallId {
         let foreign = self.foreign.iter().find_map(|foreign| foreign.peers.get(&key));
         let peer = foreign.cloned().unwrap_or_else(|| cx.book.peer(key));
-        cx.out.call(peer, mark, request.into(), timeout)
+        cx.out.call(peer, tip, request.into(), timeout)
     }
 
     /// Learns from the end of such a call.
-    pub fn note(&mut self, cx: &Context, (key, mark): (PublicKey, Mark), result: &CallResult) {
+    pub fn note(&mut self, cx: &Context, (key, tip): (PublicKey, Tip), result: &CallResult) {
         if matches!(result, Err(_) | Ok(Reply { response: Response::Refused(_), .. })) {
             self.avoided.retain(|_, until| *until > cx.now);
             self.avoided.insert(key, cx.now + MEMORY);
         }
         // A member follows its own section by other means.
-        let is_followed = cx.member().is_some() && mark.prefix.overlaps(cx.section.prefix());
-        if let Ok(Reply { mark: later, .. }) = result
-            && later.is_ahead_of(mark)
+        let is_followed = cx.member().is_some() && tip.prefix.overlaps(cx.section.prefix());
+        if let Ok(Reply { tip: later, .. }) = result
+            && later.is_ahead_of(tip)
             && !is_followed
         {
-            self.foreign.retain(|foreign| foreign.section.mark() != mark);
+            self.foreign.retain(|foreign| foreign.section.tip() != tip);
             self.shown = Some(*later);
-            if later.is_ahead_of(cx.section.mark()) {
+            if later.is_ahead_of(cx.section.tip()) {
                 self.wanted = Some(cx.address);
             }
         }
@@ -102,8 +102,8 @@ impl Peers {
     pub fn poll_lookup(&mut self) -> Option<(Address, Generation)> {
         let address = self.wanted.take_if(|_| self.asked.is_none())?;
         self.asked = Some(address);
-        let shown = self.shown.take_if(|mark| mark.prefix.covers(&address));
-        Some((address, shown.map_or(0, |mark| mark.generation)))
+        let shown = self.shown.take_if(|tip| tip.prefix.covers(&address));
+        Some((address, shown.map_or(0, |tip| tip.generation)))
     }
 
     /// Takes the end of a lookup, and says whether it has brought a section that was waited for.

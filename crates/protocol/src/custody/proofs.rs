@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::peers::Peers;
 use crate::crypto::Nonces;
-use crate::history::Mark;
+use crate::history::Tip;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::HOLDERS;
 use crate::wire::custody::{Request, Response};
@@ -37,7 +37,7 @@ pub struct Attempt {
     pub chunk: Address,
     pub len: u32,
     /// The generation whose adults are asked.
-    pub mark: Mark,
+    pub tip: Tip,
     /// Those who have not been asked yet, in the order in which to ask them.
     pub candidates: Vec<PublicKey>,
     /// How many more of them may be asked. One that turns out to leave or to lie is not counted.
@@ -86,7 +86,7 @@ impl Proofs {
         {
             let (key, range) = (attempt.candidates.remove(0), sample(nonces, attempt.len));
             let prove = Request::Prove { address: attempt.chunk, range: range.clone() };
-            let call = peers.call(cx, (key, attempt.mark), prove, TIMEOUT);
+            let call = peers.call(cx, (key, attempt.tip), prove, TIMEOUT);
             self.calls.insert(call, (attempt.chunk, key, range));
             (asked, attempt.tries) = (asked + 1, attempt.tries - 1);
         }
@@ -106,12 +106,12 @@ impl Proofs {
     ) -> Option<Attempt> {
         let (chunk, key, range) = self.calls.remove(&id)?;
         let mut attempt = self.attempts.remove(&chunk).expect("it lasts as long as its calls");
-        peers.note(cx, (key, attempt.mark), &result);
-        match result.map(|reply| (reply.mark, reply.response)) {
-            Ok((mark, wire::Response::Custody(Response::Proof(slice)))) => {
+        peers.note(cx, (key, attempt.tip), &result);
+        match result.map(|reply| (reply.tip, reply.response)) {
+            Ok((tip, wire::Response::Custody(Response::Proof(slice)))) => {
                 if slice.verify(chunk, &range).is_err() {
                     attempt.tries += 1;
-                } else if mark == attempt.mark {
+                } else if tip == attempt.tip {
                     attempt.provers.push(key);
                 }
             }

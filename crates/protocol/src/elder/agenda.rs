@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::laggards::Laggards;
 use super::revocations::{due_notices, is_live};
 use crate::history::{
-    Batch, Change, Equivocation, Finding, Invalid, Join, Petition, Ready, Report, Seat, SeatIndex,
-    Section, Slot, Wish, are_quorum,
+    Batch, Change, Equivocation, Intent, Invalid, Join, MemberRequest, Observation, Ready, Report,
+    Seat, SeatIndex, Section, Slot, are_quorum,
 };
 use crate::io::Context;
 use crate::names::{MAX_NAMES, Name, StampedVersion, most_names};
@@ -21,7 +21,7 @@ const MAX_JOINS: usize = 4 * Batch::MAX_CHANGES;
 #[derive(Debug)]
 pub struct Agenda {
     joins: BTreeMap<Address, (Join, Contact)>,
-    petitions: BTreeMap<Address, Petition>,
+    member_requests: BTreeMap<Address, MemberRequest>,
     bans: BTreeMap<PublicKey, Equivocation>,
     /// The first that came for each name.
     versions: BTreeMap<Name, StampedVersion>,
@@ -34,7 +34,7 @@ struct Evidence {
     slot: Slot,
     reports: BTreeMap<SeatIndex, Report>,
     ready: BTreeMap<Address, Signature>,
-    /// The members who have made their petitions in view of this slot's radii.
+    /// The members who have made their requests in view of this slot's radii.
     informed: BTreeSet<Address>,
     /// The elders of both children, if a split is due.
     split: Option<[Vec<Seat>; 2]>,
@@ -70,11 +70,11 @@ impl Evidence {
         is_ready.then(|| seats.iter().map(|seat| (seat.address, said(seat))).collect())
     }
 
-    /// The findings that a quorum reports.
-    fn agreed(&self, section: &Section) -> BTreeSet<Finding> {
-        let mut counts = BTreeMap::<Finding, usize>::new();
-        for finding in self.reports.values().flat_map(|report| &report.findings) {
-            *counts.entry(*finding).or_default() += 1;
+    /// The observations that a quorum reports.
+    fn agreed(&self, section: &Section) -> BTreeSet<Observation> {
+        let mut counts = BTreeMap::<Observation, usize>::new();
+        for observation in self.reports.values().flat_map(|report| &report.observations) {
+            *counts.entry(*observation).or_default() += 1;
         }
         counts
             .into_iter()
@@ -83,23 +83,24 @@ impl Evidence {
             .collect()
     }
 
-    /// The reports that back any of `findings`.
-    fn backing(&self, findings: &BTreeSet<Finding>) -> BTreeMap<SeatIndex, Report> {
-        let backs = |(_, report): &(&SeatIndex, &Report)| !report.findings.is_disjoint(findings);
+    /// The reports that back any of `observations`.
+    fn backing(&self, observations: &BTreeSet<Observation>) -> BTreeMap<SeatIndex, Report> {
+        let backs =
+            |(_, report): &(&SeatIndex, &Report)| !report.observations.is_disjoint(observations);
         self.reports.iter().filter(backs).map(|(index, report)| (*index, report.clone())).collect()
     }
 }
 
 impl Agenda {
     pub fn new(network: &Network, section: &Section) -> Self {
-        let (joins, petitions, bans, versions) = Default::default();
-        Self { joins, petitions, bans, versions, evidence: Evidence::new(network, section) }
+        let (joins, member_requests, bans, versions) = Default::default();
+        Self { joins, member_requests, bans, versions, evidence: Evidence::new(network, section) }
     }
 
     /// Keeps the requests that still apply, and drops the evidence of the last slot.
     pub fn handle_section(&mut self, network: &Network, section: &Section) {
         self.joins.retain(|_, (join, _)| section.joiner(network, join).is_ok());
-        self.petitions.retain(|_, petition| section.petitioner(petition).is_ok());
+        self.member_requests.retain(|_, member_request| section.requester(member_request).is_ok());
         self.bans.retain(|_, evidence| section.equivocator(evidence).is_ok());
         self.versions.retain(|_, v| section.check_version(network, &v.version).is_ok());
         self.evidence = Evidence::new(network, section);
@@ -140,26 +141,26 @@ impl Agenda {
         self.joins.get(address).map(|(_, contact)| contact)
     }
 
-    /// Takes a petition, which `is_informed` if its sender had the section's last entry.
-    pub fn add_petition(
+    /// Takes a request, which `is_informed` if its sender had the section's last entry.
+    pub fn add_member_request(
         &mut self,
         network: &Network,
         section: &Section,
-        petition: Petition,
+        member_request: MemberRequest,
         is_informed: bool,
     ) -> Result<(), Invalid> {
-        let known = self.petitions.get(&petition.address) == Some(&petition);
-        if !known && !petition.verify(network, &section.petitioner(&petition)?.key) {
+        let known = self.member_requests.get(&member_request.address) == Some(&member_request);
+        if !known && !member_request.verify(network, &section.requester(&member_request)?.key) {
             return Err(Invalid::Forged);
         }
         if is_informed {
-            self.evidence.informed.insert(petition.address);
+            self.evidence.informed.insert(member_request.address);
         }
-        self.petitions.insert(petition.address, petition);
+        self.member_requests.insert(member_request.address, member_request);
         Ok(())
     }
 
-    /// Says whether it is the first for its name. A rival is no error: it may yet win through another
+    /// Says whether it is the first for its name. A competitor is no error: it may yet win through another
     /// elder, and the history will tell.
     pub fn add_version(
         &mut self,
@@ -276,20 +277,20 @@ impl Agenda {
         section: &Section,
         sibling: Option<&Section>,
     ) -> Option<Change> {
-        let asked = self.evidence.agreed(section).into_iter().find_map(|finding| {
-            let reports = self.evidence.backing(&[finding].into());
-            match finding {
-                Finding::MergeAsked(depth) => Some(Change::Pledge { depth, reports }),
-                Finding::SiblingWaits => Some(Change::Seal { reports }),
-                Finding::SiblingSealed(seal) => {
+        let asked = self.evidence.agreed(section).into_iter().find_map(|observation| {
+            let reports = self.evidence.backing(&[observation].into());
+            match observation {
+                Observation::MergeAsked(depth) => Some(Change::PrepareMerge { depth, reports }),
+                Observation::SiblingWaits => Some(Change::Seal { reports }),
+                Observation::SiblingSealed(seal) => {
                     let sealed = sibling.filter(|sibling| sibling.head() == seal)?.clone();
-                    Some(Change::Absorb { sealed, reports })
+                    Some(Change::CommitMerge { sealed, reports })
                 }
                 _ => None,
             }
         });
-        let depth = section.due_pledge(network.params());
-        asked.or(depth.map(|depth| Change::Pledge { depth, reports: BTreeMap::new() }))
+        let depth = section.due_merge_depth(network.params());
+        asked.or(depth.map(|depth| Change::PrepareMerge { depth, reports: BTreeMap::new() }))
     }
 
     /// As many changes to members and names as fit together, the most urgent first.
@@ -306,13 +307,13 @@ impl Agenda {
 
         let agreed = self.evidence.agreed(section);
         let is_member = |address| section.members.contains_key(&address);
-        batch.findings.extend(agreed.iter().filter(|finding| match **finding {
-            Finding::Unreachable(address) => is_member(address) && room.take(address, 1),
+        batch.observations.extend(agreed.iter().filter(|observation| match **observation {
+            Observation::Unreachable(address) => is_member(address) && room.take(address, 1),
             _ => false,
         }));
-        // Before the petitions, so that a revoked newcomer is not promoted.
-        let revoked = agreed.iter().filter_map(|finding| match *finding {
-            Finding::Revoked(address) => Some(address),
+        // Before the requests, so that a revoked newcomer is not promoted.
+        let revoked = agreed.iter().filter_map(|observation| match *observation {
+            Observation::Revoked(address) => Some(address),
             _ => None,
         });
         let (revoked_adults, revoked_newcomers): (Vec<_>, _) = revoked
@@ -321,28 +322,30 @@ impl Agenda {
             })
             .partition(|address| section.is_adult(address));
         let revoked_newcomers = revoked_newcomers.into_iter().filter(|address| room.name(*address));
-        batch.findings.extend(revoked_newcomers.map(Finding::Revoked));
+        batch.observations.extend(revoked_newcomers.map(Observation::Revoked));
         let mut radii = Radii::new(network, section);
-        let granted = |&&Petition { address, wish, .. }: &&Petition| match wish {
-            Wish::Leave => room.take(address, 1),
-            Wish::Serve(radius) => {
+        let granted = |&&MemberRequest { address, intent, .. }: &&MemberRequest| match intent {
+            Intent::Leave => room.take(address, 1),
+            Intent::Serve(radius) => {
                 let is_informed = self.evidence.informed.contains(&address);
                 radii.grant(address, radius, is_informed) && room.name(address)
             }
         };
-        batch.petitions = self.petitions.values().filter(granted).copied().collect();
+        batch.member_requests = self.member_requests.values().filter(granted).copied().collect();
         // Last of those that cost an adult, as the floor holds for the batch as a whole.
         let floor = section.demotion_floor(network.params());
-        batch.findings.extend(agreed.iter().filter(|finding| match **finding {
-            Finding::Refuses(address) => section.is_adult(&address) && room.take(address, floor),
-            Finding::Unfit(address) => section.is_adult(&address) && room.name(address),
-            Finding::Upgraded(_) => room.reserve(),
+        batch.observations.extend(agreed.iter().filter(|observation| match **observation {
+            Observation::Refuses(address) => {
+                section.is_adult(&address) && room.take(address, floor)
+            }
+            Observation::Inactive(address) => section.is_adult(&address) && room.name(address),
+            Observation::Upgraded(_) => room.reserve(),
             _ => false,
         }));
         let floor = section.revocation_floor(network.params());
         let revoked_adult = revoked_adults.first().filter(|address| room.take(**address, floor));
-        batch.findings.extend(revoked_adult.copied().map(Finding::Revoked));
-        batch.reports = self.evidence.backing(&batch.findings);
+        batch.observations.extend(revoked_adult.copied().map(Observation::Revoked));
+        batch.reports = self.evidence.backing(&batch.observations);
 
         let mut keys = BTreeSet::new();
         let is_welcome =
@@ -369,7 +372,7 @@ impl Agenda {
 ///
 /// An adult gives up only addresses that enough others cover. But neighbours fill up together, and each
 /// would count on the other. So a shrinking that leaves fewer than the planned copies is granted only
-/// on the very radii that its author saw. Members repeat their petitions after each entry.
+/// on the very radii that its author saw. Members repeat their requests after each entry.
 struct Radii {
     prefix: Prefix,
     planned: usize,

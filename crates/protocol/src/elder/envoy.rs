@@ -1,14 +1,14 @@
 //! An elder's dealings with the other side of a merge.
 //!
-//! A pledged section deals only with the section at the first address of its sibling's prefix. If
-//! that side has split meanwhile, the pledge spreads from there in the same way, and its parts
+//! A section that has prepared to merge deals only with the section at the first address of its sibling's prefix. If
+//! that side has split meanwhile, the merge prepare spreads from there in the same way, and its parts
 //! merge pair by pair. Each elder verifies the other side through its own map and reports what it
 //! finds, so no entry has to carry a proof that grows with age.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::history::{Finding, Section};
+use crate::history::{Observation, Section};
 use crate::io::{CallId, CallResult, Context};
 use crate::map::Map;
 use crate::wire::{Notice, Request};
@@ -22,7 +22,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Envoy {
-    /// Sides that claim to have pledged, at most one for each bit of the prefix, and who last said
+    /// Sides that claim to have prepared to merge, at most one for each bit of the prefix, and who last said
     /// so. A side that has shrunk may have nobody left whom this node's routes lead to.
     asking: BTreeMap<Prefix, PublicKey>,
     next_look: Time,
@@ -50,7 +50,7 @@ impl Envoy {
 
     /// When [`Self::take_lookups`] has something.
     pub fn poll_timeout(&self, section: &Section) -> Option<Time> {
-        (section.pledge.is_some() || !self.asking.is_empty()).then_some(self.next_look)
+        (section.prepared_merge.is_some() || !self.asking.is_empty()).then_some(self.next_look)
     }
 
     /// The addresses whose sections should be looked up now, and whom to ask first.
@@ -60,7 +60,7 @@ impl Envoy {
         section: &Section,
     ) -> Vec<(Address, Option<PublicKey>)> {
         let asking = std::mem::take(&mut self.asking);
-        let sibling = section.pledge.and(section.prefix().sibling());
+        let sibling = section.prepared_merge.and(section.prefix().sibling());
         let sides: BTreeSet<_> = asking.keys().copied().chain(sibling).collect();
         self.pause = (self.pause + LOOK_EVERY).min(LOOK_AT_LEAST_EVERY);
         (self.next_look, self.looks) = (now + self.pause, self.looks.wrapping_add(1));
@@ -75,14 +75,14 @@ impl Envoy {
         self.looks.is_multiple_of(2).then_some(seat.key)
     }
 
-    /// Acts on a fresh look at the sibling's side: asks it to pledge, or calls its roll.
+    /// Acts on a fresh look at the sibling's side: asks it to prepare a merge, or calls its roll.
     pub fn handle_sibling(&mut self, cx: &mut Context, other: &Section) {
-        let Some(depth) = cx.section.pledge else { return };
+        let Some(depth) = cx.section.prepared_merge else { return };
         let elders = other.authority.seats.iter().map(|seat| cx.book.peer(seat.key));
-        if other.pledge.is_none_or(|pledged| pledged > depth) {
+        if other.prepared_merge.is_none_or(|prepared| prepared > depth) {
             elders.for_each(|elder| cx.out.notify(elder, Notice::Merge));
-        } else if cx.section.merge_finding(other) == Some(Finding::SiblingWaits) {
-            let ping = |elder| cx.out.call(elder, other.mark(), Request::Ping, PING_TIMEOUT);
+        } else if cx.section.merge_observation(other) == Some(Observation::SiblingWaits) {
+            let ping = |elder| cx.out.call(elder, other.tip(), Request::Ping, PING_TIMEOUT);
             self.pings = elders.map(ping).collect();
             self.missing = Some(other.authority.quorum());
         }
@@ -98,12 +98,14 @@ impl Envoy {
         }
     }
 
-    /// What the map shows of merges that concern `section`. Old news does no harm: a pledge
+    /// What the map shows of merges that concern `section`. Old news does no harm: a merge prepare
     /// stands until its merge is done, and after that the split that it names is gone.
-    pub fn findings(&self, section: &Section, map: &Map) -> impl Iterator<Item = Finding> {
+    pub fn observations(&self, section: &Section, map: &Map) -> impl Iterator<Item = Observation> {
         other_sides(section.prefix())
-            .filter_map(|side| section.merge_finding(map.section(&side.first())?))
-            .filter(|finding| *finding != Finding::SiblingWaits || self.missing == Some(0))
+            .filter_map(|side| section.merge_observation(map.section(&side.first())?))
+            .filter(|observation| {
+                *observation != Observation::SiblingWaits || self.missing == Some(0)
+            })
     }
 }
 

@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 
 use super::agenda::Agenda;
 use crate::Address;
-use crate::history::{Finding, Section};
+use crate::history::{Observation, Section};
 use crate::io::Context;
 use crate::liveness::Liveness;
 
 /// Ticks for which an adult may hold the section up before it is reported.
-const UNFIT_AFTER: u32 = 4;
+const INACTIVE_AFTER: u32 = 4;
 /// Ticks after which a successor is no longer waited for. By then it has been passed over, unless
 /// there is nobody else, or it has said "ready" to just enough elders that no quorum reports it.
-const GIVE_UP_AFTER: u32 = 2 * UNFIT_AFTER;
+const GIVE_UP_AFTER: u32 = 2 * INACTIVE_AFTER;
 
 /// The ticks that each has been charged in this term. One "ready" does not clear them, or two
 /// liars could take turns.
@@ -56,15 +56,17 @@ impl Laggards {
 
     /// A successor that cannot be reached is reported too, so that one who answers only half of the
     /// elders is passed over. If it is dead, a quorum finds both, and its removal goes first.
-    pub fn findings(
+    pub fn observations(
         &self,
         section: &Section,
         agenda: &Agenda,
         liveness: &Liveness,
-    ) -> impl Iterator<Item = Finding> {
-        let slow = self.0.iter().filter(|(_, ticks)| **ticks >= UNFIT_AFTER).map(|(a, _)| *a);
+    ) -> impl Iterator<Item = Observation> {
+        let slow = self.0.iter().filter(|(_, ticks)| **ticks >= INACTIVE_AFTER).map(|(a, _)| *a);
         let unready = agenda.unready(section);
         let absent = liveness.unreachable().map(|(a, _)| a).filter(move |a| unready.contains(a));
-        slow.chain(absent).filter(|address| !section.is_ranked_last(address)).map(Finding::Unfit)
+        slow.chain(absent)
+            .filter(|address| !section.is_ranked_last(address))
+            .map(Observation::Inactive)
     }
 }

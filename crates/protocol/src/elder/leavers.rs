@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::Finding;
+use crate::history::Observation;
 use crate::io::Context;
 use crate::{Prefix, PublicKey, Time};
 
@@ -31,12 +31,12 @@ impl Leavers {
         self.incomplete_until = now + WORD_LASTS;
     }
 
-    /// The reason to pledge, if too few stay.
-    pub fn finding(&self, cx: &Context) -> Option<Finding> {
+    /// The reason to prepare a merge, if too few stay.
+    pub fn observation(&self, cx: &Context) -> Option<Observation> {
         let prefix = cx.section.prefix();
         let is_due =
-            cx.section.pledge.is_none() && !self.until.is_empty() && self.drain(cx, prefix);
-        Some(Finding::MergeAsked(prefix.parent()?.depth())).filter(|_| is_due)
+            cx.section.prepared_merge.is_none() && !self.until.is_empty() && self.drain(cx, prefix);
+        Some(Observation::MergeAsked(prefix.parent()?.depth())).filter(|_| is_due)
     }
 
     /// Whether enough stay in both halves.

@@ -33,7 +33,7 @@ use voter::{Voter, VoterEvent};
 use crate::consensus::Logged;
 use crate::custody::Custody;
 use crate::disk::DiskResult;
-use crate::history::{Change, Draft, Entry, Finding, Invalid, Join, Mark, Report, Section};
+use crate::history::{Change, Draft, Entry, Invalid, Join, Observation, Report, Section, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Map;
@@ -55,7 +55,7 @@ pub enum Need {
     /// Apply and announce this entry.
     Decided(Entry),
     /// Catch up: this member is further on.
-    Behind(PublicKey, Mark),
+    Behind(PublicKey, Tip),
     /// Fetch the section of this address afresh, first from this node of it, and call
     /// [`Elder::handle_located`].
     Locate(Address, Option<PublicKey>),
@@ -94,12 +94,12 @@ pub struct Elder {
     /// Statements for the next slot from members that got there first: one of each kind.
     early: BTreeMap<(PublicKey, bool), Note>,
     /// What this elder has reported in this slot.
-    findings: BTreeSet<Finding>,
+    observations: BTreeSet<Observation>,
     /// Whether this slot is younger than a tick.
     fresh: bool,
     next_tick: Time,
     lookups: Vec<(Address, Option<PublicKey>)>,
-    /// Whether the findings or the agenda may have changed since the last [`Elder::poll`].
+    /// Whether the observations or the agenda may have changed since the last [`Elder::poll`].
     stirred: bool,
 }
 
@@ -114,7 +114,7 @@ impl Elder {
             throttles: Throttles::new(cx.now, cx.section),
             laggards: Laggards::default(),
             early: BTreeMap::new(),
-            findings: BTreeSet::new(),
+            observations: BTreeSet::new(),
             fresh: true,
             next_tick: cx.now + TICK,
             lookups: Vec::new(),
@@ -139,7 +139,7 @@ impl Elder {
         self.throttles.handle_section(cx.now, section, before);
         self.revocations.handle_section(cx, before);
         self.laggards.handle_section(section, before);
-        if (section.prefix(), section.pledge) != (before.prefix(), before.pledge) {
+        if (section.prefix(), section.prepared_merge) != (before.prefix(), before.prepared_merge) {
             self.envoy.hurry();
         }
         if section.prefix().depth() < before.prefix().depth() {
@@ -149,7 +149,7 @@ impl Elder {
         self.agenda.drop_revoked(cx);
         self.voter.handle_section(cx);
         self.pass_on_bans(cx);
-        self.findings.clear();
+        self.observations.clear();
         (self.fresh, self.next_tick, self.stirred) = (true, cx.now + TICK, true);
         for ((from, _), note) in std::mem::take(&mut self.early) {
             self.handle_note(cx, from, note, liveness);
@@ -243,8 +243,8 @@ impl Elder {
         liveness: &mut Liveness,
     ) {
         match note.notice {
-            Notice::Consensus(message) => self.voter.handle_message(cx, from, note.mark, message),
-            Notice::Merge => self.envoy.handle_ask(cx.section, note.mark.prefix, from),
+            Notice::Consensus(message) => self.voter.handle_message(cx, from, note.tip, message),
+            Notice::Merge => self.envoy.handle_ask(cx.section, note.tip.prefix, from),
             _ if !cx.section.knows(&from) => {}
             Notice::Suspect(addresses) => {
                 let at_most = cx.section.members.len();
@@ -253,14 +253,14 @@ impl Elder {
                 addresses.into_iter().take(at_most).for_each(|a| look(liveness, cx, a));
             }
             Notice::Leaving => self.leavers.hear(cx.now, from),
-            Notice::Report(_) | Notice::Ready(_) if note.mark != cx.section.mark() => {
-                if note.mark.generation > cx.section.generation {
+            Notice::Report(_) | Notice::Ready(_) if note.tip != cx.section.tip() => {
+                if note.tip.generation > cx.section.generation {
                     self.early.insert((from, matches!(note.notice, Notice::Ready(_))), note);
                 }
             }
             // A notice has no answer. What is turned down here is late or a lie, and an honest
             // sender repeats itself for as long as it matters.
-            notice => self.stirred |= self.take_up(cx, from, (note.mark, notice), liveness).is_ok(),
+            notice => self.stirred |= self.take_up(cx, from, (note.tip, notice), liveness).is_ok(),
         }
     }
 
@@ -268,24 +268,31 @@ impl Elder {
         &mut self,
         cx: &mut Context,
         from: PublicKey,
-        (mark, notice): (Mark, Notice),
+        (tip, notice): (Tip, Notice),
         liveness: &mut Liveness,
     ) -> Result<(), Invalid> {
         let (network, section) = (cx.network, cx.section);
         match notice {
             Notice::Report(report) => {
-                let findings = report.findings.clone();
+                let observations = report.observations.clone();
                 self.agenda.add_report(network, section, &from, report)?;
-                for finding in findings {
-                    if let Finding::Unreachable(address) = finding {
+                for observation in observations {
+                    if let Observation::Unreachable(address) = observation {
                         liveness.check(cx, address);
                     }
                 }
                 Ok(())
             }
             Notice::Ready(said) => self.agenda.add_ready(network, said),
-            Notice::Petition(petition) if self.throttles.allow(cx.now, section, &petition) => {
-                self.agenda.add_petition(network, section, petition, mark == section.mark())
+            Notice::MemberRequest(member_request)
+                if self.throttles.allow(cx.now, section, &member_request) =>
+            {
+                self.agenda.add_member_request(
+                    network,
+                    section,
+                    member_request,
+                    tip == section.tip(),
+                )
             }
             Notice::Equivocation(evidence) => self.agenda.add_ban(network, section, *evidence),
             _ => Err(Invalid::NotDue),
@@ -345,7 +352,7 @@ impl Elder {
         if self.next_tick <= cx.now {
             (self.fresh, self.next_tick, self.stirred) = (false, cx.now.next_round(TICK), true);
             self.laggards.count(cx, &self.agenda, self.voter.silent(), liveness);
-            if !self.findings.is_empty() {
+            if !self.observations.is_empty() {
                 self.report(cx);
             }
         }
@@ -355,9 +362,9 @@ impl Elder {
     pub fn poll(&mut self, cx: &mut Context, senses: &Senses) -> Option<Need> {
         loop {
             if std::mem::take(&mut self.stirred) {
-                let findings = self.find(cx, senses);
-                if findings != self.findings {
-                    self.findings = findings;
+                let observations = self.find(cx, senses);
+                if observations != self.observations {
+                    self.observations = observations;
                     self.report(cx);
                 }
                 if self.next_change(cx, senses).is_some() {
@@ -370,7 +377,7 @@ impl Elder {
             }
             match self.voter.poll_event() {
                 Some(VoterEvent::Decided(entry)) => return Some(Need::Decided(entry)),
-                Some(VoterEvent::Behind(key, mark)) => return Some(Need::Behind(key, mark)),
+                Some(VoterEvent::Behind(key, tip)) => return Some(Need::Behind(key, tip)),
                 Some(VoterEvent::Failed(error)) => return Some(Need::Failed(error)),
                 Some(VoterEvent::Equivocation(evidence)) => {
                     // The voter may already be banned, or belong to the other child of a split.
@@ -388,24 +395,24 @@ impl Elder {
         }
     }
 
-    fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Finding> {
+    fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Observation> {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
         let unreachable = senses.liveness.unreachable().filter(is_member);
         let protocol_of = |key: &PublicKey| Some(cx.book.get(key)?.release.protocol);
-        (self.envoy.findings(section, senses.map))
-            .chain(self.leavers.finding(cx))
-            .chain(unreachable.map(|(address, _)| Finding::Unreachable(address)))
-            .chain(self.laggards.findings(section, &self.agenda, senses.liveness))
-            .chain(senses.custody.refusers().map(Finding::Refuses))
-            .chain(upgrades::findings(section, cx.notices.root().least_protocol, protocol_of))
-            .chain(self.revocations.findings(cx))
-            .take(Report::MAX_FINDINGS)
+        (self.envoy.observations(section, senses.map))
+            .chain(self.leavers.observation(cx))
+            .chain(unreachable.map(|(address, _)| Observation::Unreachable(address)))
+            .chain(self.laggards.observations(section, &self.agenda, senses.liveness))
+            .chain(senses.custody.refusers().map(Observation::Refuses))
+            .chain(upgrades::observations(section, cx.notices.root().least_protocol, protocol_of))
+            .chain(self.revocations.observations(cx))
+            .take(Report::MAX_OBSERVATIONS)
             .collect()
     }
 
     fn report(&mut self, cx: &mut Context) {
-        let report = Report::new(cx.network, cx.key, self.agenda.slot(), self.findings.clone());
+        let report = Report::new(cx.network, cx.key, self.agenda.slot(), self.observations.clone());
         cx.notify_elders(&Notice::Report(report.clone()));
         let added = self.agenda.add_report(cx.network, cx.section, &cx.key.public(), report);
         added.expect("an elder's own report is sound");
@@ -438,7 +445,7 @@ fn is_purged(cx: &Context, record: &Address) -> bool {
 /// they are found one by one, so such a batch waits for a tick and is then a larger one.
 fn is_partial(change: &Change, section: &Section, liveness: &Liveness) -> bool {
     let Change::Batch(batch) = change else { return false };
-    let removes = |address| batch.findings.contains(&Finding::Unreachable(address));
+    let removes = |address| batch.observations.contains(&Observation::Unreachable(address));
     liveness.suspects().any(|(address, _)| removes(address))
         && !liveness.suspects().all(|(address, _)| removes(address))
         && !section.authority.seats.iter().any(|seat| removes(seat.address))

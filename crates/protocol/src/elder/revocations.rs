@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::history::{Finding, Section};
+use crate::history::{Observation, Section};
 use crate::io::Context;
 use crate::notice::{Credential, Notices};
 use crate::{Address, Time};
@@ -32,7 +32,7 @@ impl Revocations {
     }
 
     /// Every revoked newcomer, and one revoked adult if it is time. Elders go first.
-    pub fn findings(&self, cx: &Context) -> Vec<Finding> {
+    pub fn observations(&self, cx: &Context) -> Vec<Observation> {
         let section = cx.section;
         let revoked = section.members.keys().filter(|address| is_revoked(cx, section, address));
         let (adults, newcomers): (Vec<Address>, Vec<_>) =
@@ -42,7 +42,7 @@ impl Revocations {
             self.next_adult <= cx.now
                 && section.adults().count() > section.revocation_floor(cx.network.params())
         });
-        adult.into_iter().chain(newcomers).map(Finding::Revoked).collect()
+        adult.into_iter().chain(newcomers).map(Observation::Revoked).collect()
     }
 }
 

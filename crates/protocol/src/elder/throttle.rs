@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::{Petition, Role, Section, Wish};
+use crate::history::{Intent, MemberRequest, Role, Section};
 use crate::io::back_off;
 use crate::{Address, Name, Time};
 
@@ -47,14 +47,14 @@ impl Throttles {
         self.versions.get(name).is_none_or(|due| *due < now + VERSIONS.0 * VERSIONS.1)
     }
 
-    /// Whether to take up a petition now.
-    pub fn allow(&self, now: Time, section: &Section, petition: &Petition) -> bool {
-        let throttle = match (petition.wish, section.members.get(&petition.address)) {
-            (Wish::Serve(_), Some(member)) if member.role == Role::Newcomer => &self.promotions,
-            (Wish::Serve(radius), Some(member)) if radius > member.radius => &self.growth,
+    /// Whether to take up a request now.
+    pub fn allow(&self, now: Time, section: &Section, member_request: &MemberRequest) -> bool {
+        let throttle = match (member_request.intent, section.members.get(&member_request.address)) {
+            (Intent::Serve(_), Some(member)) if member.role == Role::Newcomer => &self.promotions,
+            (Intent::Serve(radius), Some(member)) if radius > member.radius => &self.growth,
             _ => return true,
         };
-        throttle.allows(now, &petition.address)
+        throttle.allows(now, &member_request.address)
     }
 
     /// Records who has been admitted or demoted since `before`, or has grown, and which names have moved.

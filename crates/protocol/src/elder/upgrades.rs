@@ -2,13 +2,13 @@
 //!
 //! An elder that does not know the rules cannot vote. So once most adults run a release that knows
 //! the next ones, the others are ranked last, and an ordinary handover under the old rules unseats
-//! them. Only when every elder knows the next rules do they report [`Finding::Upgraded`]. If a bare
+//! them. Only when every elder knows the next rules do they report [`Observation::Upgraded`]. If a bare
 //! quorum did that, one crash or one liar among them would stop the section.
 //!
 //! The others stay adults: they store and serve as before, and follow the section by its proofs.
 
 use crate::PublicKey;
-use crate::history::{Finding, Section};
+use crate::history::{Observation, Section};
 
 /// Of every five adults, so many must know the next rules. The elders come from those alone
 /// afterwards, so a lower share would make it that much cheaper to capture their seats.
@@ -17,24 +17,24 @@ const FIFTHS: usize = 4;
 /// What an elder finds, given the protocol that each member says it runs, if that is known.
 /// If the root's `least` protocol is the next or later, it does not wait for four fifths. So those who
 /// never upgrade, or only say that they have not, cannot hold a section back for good.
-pub fn findings(
+pub fn observations(
     section: &Section,
     least: u32,
     protocol_of: impl Fn(&PublicKey) -> Option<u32>,
-) -> Vec<Finding> {
+) -> Vec<Observation> {
     let next = section.protocol.saturating_add(1);
     let adults = Vec::from_iter(section.adults().map(|(a, member)| (a, protocol_of(&member.key))));
     let ready = adults.iter().filter(|(_, protocol)| *protocol >= Some(next)).count();
     let is_due = least >= next || 5 * ready >= FIFTHS * adults.len();
     if is_due && section.authority.seats.iter().all(|seat| protocol_of(&seat.key) >= Some(next)) {
-        return vec![Finding::Upgraded(next)];
+        return vec![Observation::Upgraded(next)];
     }
     let needed = if is_due { next } else { section.protocol };
     let old = adults.into_iter().filter(|(_, protocol)| protocol.is_some_and(|own| own < needed));
-    // To mark one again would move it behind the others. In a section that must seat some of them,
+    // To rank one last again would move it behind the others. In a section that must seat some of them,
     // that would cause one handover after another.
-    old.filter(|(address, _)| !section.unfit.contains_key(address))
-        .map(|(address, _)| Finding::Unfit(*address))
+    old.filter(|(address, _)| !section.ranked_last.contains_key(address))
+        .map(|(address, _)| Observation::Inactive(*address))
         .collect()
 }
 
@@ -52,11 +52,14 @@ mod tests {
         let (now, next, seats) = (section.protocol, section.protocol + 1, &section.authority.seats);
         let find = |least, upgraded: usize| {
             let is_upgraded = |key: &PublicKey| seats[..upgraded].iter().any(|it| it.key == *key);
-            findings(&section, least, |key| Some(if is_upgraded(key) { next } else { now }))
+            observations(&section, least, |key| Some(if is_upgraded(key) { next } else { now }))
         };
         assert_eq!(find(now, 4), []);
-        assert_eq!(find(next, 4), [Finding::Upgraded(next)]);
+        assert_eq!(find(next, 4), [Observation::Upgraded(next)]);
         let passed_over = find(next, 3);
-        assert!(passed_over.len() == 7 && passed_over.contains(&Finding::Unfit(seats[3].address)));
+        assert!(
+            passed_over.len() == 7
+                && passed_over.contains(&Observation::Inactive(seats[3].address))
+        );
     }
 }

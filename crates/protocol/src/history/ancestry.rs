@@ -1,14 +1,14 @@
 //! The entries that came shortly before a state.
 //!
 //! A header names only its parent, and a proof skips all that is no step. So two certified entries
-//! that lie a few generations apart could pass for one history although they are rivals. Each state
-//! therefore names its latest ancestors, and whoever holds it can tell their rivals at sight.
+//! that lie a few generations apart could pass for one history although they conflict. Each state
+//! therefore names its latest ancestors, and whoever holds it can tell at once what conflicts with them.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Generation, Mark, Section};
+use super::{Generation, Section, Tip};
 use crate::{Hash, Prefix};
 
 /// The latest entries behind a state that cover any of its addresses, without the state's own.
@@ -19,13 +19,13 @@ impl Ancestry {
     /// They take 1.2 KB of each state, and are some hours of a real section's history.
     pub const LENGTH: usize = 32;
 
-    /// The ancestor that `entry` contradicts, if it claims to have left a section at `mark`: a
+    /// The ancestor that `entry` contradicts, if it claims to have left a section at `tip`: a
     /// generation never repeats for any address.
-    pub fn rival_of(&self, mark: Mark, entry: Hash) -> Option<Hash> {
-        let is_rival = |(generation, prefix, hash): &&(Generation, Prefix, Hash)| {
-            *generation == mark.generation && prefix.overlaps(mark.prefix) && *hash != entry
+    pub fn conflict_with(&self, tip: Tip, entry: Hash) -> Option<Hash> {
+        let is_fork = |(generation, prefix, hash): &&(Generation, Prefix, Hash)| {
+            *generation == tip.generation && prefix.overlaps(tip.prefix) && *hash != entry
         };
-        self.0.iter().find(is_rival).map(|(.., hash)| *hash)
+        self.0.iter().find(is_fork).map(|(.., hash)| *hash)
     }
 
     /// Adds the last entry of `parent`, and the ancestors of that.

@@ -24,12 +24,12 @@ pub enum Change {
     Split { ready: BTreeMap<Address, Option<Signature>> },
     /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
     /// if the section is too small itself and `depth` is its parent's.
-    Pledge { depth: u8, reports: BTreeMap<SeatIndex, Report> },
+    PrepareMerge { depth: u8, reports: BTreeMap<SeatIndex, Report> },
     /// The 1-child's last entry.
     Seal { reports: BTreeMap<SeatIndex, Report> },
     /// The 0-child takes over its sealed sibling.
-    Absorb { sealed: Section, reports: BTreeMap<SeatIndex, Report> },
-    /// Starts the section afresh in this state, by a [`Mandate`](super::Mandate) and never by a vote.
+    CommitMerge { sealed: Section, reports: BTreeMap<SeatIndex, Report> },
+    /// Starts the section afresh in this state, by a [`RefoundingApproval`](super::RefoundingApproval) and never by a vote.
     Refound(Arc<State>),
 }
 
@@ -50,13 +50,13 @@ impl Change {
 pub struct Batch {
     /// Admitted as newcomers.
     pub joins: Vec<Join>,
-    /// Promoted, given another radius or let go, at their own wish.
-    pub petitions: Vec<Petition>,
+    /// Promoted, given another radius or let go, at their own request.
+    pub member_requests: Vec<MemberRequest>,
     /// Banned for good.
     pub bans: Vec<Equivocation>,
-    /// Removed, passed over or demoted, as each finding says.
-    pub findings: BTreeSet<Finding>,
-    /// The evidence for the findings.
+    /// Removed, passed over or demoted, as each observation says.
+    pub observations: BTreeSet<Observation>,
+    /// The evidence for the observations.
     pub reports: BTreeMap<SeatIndex, Report>,
     /// Each becomes its name's newest.
     pub versions: Vec<StampedVersion>,
@@ -72,8 +72,10 @@ impl Batch {
 
     /// How many members and names it concerns. Adopting notices counts as one more.
     pub fn changes(&self) -> usize {
-        let members =
-            self.joins.len() + self.petitions.len() + self.bans.len() + self.findings.len();
+        let members = self.joins.len()
+            + self.member_requests.len()
+            + self.bans.len()
+            + self.observations.len();
         members + self.versions.len() + usize::from(self.notices.is_some())
     }
 }
@@ -144,49 +146,54 @@ impl Join {
 
 /// What a member asks for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wish {
+pub enum Intent {
     /// To be an adult with this radius. A newcomer is promoted, and an adult changes its radius.
     Serve(Radius),
     /// It is going.
     Leave,
 }
 
-/// A member's signed wish.
+/// A member's signed request to the elders: to be promoted, to change its radius, or to leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Petition {
+pub struct MemberRequest {
     /// The member.
     pub address: Address,
-    /// The member's last change, so that the petition cannot be replayed after it has been granted.
+    /// The member's last change, so that the request cannot be replayed after it has been granted.
     pub since: Generation,
     /// What it wants.
-    pub wish: Wish,
+    pub intent: Intent,
     /// By its node key.
     pub signature: Signature,
 }
 
 #[derive(Serialize)]
-struct Wishing(Address, Generation, Wish);
+struct Requesting(Address, Generation, Intent);
 
-impl Statement for Wishing {
+impl Statement for Requesting {
     const PURPOSE: &'static str = "petition";
 }
 
-impl Petition {
-    /// Signs a wish.
+impl MemberRequest {
+    /// Signs a request.
     pub fn new(
         network: &Network,
         key: &SecretKey,
         address: Address,
         since: Generation,
-        wish: Wish,
+        intent: Intent,
     ) -> Self {
-        Self { address, since, wish, signature: network.sign(key, &Wishing(address, since, wish)) }
+        Self {
+            address,
+            since,
+            intent,
+            signature: network.sign(key, &Requesting(address, since, intent)),
+        }
     }
 
     /// Whether `key` signed it.
     #[track_caller]
     pub fn verify(&self, network: &Network, key: &PublicKey) -> bool {
-        network.verify(key, &Wishing(self.address, self.since, self.wish), &self.signature)
+        network.verify(key, &Requesting(self.address, self.since, self.intent), &self.signature)
     }
 }
 
@@ -214,16 +221,16 @@ impl Equivocation {
 
 /// Something that an elder has seen for itself. It takes effect once a quorum reports it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Finding {
+pub enum Observation {
     /// The member does not answer: remove it.
     Unreachable(Address),
     /// The adult answers but will not store: make it a newcomer again, and rank it last.
     Refuses(Address),
     /// The adult answers but does not vote, or holds a succession up: rank it last.
-    Unfit(Address),
-    /// A section from the same split has pledged to merge up to this depth.
+    Inactive(Address),
+    /// A section from the same split has prepared to merge up to this depth.
     MergeAsked(u8),
-    /// The sibling has pledged, and a quorum of its elders answers.
+    /// The sibling has prepared to merge, and a quorum of its elders answers.
     SiblingWaits,
     /// The sibling has sealed, in the entry with this hash.
     SiblingSealed(Hash),
@@ -237,13 +244,13 @@ pub enum Finding {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// What it finds.
-    pub findings: BTreeSet<Finding>,
+    pub observations: BTreeSet<Observation>,
     /// The elder's.
     pub signature: Signature,
 }
 
 #[derive(Serialize)]
-struct Reporting<'a>(Slot, &'a BTreeSet<Finding>);
+struct Reporting<'a>(Slot, &'a BTreeSet<Observation>);
 
 impl Statement for Reporting<'_> {
     const PURPOSE: &'static str = "report";
@@ -251,23 +258,23 @@ impl Statement for Reporting<'_> {
 
 impl Report {
     /// Bounds what a lying elder can make the others put in an entry.
-    pub const MAX_FINDINGS: usize = Batch::MAX_CHANGES;
+    pub const MAX_OBSERVATIONS: usize = Batch::MAX_CHANGES;
 
-    /// Signs `findings` for `slot`.
+    /// Signs `observations` for `slot`.
     pub fn new(
         network: &Network,
         key: &SecretKey,
         slot: Slot,
-        findings: BTreeSet<Finding>,
+        observations: BTreeSet<Observation>,
     ) -> Self {
-        Self { signature: network.sign(key, &Reporting(slot, &findings)), findings }
+        Self { signature: network.sign(key, &Reporting(slot, &observations)), observations }
     }
 
     /// Whether it is within bounds and `key` signed it for `slot`.
     #[track_caller]
     pub fn verify(&self, network: &Network, key: &PublicKey, slot: Slot) -> bool {
-        self.findings.len() <= Self::MAX_FINDINGS
-            && network.verify(key, &Reporting(slot, &self.findings), &self.signature)
+        self.observations.len() <= Self::MAX_OBSERVATIONS
+            && network.verify(key, &Reporting(slot, &self.observations), &self.signature)
     }
 }
 

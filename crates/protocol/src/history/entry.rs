@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Generation, Mandate, Refounding};
+use super::{Change, Generation, Refounding, RefoundingApproval};
 use crate::crypto::Statement;
 use crate::{Address, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
 
@@ -165,7 +165,7 @@ pub struct Header {
     pub change: Hash,
     /// The resulting section, or both children of a split.
     pub outcomes: Vec<Outcome>,
-    /// In an absorb that passes a multiple of [`JUMP`](super::JUMP), as the other side was re-founded:
+    /// In a merge commit that passes a multiple of [`JUMP`](super::JUMP), as the other side was re-founded:
     /// the proof that the root has used that number.
     pub permit: Option<Box<Refounding>>,
 }
@@ -264,7 +264,7 @@ pub enum BadCertificate {
     #[error("a signature is not its elder's")]
     Forged,
     #[error("the root and the new elders have not signed this re-founding")]
-    NoMandate,
+    NotApproved,
 }
 
 /// A header with its certificate.
@@ -275,7 +275,7 @@ pub struct Certified {
     /// Who decided it.
     pub certificate: Certificate,
     /// Who did instead, if it is a re-founding.
-    pub mandate: Option<Arc<Mandate>>,
+    pub approval: Option<Arc<RefoundingApproval>>,
 }
 
 impl Certified {
@@ -294,9 +294,9 @@ impl Certified {
     #[track_caller]
     pub fn verify(&self, network: &Network) -> Result<(), BadCertificate> {
         if !self.header.permit.iter().all(|permit| permit.permits(network, &self.header)) {
-            return Err(BadCertificate::NoMandate);
-        } else if let Some(mandate) = &self.mandate {
-            return mandate.verify(network, self);
+            return Err(BadCertificate::NotApproved);
+        } else if let Some(approval) = &self.approval {
+            return approval.verify(network, self);
         }
         self.header.authority.verify_quorum(
             network,

@@ -6,10 +6,10 @@
 //! - At most one entry is certified in a [`Slot`], as two quorums share an honest elder.
 //! - Whether an entry is valid is a pure function of its parent and itself
 //!   ([`Section::draft`]). What is a matter of observation travels as signed evidence.
-//! - Only a split gives an address to a new prefix, and only an absorb takes one over, after the
+//! - Only a split gives an address to a new prefix, and only a merge commit takes one over, after the
 //!   seal that ends the chain of its last owner.
 //!
-//! The one exception is made by hand, and needs a [`Mandate`].
+//! The one exception is made by hand, and needs a [`RefoundingApproval`].
 
 mod ancestry;
 mod change;
@@ -22,15 +22,19 @@ mod state;
 mod tests;
 
 pub use ancestry::Ancestry;
-pub use change::{Batch, Change, Equivocation, Finding, Join, Petition, Ready, Report, Wish};
+pub use change::{
+    Batch, Change, Equivocation, Intent, Join, MemberRequest, Observation, Ready, Report,
+};
 pub(crate) use entry::are_quorum;
 pub use entry::{
     Authority, BadCertificate, Certificate, Certified, Draft, Entry, Header, Outcome, Seat,
     SeatIndex, SignedVote, Slot, Term, Vote, VoteKind,
 };
-pub use refounding::{Candidate, Consent, JUMP, Mandate, Motion, Refounding, SignedConsent};
+pub use refounding::{
+    Candidate, Consent, JUMP, Refounding, RefoundingApproval, RefoundingProposal, SignedConsent,
+};
 pub use rules::Invalid;
-pub use state::{Departure, Mark, Member, Role, Section, State};
+pub use state::{Departure, Member, Role, Section, State, Tip};
 
 /// An entry's number. It never resets and never repeats for any address.
 pub type Generation = u64;

@@ -2,7 +2,7 @@
 //!
 //! It is openly outside promises 3 and 4. Like the genesis it follows from no entry, because all who
 //! had the last one may be gone. It brings a whole state, and in place of a certificate it has a
-//! [`Mandate`]: the root's signature, and the consent of each node that it seats.
+//! [`RefoundingApproval`]: the root's signature, and the consent of each node that it seats.
 //!
 //! The root numbers its re-foundings across the network, and number n starts at generation
 //! n × [`JUMP`]. Elders cannot count past such a multiple, so a re-founding outranks all that the old
@@ -98,7 +98,7 @@ impl Refounding {
         Generation::from(self.number) * JUMP
     }
 
-    /// Whether it lets the absorb `header` pass a multiple of [`JUMP`]. It must be another section's,
+    /// Whether it lets the merge commit `header` pass a multiple of [`JUMP`]. It must be another section's,
     /// or deposed elders could use the very number that deposed them.
     #[track_caller]
     pub(super) fn permits(&self, network: &Network, header: &Header) -> bool {
@@ -111,15 +111,15 @@ impl Refounding {
 
 /// The root's statement that the entry with this hash shall re-found its section.
 #[derive(Serialize)]
-struct Order(Hash);
+struct Approving(Hash);
 
-impl Statement for Order {
+impl Statement for Approving {
     const PURPOSE: &'static str = "re-founding";
 }
 
 /// A re-founding that the root has yet to number and sign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Motion {
+pub struct RefoundingProposal {
     /// The addresses that the new section will own.
     pub prefix: Prefix,
     /// The last states that are known under the prefix. Bans, names and radii are taken over.
@@ -131,7 +131,7 @@ pub struct Motion {
     pub candidates: Vec<Candidate>,
 }
 
-impl Motion {
+impl RefoundingProposal {
     /// How many candidates it takes: a full set of elders. A young network has never had one, and
     /// needs only as many as can lose one of their number.
     pub fn needed(&self, network: &Network) -> usize {
@@ -141,14 +141,14 @@ impl Motion {
         young.map_or(full, |seats| seats.min(4))
     }
 
-    /// The lowest number that is above all that the motion has heard of.
+    /// The lowest number that is above all that the proposal has heard of.
     pub fn least_number(&self) -> u32 {
         let known = self.stopped.iter().chain(&self.neighbour);
         known.map(|section| section.refounding_number()).max().unwrap_or(0).saturating_add(1)
     }
 
-    /// Has the `root` order it. The `number` must be higher than any that the root has used.
-    pub fn order(
+    /// Has the `root` approve it. The `number` must be higher than any that the root has used.
+    pub fn approve(
         &self,
         network: &Network,
         root: &SecretKey,
@@ -178,14 +178,14 @@ impl Motion {
         let consents = seats.iter().filter_map(|seat| consent_of(seat.key)).collect();
         let outcomes = vec![state.outcome()];
         let change = Arc::new(Change::Refound(state.into()));
-        // The header's authority never sat. It names the nodes whose consents the mandate has.
+        // The header's authority never sat. It names the nodes whose consents the approval has.
         let (authority, parent) = (term(generation - 1), network.id());
         let header =
             Header { authority, generation, parent, change: change.hash(), outcomes, permit: None };
-        let order = network.sign(root, &Order(header.hash()));
-        let mandate = Some(Arc::new(Mandate { consents, order }));
+        let by_root = network.sign(root, &Approving(header.hash()));
+        let approval = Some(Arc::new(RefoundingApproval { consents, by_root }));
         let certificate = Certificate::default();
-        Ok(Entry { certified: Arc::new(Certified { header, certificate, mandate }), change })
+        Ok(Entry { certified: Arc::new(Certified { header, certificate, approval }), change })
     }
 
     /// All that the new state takes over from the old ones.
@@ -209,10 +209,10 @@ impl Motion {
         }
         Ok(State {
             splits,
-            // The entries before it are no rivals of whatever the old elders went on to decide.
+            // The entries before it do not conflict with whatever the old elders went on to decide.
             ancestry: Ancestry::default(),
             departures: BTreeSet::new(),
-            pledge: state.pledge.filter(|depth| *depth < prefix.depth()),
+            prepared_merge: state.prepared_merge.filter(|depth| *depth < prefix.depth()),
             sealed: false,
             ..state
         })
@@ -248,15 +248,15 @@ impl Motion {
 
 /// What a re-founding has in place of its elders' votes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mandate {
+pub struct RefoundingApproval {
     /// That of each seat in the header. They guard against a mistake and not against the root, which
     /// can invite nodes of its own.
     pub consents: Vec<SignedConsent>,
     /// The root's.
-    pub order: Signature,
+    pub by_root: Signature,
 }
 
-impl Mandate {
+impl RefoundingApproval {
     /// Checks that it is for `certified`, which must claim no votes: nobody would verify them.
     #[track_caller]
     pub(super) fn verify(
@@ -266,10 +266,10 @@ impl Mandate {
     ) -> Result<(), BadCertificate> {
         let seats = &header.authority.seats;
         let holds = *certificate == Certificate::default()
-            && network.verify(&network.genesis().root, &Order(header.hash()), &self.order)
+            && network.verify(&network.genesis().root, &Approving(header.hash()), &self.by_root)
             && self.consents.len() == seats.len()
             && seats.iter().zip(&self.consents).all(|(seat, said)| said.verify(network, &seat.key));
-        holds.then_some(()).ok_or(BadCertificate::NoMandate)
+        holds.then_some(()).ok_or(BadCertificate::NotApproved)
     }
 }
 
@@ -278,7 +278,7 @@ impl Entry {
     pub fn refounded(&self) -> Option<Section> {
         let Change::Refound(state) = &*self.change else { return None };
         let section = Section { certified: Some(self.certified.clone()), state: state.clone() };
-        (self.certified.mandate.is_some() && section.matches_header()).then_some(section)
+        (self.certified.approval.is_some() && section.matches_header()).then_some(section)
     }
 }
 

@@ -4,7 +4,7 @@
 //! The state has only the hashes of their lists. An entry brings proofs for whatever it relies on.
 
 use super::rules::ensure;
-use super::{Batch, Finding, Invalid, State};
+use super::{Batch, Invalid, Observation, State};
 use crate::network::HOLDERS;
 use crate::notice::{Credential, Notices, Proof};
 use crate::{Address, Network, Params, Prefix};
@@ -15,8 +15,8 @@ impl Batch {
 
     /// The members that it removes because their invites are revoked.
     pub fn revoked(&self) -> impl Iterator<Item = &Address> {
-        self.findings.iter().filter_map(|finding| match finding {
-            Finding::Revoked(address) => Some(address),
+        self.observations.iter().filter_map(|observation| match observation {
+            Observation::Revoked(address) => Some(address),
             _ => None,
         })
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{
-    Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Finding,
-    Generation, Header, Join, Member, Petition, Ready, Report, Role, Seat, SeatIndex, Section,
-    State, Wish, are_quorum,
+    Authority, BadCertificate, Batch, Change, Departure, Draft, Entry, Equivocation, Generation,
+    Header, Intent, Join, Member, MemberRequest, Observation, Ready, Report, Role, Seat, SeatIndex,
+    Section, State, are_quorum,
 };
 use crate::names::{Version, most_names};
 use crate::network::HOLDERS;
@@ -86,12 +86,12 @@ impl Section {
     /// checked again: honest elders did that before they voted. A re-founding follows any earlier
     /// section that has some of its addresses.
     pub fn advance(&self, network: &Network, entry: &Entry) -> Result<Vec<Self>, Invalid> {
-        let refounds = entry.certified.mandate.is_some();
+        let refounds = entry.certified.approval.is_some();
         ensure(refounds || entry.header().slot() == self.slot(), Invalid::WrongHeader)?;
         entry.verify(network)?;
         if refounds {
             let section = entry.refounded().ok_or(Invalid::WrongHeader)?;
-            ensure(section.mark().is_ahead_of(self.mark()), Invalid::Stale)?;
+            ensure(section.tip().is_ahead_of(self.tip()), Invalid::Stale)?;
             return Ok(vec![section]);
         }
         let states = self.successors(network, &entry.change)?;
@@ -124,12 +124,12 @@ impl Section {
                 ensure(batch.joins.iter().all(|join| join.verify(network)), Invalid::Forged)?;
                 ensure(batch.bans.iter().all(|ban| ban.verify(network)), Invalid::Forged)?;
                 ensure(batch.versions.iter().all(|v| v.verify(network)), Invalid::Forged)?;
-                for petition in &batch.petitions {
-                    let member = self.petitioner(petition)?;
-                    ensure(petition.verify(network, &member.key), Invalid::Forged)?;
+                for member_request in &batch.member_requests {
+                    let member = self.requester(member_request)?;
+                    ensure(member_request.verify(network, &member.key), Invalid::Forged)?;
                 }
                 self.check_proofs(network, batch)?;
-                self.check_reports(network, &batch.reports, &batch.findings)
+                self.check_reports(network, &batch.reports, &batch.observations)
             }
             Change::Handover { ready } => {
                 let seats = self.due_handover(params).ok_or(Invalid::NotDue)?;
@@ -139,16 +139,20 @@ impl Section {
                 let [(_, zero), (_, one)] = self.due_split(params).ok_or(Invalid::NotDue)?;
                 self.check_ready(network, ready, &[zero, one])
             }
-            Change::Pledge { depth, reports } => {
-                let asked = self.due_pledge(params) != Some(*depth);
-                self.check_reports(network, reports, &asked.then_some(Finding::MergeAsked(*depth)))
+            Change::PrepareMerge { depth, reports } => {
+                let asked = self.due_merge_depth(params) != Some(*depth);
+                self.check_reports(
+                    network,
+                    reports,
+                    &asked.then_some(Observation::MergeAsked(*depth)),
+                )
             }
             Change::Seal { reports } => {
-                self.check_reports(network, reports, &[Finding::SiblingWaits])
+                self.check_reports(network, reports, &[Observation::SiblingWaits])
             }
-            Change::Absorb { sealed, reports } => {
+            Change::CommitMerge { sealed, reports } => {
                 let seal = sealed.certified.as_ref().filter(|_| sealed.matches_header());
-                self.check_reports(network, reports, &[Finding::SiblingSealed(sealed.head())])?;
+                self.check_reports(network, reports, &[Observation::SiblingSealed(sealed.head())])?;
                 Ok(seal.ok_or(Invalid::Forged)?.verify(network)?)
             }
             Change::Refound(_) => Err(Invalid::NotDue),
@@ -159,10 +163,11 @@ impl Section {
         &self,
         network: &Network,
         reports: &BTreeMap<SeatIndex, Report>,
-        findings: impl IntoIterator<Item = &'a Finding>,
+        observations: impl IntoIterator<Item = &'a Observation>,
     ) -> Result<(), Invalid> {
-        for finding in findings {
-            let agreeing = reports.values().filter(|report| report.findings.contains(finding));
+        for observation in observations {
+            let agreeing =
+                reports.values().filter(|report| report.observations.contains(observation));
             ensure(agreeing.count() >= self.authority.quorum(), Invalid::NoEvidence)?;
         }
         let slot = self.slot();
@@ -198,8 +203,9 @@ impl Section {
         let generation = self.generation.checked_add(1).ok_or(Invalid::Forged)?;
         let mut next = State { generation, ..State::clone(self) };
         next.ancestry.descend_from(self);
-        // A mark outlasts its member's departure, or leaving would clear it.
-        next.unfit.retain(|_, found| generation.saturating_sub(*found) < State::UNFIT_FOR);
+        // A member stays ranked last after it has departed, or leaving would clear that.
+        next.ranked_last
+            .retain(|_, found| generation.saturating_sub(*found) < State::RANKED_LAST_FOR);
         match change {
             Change::Batch(batch) => next.apply_batch(network, self, batch)?,
             Change::Handover { .. } => {
@@ -216,16 +222,22 @@ impl Section {
                     child
                 })));
             }
-            Change::Pledge { depth, .. } => {
-                ensure(*depth < self.pledge.unwrap_or(self.prefix().depth()), Invalid::NotDue)?;
-                next.pledge = Some(*depth);
+            Change::PrepareMerge { depth, .. } => {
+                ensure(
+                    *depth < self.prepared_merge.unwrap_or(self.prefix().depth()),
+                    Invalid::NotDue,
+                )?;
+                next.prepared_merge = Some(*depth);
             }
             Change::Seal { .. } => {
-                ensure(self.pledge.is_some() && self.prefix().is_one_child(), Invalid::NotDue)?;
+                ensure(
+                    self.prepared_merge.is_some() && self.prefix().is_one_child(),
+                    Invalid::NotDue,
+                )?;
                 next.sealed = true;
             }
-            Change::Absorb { sealed, .. } => {
-                ensure(self.pledge.is_some() && sealed.sealed, Invalid::NotDue)?;
+            Change::CommitMerge { sealed, .. } => {
+                ensure(self.prepared_merge.is_some() && sealed.sealed, Invalid::NotDue)?;
                 ensure(sealed.prefix().is_one_child() && self.is_sibling(sealed), Invalid::Stale)?;
                 let parent = self.prefix().parent().ok_or(Invalid::NotDue)?;
                 next.absorb(sealed, parent)?;
@@ -258,11 +270,11 @@ impl State {
         Ok(address)
     }
 
-    /// The member whom `petition` is from, if it can be granted. Checks no signature.
-    pub fn petitioner(&self, petition: &Petition) -> Result<&Member, Invalid> {
-        let member = self.members.get(&petition.address).ok_or(Invalid::NoSuchMember)?;
-        ensure(member.since == petition.since, Invalid::Stale)?;
-        if let Wish::Serve(radius) = petition.wish {
+    /// The member whom `member_request` is from, if it can be granted. Checks no signature.
+    pub fn requester(&self, member_request: &MemberRequest) -> Result<&Member, Invalid> {
+        let member = self.members.get(&member_request.address).ok_or(Invalid::NoSuchMember)?;
+        ensure(member.since == member_request.since, Invalid::Stale)?;
+        if let Intent::Serve(radius) = member_request.intent {
             let is_change = member.role == Role::Newcomer || radius != member.radius;
             ensure(is_change && radius >= Radius::least(self.prefix()), Invalid::BadRadius)?;
         }
@@ -323,11 +335,13 @@ impl State {
             let member = Member::new(join.key, Role::Newcomer, since, join.zone);
             self.members.insert(address, Member { epoch: join.invitation.issuer.epoch, ..member });
         }
-        for petition in &batch.petitions {
-            parent.petitioner(petition)?;
-            match petition.wish {
-                Wish::Serve(radius) => self.set_role(once(petition.address)?, Role::Adult, radius),
-                Wish::Leave => self.depart(once(petition.address)?),
+        for member_request in &batch.member_requests {
+            parent.requester(member_request)?;
+            match member_request.intent {
+                Intent::Serve(radius) => {
+                    self.set_role(once(member_request.address)?, Role::Adult, radius)
+                }
+                Intent::Leave => self.depart(once(member_request.address)?),
             }
         }
         for evidence in &batch.bans {
@@ -336,30 +350,30 @@ impl State {
             self.banned.insert(address);
         }
         for version in batch.versions.iter().map(|stamped| &stamped.version) {
-            // The first refuses a version that follows another in this batch, and the second its rival.
+            // The first refuses a version that follows another in this batch, and the second its competitor.
             parent.check_version(network, version)?;
             self.check_version(network, version)?;
             self.names.insert(version.name.clone(), version.head());
         }
         let mut floor = 1;
-        for finding in &batch.findings {
-            match *finding {
-                Finding::Unreachable(address) if parent.members.contains_key(&address) => {
+        for observation in &batch.observations {
+            match *observation {
+                Observation::Unreachable(address) if parent.members.contains_key(&address) => {
                     self.depart(once(address)?);
                 }
-                Finding::Refuses(address) if parent.is_adult(&address) => {
+                Observation::Refuses(address) if parent.is_adult(&address) => {
                     self.set_role(once(address)?, Role::Newcomer, Radius::UNLIMITED);
-                    self.unfit.insert(address, since);
+                    self.ranked_last.insert(address, since);
                     floor = floor.max(parent.demotion_floor(network.params()));
                 }
-                Finding::Unfit(address) if parent.is_adult(&address) => {
-                    self.unfit.insert(once(address)?, since);
+                Observation::Inactive(address) if parent.is_adult(&address) => {
+                    self.ranked_last.insert(once(address)?, since);
                 }
-                Finding::Upgraded(protocol) => {
+                Observation::Upgraded(protocol) => {
                     ensure(parent.protocol.checked_add(1) == Some(protocol), Invalid::NotDue)?;
                     self.protocol = protocol;
                 }
-                Finding::Revoked(address) if parent.members.contains_key(&address) => {
+                Observation::Revoked(address) if parent.members.contains_key(&address) => {
                     self.depart(once(address)?);
                 }
                 _ => return Err(Invalid::NoSuchMember),
@@ -391,7 +405,7 @@ impl State {
         self.members.retain(|address, _| prefix.covers(address));
         self.departures.retain(|departure| prefix.covers(&departure.address));
         self.ancestry.restrict(prefix);
-        self.unfit.retain(|address, _| prefix.covers(address));
+        self.ranked_last.retain(|address, _| prefix.covers(address));
         self.banned.retain(|address| prefix.covers(address));
         self.names.retain(|name, _| prefix.covers(&name.address(network)));
     }
@@ -409,12 +423,12 @@ impl State {
             self.depart(*address);
         }
         self.departures.extend(&sealed.departures);
-        self.unfit.extend(&sealed.unfit);
+        self.ranked_last.extend(&sealed.ranked_last);
         self.banned.extend(&sealed.banned);
         self.names.extend(sealed.names.clone());
         self.remember(sealed.refoundings.iter().copied());
-        let pledges = [self.pledge, sealed.pledge].into_iter().flatten();
-        self.pledge = pledges.min().filter(|depth| *depth < parent.depth());
+        let prepares = [self.prepared_merge, sealed.prepared_merge].into_iter().flatten();
+        self.prepared_merge = prepares.min().filter(|depth| *depth < parent.depth());
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::tolerated;
 use super::{
-    Ancestry, Authority, Certified, Finding, Generation, Outcome, Refounding, Seat, Slot, Term,
+    Ancestry, Authority, Certified, Generation, Observation, Outcome, Refounding, Seat, Slot, Term,
 };
 use crate::names::{Head, Name};
 use crate::network::HOLDERS;
@@ -61,16 +61,16 @@ pub struct Departure {
     pub key: PublicKey,
 }
 
-/// How far someone has followed a section. It is a hint, signed by nobody.
+/// The tip of a section's history, as far as some party has followed it. It is a hint, signed by nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Tip {
     /// The section.
     pub prefix: Prefix,
     /// Its generation.
     pub generation: Generation,
 }
 
-impl Mark {
+impl Tip {
     /// Whether this claims a later generation for some of the addresses of `other`.
     pub fn is_ahead_of(self, other: Self) -> bool {
         self.generation > other.generation && self.prefix.overlaps(other.prefix)
@@ -94,16 +94,16 @@ pub struct State {
     pub members: BTreeMap<Address, Member>,
     /// The departures of the last [`State::JOIN_WINDOW`] generations.
     pub departures: BTreeSet<Departure>,
-    /// Addresses that rank last for a seat, and when they were last found unfit.
-    pub unfit: BTreeMap<Address, Generation>,
+    /// Addresses that rank last for a seat, and when they were last found inactive.
+    pub ranked_last: BTreeMap<Address, Generation>,
     /// Addresses that are never admitted again.
     pub banned: BTreeSet<Address>,
     /// The names that have a version, and whose addresses the section owns.
     pub names: BTreeMap<Name, Head>,
     /// The root's and the steward's, as last adopted. They alone say who is revoked here.
     pub notices: Notices,
-    /// The depth that the section has pledged to merge up to. Until then it does not split.
-    pub pledge: Option<u8>,
+    /// The depth that the section has prepared to merge up to. Until then it does not split.
+    pub prepared_merge: Option<u8>,
     /// Whether its chain has ended, to be absorbed by its sibling.
     pub sealed: bool,
     /// The latest re-foundings behind it.
@@ -113,10 +113,10 @@ pub struct State {
 impl State {
     /// For how many generations a join stays good, and so how long a departure is remembered.
     pub const JOIN_WINDOW: Generation = 32;
-    /// For how many generations an address that was found unfit ranks last: about ten days of a
-    /// real section. Every home machine is slow some day, so a mark for good would leave the seats
+    /// For how many generations an address that was found inactive ranks last: about ten days of a
+    /// real section. Every home machine is slow some day, so a lasting penalty would leave the seats
     /// to those who can afford never to be. A liar that is tried again costs a few seconds.
-    pub const UNFIT_FOR: Generation = 1000;
+    pub const RANKED_LAST_FOR: Generation = 1000;
 
     /// The addresses that the section owns.
     pub fn prefix(&self) -> Prefix {
@@ -124,8 +124,8 @@ impl State {
     }
 
     /// The prefix and generation.
-    pub fn mark(&self) -> Mark {
-        Mark { prefix: self.prefix(), generation: self.generation }
+    pub fn tip(&self) -> Tip {
+        Tip { prefix: self.prefix(), generation: self.generation }
     }
 
     /// What a header records of this state.
@@ -143,7 +143,10 @@ impl State {
     pub fn demoted(&self) -> impl Iterator<Item = &Address> {
         let demoted_at = |m: &Member| (m.role == Role::Newcomer).then_some(m.since);
         let is_demoted = move |a, at| self.members.get(a).and_then(demoted_at) == Some(at);
-        self.unfit.iter().filter(move |(a, at)| is_demoted(*a, **at)).map(|(address, _)| address)
+        self.ranked_last
+            .iter()
+            .filter(move |(a, at)| is_demoted(*a, **at))
+            .map(|(address, _)| address)
     }
 
     /// Whether the member at `address` is an adult.
@@ -233,24 +236,26 @@ impl State {
     ///
     /// Adults rank by a hash of their address, which nobody can improve by waiting. Beyond its
     /// first f, each further adult of a zone ranks behind all who are less crowded, and those
-    /// found unfit rank behind everyone, the latest last.
+    /// found inactive rank behind everyone, the latest last.
     pub fn preferred(&self, params: &Params, prefix: Prefix) -> Vec<Seat> {
         let mut ranked: Vec<_> = self
             .adults()
             .filter(|(address, _)| prefix.covers(address))
-            .map(|(address, m)| (self.unfit.get(address), Hash::of("rank", address), address, m))
+            .map(|(address, m)| {
+                (self.ranked_last.get(address), Hash::of("rank", address), address, m)
+            })
             .collect();
-        ranked.sort_unstable_by_key(|(unfit, rank, ..)| (*unfit, *rank));
+        ranked.sort_unstable_by_key(|(ranked_last, rank, ..)| (*ranked_last, *rank));
         let tolerated = tolerated(ranked.len().min(params.elders.into()));
 
         let mut ahead = BTreeMap::<Zone, usize>::new();
         let mut spread: Vec<_> = ranked
             .into_iter()
-            .map(|(unfit, rank, address, member)| {
+            .map(|(ranked_last, rank, address, member)| {
                 let ahead = ahead.entry(member.zone).or_default();
                 *ahead += 1;
                 let crowding = ahead.saturating_sub(tolerated);
-                (unfit, crowding, rank, Seat { address: *address, key: member.key })
+                (ranked_last, crowding, rank, Seat { address: *address, key: member.key })
             })
             .collect();
         spread.sort_unstable();
@@ -265,9 +270,9 @@ impl State {
         (!self.sealed && preferred != self.authority.seats).then_some(preferred)
     }
 
-    /// Whether the adult at `address` has been found unfit in this very term.
+    /// Whether the adult at `address` has been found inactive in this very term.
     pub fn is_ranked_last(&self, address: &Address) -> bool {
-        self.unfit.get(address).is_some_and(|at| *at > self.authority.since)
+        self.ranked_last.get(address).is_some_and(|at| *at > self.authority.since)
     }
 
     /// The children and their elders, if a split is due: each half has enough adults, and they cover
@@ -279,14 +284,14 @@ impl State {
                 >= params.split_at.into()
                 && self.least_coverage(*child) >= params.copies()
         };
-        (self.pledge.is_none() && children.iter().all(grown))
+        (self.prepared_merge.is_none() && children.iter().all(grown))
             .then(|| children.map(|child| (child, self.preferred(params, child))))
     }
 
-    /// The depth to pledge, if the section is too small and has not pledged yet.
-    pub fn due_pledge(&self, params: &Params) -> Option<u8> {
+    /// The depth to merge up to, if the section is too small and has not prepared to merge yet.
+    pub fn due_merge_depth(&self, params: &Params) -> Option<u8> {
         let small = self.adults().count() < params.merge_at.into();
-        Some(self.prefix().parent()?.depth()).filter(|_| small && self.pledge.is_none())
+        Some(self.prefix().parent()?.depth()).filter(|_| small && self.prepared_merge.is_none())
     }
 
     /// Whether both sections came out of the same split at `depth`, and not merely out of a split
@@ -305,17 +310,17 @@ impl State {
     }
 
     /// What the verified section `other` means for merging this one. The caller must still check
-    /// that the sibling is alive before it reports [`Finding::SiblingWaits`].
-    pub fn merge_finding(&self, other: &Section) -> Option<Finding> {
-        let depth = other.pledge.filter(|depth| self.shares_split(other, *depth))?;
-        if self.pledge.is_none_or(|own| depth < own) {
-            Some(Finding::MergeAsked(depth))
+    /// that the sibling is alive before it reports [`Observation::SiblingWaits`].
+    pub fn merge_observation(&self, other: &Section) -> Option<Observation> {
+        let depth = other.prepared_merge.filter(|depth| self.shares_split(other, *depth))?;
+        if self.prepared_merge.is_none_or(|own| depth < own) {
+            Some(Observation::MergeAsked(depth))
         } else if !self.is_sibling(other) {
             None
         } else if self.prefix().is_one_child() {
-            Some(Finding::SiblingWaits)
+            Some(Observation::SiblingWaits)
         } else {
-            other.sealed.then(|| Finding::SiblingSealed(other.head()))
+            other.sealed.then(|| Observation::SiblingSealed(other.head()))
         }
     }
 }
@@ -353,11 +358,11 @@ impl Section {
             ancestry: Ancestry::default(),
             members: [(address, Member::new(key, Role::Adult, 0, zone))].into(),
             departures: BTreeSet::new(),
-            unfit: BTreeMap::new(),
+            ranked_last: BTreeMap::new(),
             banned: BTreeSet::new(),
             notices: Notices::default(),
             names: BTreeMap::new(),
-            pledge: None,
+            prepared_merge: None,
             sealed: false,
             refoundings: BTreeSet::new(),
         };

@@ -21,7 +21,7 @@ pub struct Lineage(BTreeMap<Hash, Arc<Certified>>);
 
 impl Lineage {
     /// Whether `step` can ever be part of the proof of a section that covers `address`. A proof
-    /// leads back to the parent at a split and to the 0-child at an absorb. So those are the steps
+    /// leads back to the parent at a split and to the 0-child at a merge commit. So those are the steps
     /// of the address's own prefixes and their leftmost parts: at most one chain for each bit.
     pub fn concerns(step: &Certified, address: &Address) -> bool {
         let signers = step.header.authority.prefix;
@@ -81,7 +81,7 @@ impl Lineage {
             let made_prefix = |split: &&Arc<Certified>| {
                 split.header.parent == authority.origin && split.header.outcomes.len() == 2
             };
-            let installer = match step.mandate {
+            let installer = match step.approval {
                 None => self.0.get(&authority.id()),
                 Some(_) => self.0.values().find(made_prefix),
             };
@@ -113,7 +113,7 @@ impl Lineage {
         // If the proof begins too late for the asker, its first step is enough to show that.
         let is_late = steps
             .first()
-            .is_some_and(|first| first.mandate.is_none() && first.header.authority.since > since);
+            .is_some_and(|first| first.approval.is_none() && first.header.authority.since > since);
         let page = if is_late { 1 } else { STEPS_PER_CORRECTION };
         if steps.len() > page {
             steps.truncate(page);

@@ -13,7 +13,7 @@ use super::lineage::STEPS_PER_CORRECTION;
 use super::start::{members, starting_points};
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
 use crate::contact::Book;
-use crate::history::{Generation, Mark};
+use crate::history::{Generation, Tip};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::map::{Correction, Map, Rejected};
 use crate::notice::RootNotice;
@@ -21,7 +21,7 @@ use crate::wire::{Notice, Request, Response};
 use crate::{Address, Contact, Network, Peer, Prefix, PublicKey, Time, codec};
 
 /// A lookup ends once this many paths have led to nodes that know less than it wants. That
-/// bounds the cost of a lying mark, and still gets past two stale nodes.
+/// bounds the cost of a lying tip, and still gets past two stale nodes.
 const PATHS_BEHIND: usize = 3;
 /// The book is swept when it has grown to twice its size after the last sweep, plus this.
 const BOOK_SLACK: usize = 256;
@@ -257,7 +257,7 @@ impl Navigator {
             lookup.error = lookup.error.max(LookupError::NoRoute);
         }
         let failed = result.is_err();
-        let next = match result.map(|reply| (reply.response, reply.mark.prefix)) {
+        let next = match result.map(|reply| (reply.response, reply.tip.prefix)) {
             Ok((Response::Map(correction), _)) if ask.tries_checkpoint => {
                 self.try_checkpoint(now, out, target, &mut lookup, ask, &correction)
             }
@@ -340,7 +340,7 @@ impl Navigator {
     /// The target's section may have no node left. A neighbour's proof then still shows the splits that
     /// made it. Without those, all other addresses under the same anchor would fail with the target.
     fn ask_neighbour(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup) {
-        let Mark { prefix: anchor, generation: known } = self.map.mark(&target);
+        let Tip { prefix: anchor, generation: known } = self.map.tip(&target);
         let is_inside = |part: &Prefix| anchor.contains(*part) && !part.covers(&target);
         if let Some((hop, part)) = lookup.neighbour.take().filter(|(_, part)| is_inside(part)) {
             let ask = Ask::new(hop, part.first(), known);
@@ -349,7 +349,7 @@ impl Navigator {
     }
 
     fn ask(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup, ask: Ask) {
-        let known = self.map.mark(&target);
+        let known = self.map.tip(&target);
         let request = Request::Map { address: ask.address, since: ask.since };
         let id = out.call(ask.hop.peer.clone(), known, request, CALL_TIMEOUT);
         self.calls.insert(id, target);
@@ -403,7 +403,7 @@ impl Navigator {
         }
         let offered = correction.section.filter(|section| section.prefix().covers(&target));
         let error = match (verdict, offered) {
-            (Err(Rejected::Rival), _) => LookupError::Fork,
+            (Err(Rejected::Fork), _) => LookupError::Fork,
             (_, Some(section)) if section.generation < ask.known => LookupError::Behind,
             (Ok(()), Some(_)) if self.satisfy(now, &target, lookup) => return None,
             (Ok(()), Some(_)) => LookupError::Behind,
@@ -526,7 +526,7 @@ fn follow_up(
         (Err(Rejected::Unconnected(signers)), _) if !ask.rewound => {
             // After a merge, the proof comes through the other side, which we may know less of.
             let other_side = map.anchor(&signers.first()).1.generation;
-            // Otherwise it is forged or a rival, and only the step where it parts can tell.
+            // Otherwise it is forged or a conflicting entry, and only the step where it parts can tell.
             ask.rewound = other_side >= ask.since;
             let since = if ask.rewound { map.start() } else { Some(other_side) };
             since.filter(|since| *since < ask.since)

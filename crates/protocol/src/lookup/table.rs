@@ -27,7 +27,7 @@ use std::time::Duration;
 use super::walk::CALL_TIMEOUT;
 use crate::contact::{Book, NodeInfo};
 use crate::disk::{DiskOp, Record};
-use crate::history::{Mark, Section};
+use crate::history::{Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off};
 use crate::wire::{Reply, Request, Response};
 use crate::{Address, Prefix, Time};
@@ -183,8 +183,8 @@ impl RoutingTable {
         let Some(index) = self.caller(id) else { return };
         let Some((_, asked)) = self.routes[index].call.take() else { return };
         match result {
-            Ok(Reply { mark, response: Response::Nodes(nodes) })
-                if mark.prefix.covers(&asked.address) =>
+            Ok(Reply { tip, response: Response::Nodes(nodes) })
+                if tip.prefix.covers(&asked.address) =>
             {
                 self.answered(cx, index, asked, NodeInfo::screen(nodes).collect());
             }
@@ -216,7 +216,7 @@ impl RoutingTable {
             route.failures = route.failures.saturating_add(whom.is_none().into());
             route.call = whom.map(|node| {
                 let request = Request::FindNode(route.target);
-                (cx.out.call(node.peer.clone(), Mark::default(), request, CALL_TIMEOUT), node)
+                (cx.out.call(node.peer.clone(), Tip::default(), request, CALL_TIMEOUT), node)
             });
         }
         self.schedule();

@@ -45,9 +45,9 @@ impl Map {
         let epoch = notices.versions().service.epoch;
         self.told.checkpoint = notices.service().checkpoint.clone().map(|points| (epoch, points));
         self.told.cleared = notices.root().cleared.iter().copied().collect();
-        let mut rivals = std::mem::take(&mut self.rivals);
-        rivals.retain(|_, rivals| !self.is_cleared(&rivals.rival.header));
-        self.rivals = rivals;
+        let mut forks = std::mem::take(&mut self.forks);
+        forks.retain(|_, fork| !self.is_cleared(&fork.conflicting.header));
+        self.forks = forks;
         if let Some(checkpoint) = self.checkpoint().filter(|_| self.is_blank()).cloned() {
             checkpoint.points().keys().for_each(|prefix| self.skip(&prefix.first()));
         }
@@ -110,7 +110,7 @@ impl Map {
             } else if except.is_none_or(|address| !region.covers(address)) {
                 self.replace(region);
                 // The thief's own elders may have raised them.
-                self.rivals.retain(|alarmed, _| !alarmed.overlaps(region));
+                self.forks.retain(|alarmed, _| !alarmed.overlaps(region));
             }
         }
     }
@@ -137,10 +137,10 @@ impl Map {
         map
     }
 
-    /// Whether a rival with this header is only logged: its signers' term has ended, and that was
+    /// Whether a conflicting entry with this header is only logged: its signers' term has ended, and that was
     /// before the checkpoint or long ago, or the root has cleared it.
     ///
-    /// What generation the rival claims plays no part. And a false checkpoint cannot silence the
+    /// What generation the conflicting entry claims plays no part. And a false checkpoint cannot silence the
     /// alarm about elders that still sit in this map.
     pub fn is_retired(&self, header: &Header) -> bool {
         let is_covered = |prefix: Prefix, generation| {
@@ -189,11 +189,12 @@ impl Map {
             return false;
         };
         match (self.ended.get(&(prefix, point.authority)), self.anchors.get(&prefix)) {
-            // Only the absorber's elders sign an absorb, and they may be a thief's.
-            (Some(end), _) if end.cause == Cause::Absorb => {
-                let absorber = prefix.parent().map(|parent| parent.first());
-                absorber
-                    .is_some_and(|absorber| absorber != prefix.first() && self.has_passed(absorber))
+            // Only the merge target's elders sign a merge commit, and they may be a thief's.
+            (Some(end), _) if end.cause == Cause::CommitMerge => {
+                let merge_target = prefix.parent().map(|parent| parent.first());
+                merge_target.is_some_and(|merge_target| {
+                    merge_target != prefix.first() && self.has_passed(merge_target)
+                })
             }
             (Some(_), _) => true,
             (None, Some(anchor)) => {

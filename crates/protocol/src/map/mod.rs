@@ -2,12 +2,12 @@
 
 mod anchor;
 mod checkpoint;
-mod rivals;
+mod forks;
 #[cfg(test)]
 mod tests;
 mod trust;
 
 pub use crate::address::tiles;
 pub use anchor::Anchor;
-pub use rivals::Rivals;
+pub use forks::Fork;
 pub use trust::{Correction, Map, Rejected};

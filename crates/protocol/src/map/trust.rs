@@ -1,6 +1,6 @@
 //! Which authorities to trust, and for which addresses.
 //!
-//! Terms form a tree that grows from the genesis: a handover or an absorb gives a term one
+//! Terms form a tree that grows from the genesis: a handover or a merge commit gives a term one
 //! successor, a split two, and a seal none. A map is a cut through that tree, and its anchors
 //! always tile the address space. It moves only forwards, and only by a step that a trusted term
 //! certified. Because a vote names its term, a proof cannot leave a step out.
@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use super::anchor::Anchor;
 use super::checkpoint::Told;
-use super::rivals::Rivals;
+use super::forks::Fork;
 use super::tiles;
-use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Mark, Section, Term};
+use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Section, Term, Tip};
 use crate::{Address, Contact, Hash, Network, Prefix};
 
-/// Ended terms serve only to recognise a rival past. This many take 2.6 MB, and are three days'
-/// handovers in 400 sections. A rival from before them is refused, but raises no alarm.
+/// Ended terms serve only to recognise a forked past. This many take 2.6 MB, and are three days'
+/// handovers in 400 sections. A conflicting entry from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
 
 /// A node's section, with only the part of its proof that the asker lacks.
@@ -38,7 +38,7 @@ pub struct Correction {
 /// How a term that was trusted ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct End {
-    /// When the term that ended it had begun. A rival step may lie anywhere after that.
+    /// When the term that ended it had begun. A conflicting step may lie anywhere after that.
     pub since: Generation,
     pub generation: Generation,
     pub entry: Hash,
@@ -49,7 +49,7 @@ pub(super) struct End {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Cause {
     OwnStep,
-    Absorb,
+    CommitMerge,
     Refounding,
 }
 
@@ -67,7 +67,7 @@ pub enum Rejected {
     Malformed,
     /// It is certified, and contradicts what was accepted before.
     #[error("two certified histories contradict each other")]
-    Rival,
+    Fork,
     /// The same, by elders who have long been retired. That is no alarm.
     #[error("retired elders have signed another past")]
     Retired,
@@ -81,10 +81,10 @@ pub struct Map {
     /// captured section could otherwise put another section's term on one of its own halves, and end it.
     pub(super) ended: BTreeMap<(Prefix, Hash), End>,
     /// The first for each prefix.
-    pub(super) rivals: BTreeMap<Prefix, Rivals>,
+    pub(super) forks: BTreeMap<Prefix, Fork>,
     /// The same for those that are no alarm.
     #[serde(skip)]
-    retired_rivals: BTreeMap<Prefix, Rivals>,
+    retired_forks: BTreeMap<Prefix, Fork>,
     #[serde(skip)]
     pub(super) told: Told,
     #[serde(skip)]
@@ -103,12 +103,12 @@ impl Map {
 
     /// A map that trusts these anchors, if they tile the address space.
     pub fn from_anchors(anchors: BTreeMap<Prefix, Anchor>) -> Option<Self> {
-        let (ended, rivals, retired_rivals, told) = Default::default();
+        let (ended, forks, retired_forks, told) = Default::default();
         tiles(Prefix::ROOT, anchors.keys().copied()).then_some(Self {
             anchors,
             ended,
-            rivals,
-            retired_rivals,
+            forks,
+            retired_forks,
             told,
             fresh_steps: Vec::new(),
         })
@@ -126,9 +126,9 @@ impl Map {
     }
 
     /// How far the section of `address` has been followed.
-    pub fn mark(&self, address: &Address) -> Mark {
+    pub fn tip(&self, address: &Address) -> Tip {
         let (prefix, anchor) = self.anchor(address);
-        Mark { prefix, generation: anchor.generation }
+        Tip { prefix, generation: anchor.generation }
     }
 
     /// The latest section of `address`, if it is known in full.
@@ -137,13 +137,13 @@ impl Map {
     }
 
     /// The contradictions seen so far.
-    pub fn rivals(&self) -> impl Iterator<Item = &Rivals> {
-        self.rivals.values()
+    pub fn forks(&self) -> impl Iterator<Item = &Fork> {
+        self.forks.values()
     }
 
     /// The contradictions of this run that were [no alarm](Self::is_retired).
-    pub fn retired_rivals(&self) -> impl Iterator<Item = &Rivals> {
-        self.retired_rivals.values()
+    pub fn retired_forks(&self) -> impl Iterator<Item = &Fork> {
+        self.retired_forks.values()
     }
 
     /// The steps accepted since the last call, oldest first. The owner must keep calling it.
@@ -156,14 +156,14 @@ impl Map {
         self.fresh_steps.len()
     }
 
-    /// Where the earliest term that is remembered began. No rival can be told from before it.
+    /// Where the earliest term that is remembered began. No conflicting entry can be told from before it.
     pub(crate) fn start(&self) -> Option<Generation> {
         self.ended.values().map(|end| end.since).min()
     }
 
     /// Whether two certified histories have been seen for `address`.
     pub fn is_forked(&self, address: &Address) -> bool {
-        self.rivals().any(|rivals| rivals.prefix.covers(address))
+        self.forks().any(|fork| fork.prefix.covers(address))
     }
 
     /// Accepts as much of a correction as holds. What is known already is not verified again.
@@ -214,7 +214,7 @@ impl Map {
             return Ok(());
         }
         let anchors = self.overlapping(certified.header.scope());
-        let found = Rivals::by_ancestry(anchors, certified, state);
+        let found = Fork::by_ancestry(anchors, certified, state);
         if found.is_empty() {
             return Ok(());
         }
@@ -222,16 +222,16 @@ impl Map {
         Err(self.raise_alarm(found))
     }
 
-    fn raise_alarm(&mut self, found: impl IntoIterator<Item = Rivals>) -> Rejected {
+    fn raise_alarm(&mut self, found: impl IntoIterator<Item = Fork>) -> Rejected {
         let mut verdict = Rejected::Retired;
-        for rivals in found {
-            let list = if self.is_retired(&rivals.rival.header) {
-                &mut self.retired_rivals
+        for fork in found {
+            let list = if self.is_retired(&fork.conflicting.header) {
+                &mut self.retired_forks
             } else {
-                verdict = Rejected::Rival;
-                &mut self.rivals
+                verdict = Rejected::Fork;
+                &mut self.forks
             };
-            list.entry(rivals.prefix).or_insert(rivals);
+            list.entry(fork.prefix).or_insert(fork);
         }
         verdict
     }
@@ -264,7 +264,7 @@ impl Map {
         let header = &certified.header;
         let (signer, hash) = (header.authority.id(), header.hash());
         let prefix = header.authority.prefix;
-        if certified.mandate.is_some() {
+        if certified.approval.is_some() {
             return self.accept_refounding(certified, verify);
         }
         let contradicted = if let Some(end) = self.end_of(&header.authority) {
@@ -292,7 +292,11 @@ impl Map {
             return Err(Rejected::Unconnected(prefix));
         };
         if let Some(accepted) = contradicted {
-            return Err(self.raise_alarm([Rivals { prefix, accepted, rival: certified.clone() }]));
+            return Err(self.raise_alarm([Fork {
+                prefix,
+                accepted,
+                conflicting: certified.clone(),
+            }]));
         }
         self.advance(certified, signer, hash);
         Ok(())
@@ -314,7 +318,11 @@ impl Map {
             }
             // The root has used one number twice. Only a higher one can bring the two sides together.
             verify()?;
-            return Err(self.raise_alarm([Rivals { prefix, accepted, rival: certified.clone() }]));
+            return Err(self.raise_alarm([Fork {
+                prefix,
+                accepted,
+                conflicting: certified.clone(),
+            }]));
         } else if self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation) {
             return Ok(());
         } else if !prefix.contains(self.anchor(&prefix.first()).0) {
@@ -330,7 +338,7 @@ impl Map {
         let earlier = self.ended.iter_mut().filter(|((part, _), _)| prefix.contains(*part));
         earlier.for_each(|(_, earlier)| *earlier = end);
         self.ended.insert(number, end);
-        self.rivals.retain(|part, _| !prefix.contains(*part));
+        self.forks.retain(|part, _| !prefix.contains(*part));
         Ok(())
     }
 
@@ -383,7 +391,7 @@ impl Map {
             let end = |cause| End { since, generation, entry: head, cause };
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
-                self.ended.insert((prefix, term), end(Cause::Absorb));
+                self.ended.insert((prefix, term), end(Cause::CommitMerge));
             }
             self.ended.insert((header.authority.prefix, signer), end(Cause::OwnStep));
             self.fresh_steps.push(certified.clone());

@@ -202,7 +202,7 @@ impl Archive {
         } else if let Some(peer) = self.source(cx, routes, rng) {
             let request = Request::Entries { last, max_bytes: self.page_bytes };
             self.task =
-                Task::Fetching(last, cx.out.call(peer, cx.section.mark(), request, FETCH_TIMEOUT));
+                Task::Fetching(last, cx.out.call(peer, cx.section.tip(), request, FETCH_TIMEOUT));
         } else {
             self.retry(cx.now);
         }
@@ -290,7 +290,7 @@ impl Archive {
 /// The side that `entry` absorbs, whose seal is its second parent.
 fn absorbed(entry: &Entry) -> Option<&Section> {
     match &*entry.change {
-        Change::Absorb { sealed, .. } => Some(sealed),
+        Change::CommitMerge { sealed, .. } => Some(sealed),
         _ => None,
     }
 }

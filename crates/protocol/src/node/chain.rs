@@ -67,7 +67,7 @@ impl Chain {
         notices.merge(&network, &identity.invite.ticket.notices);
         notices.merge(&network, &section.notices);
         let mut out = Outbox::default();
-        out.mark = section.mark();
+        out.tip = section.tip();
         Self {
             address: identity.invite.invitation().address(&network),
             navigator: navigator.owned_by(identity.key.public()),
@@ -118,7 +118,7 @@ impl Chain {
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Invalid> {
         let sections = self.section.advance(&self.network, entry)?;
         let map = self.navigator.map_mut();
-        // The map refuses only a rival to what it has, and keeps that as an alarm.
+        // The map refuses only what conflicts with what it has, and keeps that as an alarm.
         sections.iter().try_for_each(|section| map.adopt(section)).map_err(|_| Invalid::Stale)
     }
 
@@ -130,11 +130,11 @@ impl Chain {
         self.navigator.map_mut().adopt(&section).ok()
     }
 
-    /// Shows the map an entry that is not the next, in case it is a rival to one that it has.
+    /// Shows the map an entry that is not the next, in case it conflicts with one that it has.
     pub fn compare(&mut self, entry: &Entry) {
         let steps = vec![entry.certified.clone()];
         let correction = Correction { steps, section: None, contacts: Vec::new() };
-        // The map keeps a rival as an alarm, and any other fault in an old entry is of no concern.
+        // The map keeps a conflicting entry as an alarm, and any other fault in an old entry is of no concern.
         self.navigator.map_mut().correct(&self.network, &correction).ok();
     }
 
@@ -204,7 +204,7 @@ impl Chain {
         if latest.generation <= self.section.generation {
             return None;
         }
-        self.out.mark = latest.mark();
+        self.out.tip = latest.tip();
         Some(std::mem::replace(&mut self.section, latest.clone()))
     }
 
@@ -213,7 +213,7 @@ impl Chain {
         self.navigator.map().anchor(&self.address).1.generation > self.section.generation
     }
 
-    /// Where the section's next entry will come from: itself, or if it is sealed its absorber.
+    /// Where the section's next entry will come from: itself, or if it is sealed its merge target.
     pub fn successor(&self) -> Address {
         let sibling = self.section.prefix().sibling();
         let waits = self.section.sealed && !self.is_superseded();
@@ -277,7 +277,7 @@ impl Chain {
 
     /// Sends `entry`, which has been applied but not yet advanced to, to this elder's share of
     /// those whom it concerns. Each hears from the closest elder that decided it, which keeps
-    /// connections few and lasting. Whoever is missed hears from the marks on its next probes.
+    /// connections few and lasting. Whoever is missed hears from the tips on its next probes.
     pub fn announce(&mut self, entry: &Entry, contacts: &[Contact]) {
         let Self { section: before, navigator, out, .. } = self;
         let outcomes = entry.header().outcomes.iter();

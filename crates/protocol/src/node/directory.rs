@@ -62,9 +62,11 @@ impl Directory {
     /// learnt a later one, which must be outbid.
     pub fn assert_own(&mut self, network: &Network, key: &SecretKey, book: &mut Book) {
         let known = book.get(&key.public());
-        if let Some(rival) = known.filter(|c| c.version >= self.own.version && **c != self.own) {
+        if let Some(competitor) = known.filter(|c| c.version >= self.own.version && **c != self.own)
+        {
             let reach = Reach::clone(&self.own.peer.reach);
-            self.own = Contact::running(network, key, reach, rival.version + 1, self.own.release);
+            self.own =
+                Contact::running(network, key, reach, competitor.version + 1, self.own.release);
             self.moved = true;
         }
         book.learn(network, self.own.clone());

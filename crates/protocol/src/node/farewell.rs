@@ -1,9 +1,9 @@
 //! An elder that leaves stays until the entry that ended its seat can do without it.
 //!
 //! The first to decide that entry may be the only ones who have it, and if they stop, too few of
-//! the old elders may be left to decide it again. So the node shows its mark to its successors
+//! the old elders may be left to decide it again. So the node shows its tip to its successors
 //! until a quorum of them has caught up. A seal has no successors, and is safe once it is absorbed.
-//! But the absorb carries only its header, so the node then stays a little, to be asked for the rest.
+//! But the merge commit carries only its header, so the node then stays a little, to be asked for the rest.
 //! So it does if a successor has caught up by a proof, and is still fetching the entries.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use crate::io::{CallId, CallResult, Context};
 use crate::wire::{Reply, Request, Response};
 use crate::{PublicKey, Time};
 
-/// Time for a successor to pull the entry after it has seen the mark.
+/// Time for a successor to pull the entry after it has seen the tip.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for each successor to ask two or three times for an entry.
@@ -77,7 +77,7 @@ impl Farewell {
         if let Ok(Reply { response: Response::Pong { filling: true, .. }, .. }) = result {
             self.stays_until = self.stays_until.max(self.began + LINGER);
         }
-        let has_entry = result.as_ref().is_ok_and(|reply| reply.mark.generation >= self.generation);
+        let has_entry = result.as_ref().is_ok_and(|reply| reply.tip.generation >= self.generation);
         self.informed.extend(self.calls.remove(&id).filter(|_| has_entry));
     }
 }

@@ -1,6 +1,6 @@
 //! Decides when the node looks its own section up.
 //!
-//! Marks are unproved, so they never say how far to catch up, only that it is worth asking. A
+//! Tips are unproved, so they never say how far to catch up, only that it is worth asking. A
 //! liar gains one lookup now and then, and cannot keep the node from a real one.
 
 use std::collections::BTreeMap;
@@ -75,7 +75,7 @@ impl Follower {
         self.due = Some((now.max(self.not_before), self.due.and_then(|(_, from)| from)));
     }
 
-    /// The node's section has moved on. If that was not far enough, the next mark will show it.
+    /// The node's section has moved on. If that was not far enough, the next tip will show it.
     pub fn advanced(&mut self) {
         (self.due, self.not_before) = (None, Time::default());
     }

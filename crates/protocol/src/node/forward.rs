@@ -164,7 +164,7 @@ impl Forwarder {
     ) -> Option<(Address, Address)> {
         let at = self.open.iter().position(|open| open.call == Some(id))?;
         let (open, answered) = (&mut self.open[at], result.is_ok());
-        let mut reply = result.unwrap_or(Reply { mark: cx.out.mark, response: NO_ANSWER });
+        let mut reply = result.unwrap_or(Reply { tip: cx.out.tip, response: NO_ANSWER });
         if let (Forwarded::Write { chunk: Some(chunk), .. }, false) =
             (&open.request, open.is_invited)
             && let Response::Lacks { room, makes_room } = reply.response

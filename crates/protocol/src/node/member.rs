@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::custody::Custody;
-use crate::history::{Petition, Ready, Wish};
+use crate::history::{Intent, MemberRequest, Ready};
 use crate::io::Context;
 use crate::wire::Notice;
 use crate::{Hash, Time};
@@ -15,7 +15,7 @@ const REPEAT_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Member {
-    wish: Option<Wish>,
+    intent: Option<Intent>,
     /// Whether it wants to leave, and may not ask yet.
     handing_over: bool,
     /// Whether it is among the elders that a due handover or split would install.
@@ -42,14 +42,14 @@ impl Member {
     }
 
     /// Takes what the node's owner wants, and what its chunks allow.
-    pub fn set_wish(&mut self, now: Time, leaving: bool, custody: &Custody) {
-        let wish = match leaving {
-            true => custody.may_leave().then_some(Wish::Leave),
-            false => custody.wished_radius().map(Wish::Serve),
+    pub fn set_intent(&mut self, now: Time, leaving: bool, custody: &Custody) {
+        let intent = match leaving {
+            true => custody.may_leave().then_some(Intent::Leave),
+            false => custody.wanted_radius().map(Intent::Serve),
         };
-        let wanted = (wish, leaving && wish.is_none());
-        if (self.wish, self.handing_over) != wanted {
-            (self.wish, self.handing_over) = wanted;
+        let wanted = (intent, leaving && intent.is_none());
+        if (self.intent, self.handing_over) != wanted {
+            (self.intent, self.handing_over) = wanted;
             self.next = Some(now);
         }
     }
@@ -61,11 +61,12 @@ impl Member {
     /// What to tell all the elders now. A node is ready for a seat only if it `knows_rules`.
     pub fn statements(&mut self, cx: &Context, knows_rules: bool) -> Vec<Notice> {
         let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
-        if let (Some(wish), Some(member)) = (self.wish, cx.member()) {
-            let petition = Petition::new(cx.network, cx.key, cx.address, member.since, wish);
-            notices.push(Notice::Petition(petition));
+        if let (Some(intent), Some(member)) = (self.intent, cx.member()) {
+            let member_request =
+                MemberRequest::new(cx.network, cx.key, cx.address, member.since, intent);
+            notices.push(Notice::MemberRequest(member_request));
         }
-        if self.candidate && knows_rules && self.wish != Some(Wish::Leave) {
+        if self.candidate && knows_rules && self.intent != Some(Intent::Leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
             notices.push(Notice::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));

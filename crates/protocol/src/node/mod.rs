@@ -54,7 +54,7 @@ use crate::custody::Custody;
 use crate::disk::{DiskOp, DiskResult};
 use crate::elder::Elder;
 pub use crate::elder::{REVOKE_EVERY, Stall};
-use crate::history::{Mark, Section};
+use crate::history::{Section, Tip};
 use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
 use crate::lookup::{RoutingTable, StableContacts};
@@ -82,9 +82,9 @@ pub struct Node {
     next_sibling_look: Time,
     leaving: bool,
     rng: fastrand::Rng,
-    /// The standing and the number of rivals that the owner was last told of.
+    /// The standing and the number of forks that the owner was last told of.
     told: (Standing, usize),
-    told_retired_rivals: usize,
+    told_retired_forks: usize,
     events: VecDeque<Event>,
 }
 
@@ -118,7 +118,7 @@ impl Node {
             leaving: false,
             rng: nonces.rng(),
             told: (Standing::Starting, 0),
-            told_retired_rivals: 0,
+            told_retired_forks: 0,
             events: VecDeque::new(),
             chain,
         };
@@ -152,12 +152,11 @@ impl Node {
         let Self { chain, .. } = self;
         if self.liveness.awaits(id) {
             let member = self.liveness.handle_reply(&mut chain.cx(now), id, result.is_ok());
-            if let (Some(member), Ok(Reply { mark, response })) = (member, result) {
-                if let (Response::Pong { contacts, .. }, true) = (response, mark == chain.out.mark)
-                {
+            if let (Some(member), Ok(Reply { tip, response })) = (member, result) {
+                if let (Response::Pong { contacts, .. }, true) = (response, tip == chain.out.tip) {
                     self.directory.compare(&mut chain.cx(now), member, contacts);
                 }
-                self.notice_mark(now, member, mark);
+                self.notice_tip(now, member, tip);
             }
         } else if self.custody.awaits(id) {
             self.custody.handle_reply(&mut chain.cx(now), id, result);
@@ -197,10 +196,10 @@ impl Node {
         } else if let Phase::Joining(applicant) = &mut self.phase
             && let Some(elder) = applicant.asked(id)
         {
-            let Ok(Reply { mark, response }) = result else { return };
+            let Ok(Reply { tip, response }) = result else { return };
             let refusal = applicant.handle_response(response);
             self.events.extend(refusal.map(Event::JoinRefused));
-            self.notice_mark(now, elder, mark);
+            self.notice_tip(now, elder, tip);
         }
         self.settle(now);
     }
@@ -281,7 +280,7 @@ impl Node {
                 for notice in member.statements(cx, knows_rules) {
                     cx.notify_elders(&notice);
                     if let Some(elder) = &mut self.elder {
-                        let note = Note { mark: cx.section.mark(), notice };
+                        let note = Note { tip: cx.section.tip(), notice };
                         elder.handle_note(cx, cx.key.public(), note, &mut self.liveness);
                     }
                 }
@@ -378,10 +377,10 @@ impl Node {
         (self.leaving && !self.custody.may_leave()).then(|| self.custody.owed())
     }
 
-    fn notice_mark(&mut self, now: Time, from: PublicKey, mark: Mark) {
-        if mark.is_ahead_of(self.chain.section.mark()) {
+    fn notice_tip(&mut self, now: Time, from: PublicKey, tip: Tip) {
+        if tip.is_ahead_of(self.chain.section.tip()) {
             self.follower.behind(now, from);
-            if !mark.prefix.covers(&self.chain.address) {
+            if !tip.prefix.covers(&self.chain.address) {
                 self.follower.ask_for_split(&mut self.chain.cx(now), from);
             }
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Identity, Journal};
 use crate::history::Section;
-use crate::map::Rivals;
+use crate::map::Fork;
 use crate::wire::Refusal;
 use crate::{Address, Network, Reach, Release, custody};
 
@@ -45,7 +45,7 @@ pub enum Standing {
     Adult,
     /// It has a seat, or is leaving one whose successors have yet to hear.
     Elder,
-    /// It has left at its own wish, and can be stopped.
+    /// It has left at its own request, and can be stopped.
     Left,
     /// Its address is banned.
     Banned,
@@ -70,9 +70,9 @@ pub enum Event {
     /// An elder has refused to admit it. That is one elder's word, so it keeps trying.
     JoinRefused(Refusal),
     /// It has seen two certified histories.
-    Rivals(Rivals),
+    Fork(Fork),
     /// Elders that have long been retired have signed another past. That stops nothing.
-    RetiredRivals(Rivals),
+    RetiredFork(Fork),
     /// It had started from a false checkpoint, whose key the root has replaced. It has dropped that
     /// section from its journal, and must be stopped and started again.
     Misled,

@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::directory::contacts_of;
-use crate::history::{Petition, Wish};
+use crate::history::{Intent, MemberRequest};
 use crate::io::{Origin, RequestId};
 use crate::wire::{Call, Note, Notice, Refusal, Request, Response};
 use crate::{PublicKey, Time};
@@ -10,7 +10,7 @@ use crate::{PublicKey, Time};
 impl Node {
     /// Takes a request, which gets exactly one reply, now or later.
     pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
-        self.notice_mark(now, from.key, call.known);
+        self.notice_tip(now, from.key, call.known);
         if let Some(response) = self.serve(now, id, from, call.request) {
             self.chain.out.reply(id, response);
         }
@@ -102,16 +102,17 @@ impl Node {
 
     /// Takes a one-way message.
     pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {
-        let (mark, own) = (note.mark, self.chain.section.mark());
+        let (tip, own) = (note.tip, self.chain.section.tip());
         match note.notice {
             Notice::Ahead => {}
             Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
             // The leaver may have the last copy of what is missing here. It will ask again.
-            Notice::Petition(Petition { wish: Wish::Leave, .. }) if self.archive.is_filling() => {}
+            Notice::MemberRequest(MemberRequest { intent: Intent::Leave, .. })
+                if self.archive.is_filling() => {}
             Notice::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.
-                if own.is_ahead_of(mark) && !matches!(note.notice, Notice::Merge) {
+                if own.is_ahead_of(tip) && !matches!(note.notice, Notice::Merge) {
                     self.chain.cx(now).notify(from, Notice::Ahead);
                 }
                 if let Some(elder) = &mut self.elder {
@@ -119,7 +120,7 @@ impl Node {
                 }
             }
         }
-        self.notice_mark(now, from, mark);
+        self.notice_tip(now, from, tip);
         self.settle(now);
     }
 }

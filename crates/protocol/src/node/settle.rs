@@ -42,7 +42,7 @@ impl Node {
                 Some(Need::Decided(entry)) => {
                     self.take_entry(now, self.chain.key(), &entry, Vec::new())
                 }
-                Some(Need::Behind(from, mark)) => self.notice_mark(now, from, mark),
+                Some(Need::Behind(from, tip)) => self.notice_tip(now, from, tip),
                 Some(Need::Locate(address, asker)) => {
                     self.chain.locate(now, &self.routes, address, 0, asker)
                 }
@@ -54,7 +54,7 @@ impl Node {
             self.phase = Phase::Out;
         }
         if let Phase::Member(member) = &mut self.phase {
-            member.set_wish(now, self.leaving, &self.custody);
+            member.set_intent(now, self.leaving, &self.custody);
         }
         let gets_no_news = self.chain.section.sealed
             || self.chain.is_superseded()
@@ -191,10 +191,10 @@ impl Node {
         let (mut cx, map) = self.chain.cx_and_map(now);
         let section = map.section(&address).filter(|_| found);
         self.custody.handle_located(&mut cx, address, section);
-        // The absorber may know only nodes that left this side long ago, and never saw the seal.
+        // The merge target may know only nodes that left this side long ago, and never saw the seal.
         let absorbs = |other: &&Section| cx.section.prefix().sibling() == Some(other.prefix());
-        if let Some(absorber) = section.filter(|other| cx.section.sealed && absorbs(other)) {
-            absorber.authority.seats.iter().for_each(|seat| cx.notify(seat.key, Notice::Merge));
+        if let Some(merge_target) = section.filter(|other| cx.section.sealed && absorbs(other)) {
+            merge_target.authority.seats.iter().for_each(|seat| cx.notify(seat.key, Notice::Merge));
         }
         section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
         if let (Some(elder), Some(section)) = (&mut self.elder, section) {
@@ -235,14 +235,13 @@ impl Node {
         if std::mem::replace(&mut self.told.0, standing) != standing {
             self.events.push_back(Event::Standing(standing));
         }
-        let rivals = || self.chain.navigator.map().rivals();
-        if std::mem::replace(&mut self.told.1, rivals().count()) != self.told.1 {
-            self.events.extend(rivals().cloned().map(Event::Rivals));
+        let forks = || self.chain.navigator.map().forks();
+        if std::mem::replace(&mut self.told.1, forks().count()) != self.told.1 {
+            self.events.extend(forks().cloned().map(Event::Fork));
         }
-        let retired = || self.chain.navigator.map().retired_rivals();
-        if std::mem::replace(&mut self.told_retired_rivals, retired().count()) != retired().count()
-        {
-            self.events.extend(retired().cloned().map(Event::RetiredRivals));
+        let retired = || self.chain.navigator.map().retired_forks();
+        if std::mem::replace(&mut self.told_retired_forks, retired().count()) != retired().count() {
+            self.events.extend(retired().cloned().map(Event::RetiredFork));
         }
     }
 }

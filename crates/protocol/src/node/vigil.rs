@@ -78,7 +78,8 @@ impl Vigil {
 
     pub fn handle_section(&mut self, cx: &Context, before: &Section) {
         self.roll_call = None;
-        let is_refounded = cx.section.certified.as_ref().is_some_and(|last| last.mandate.is_some());
+        let is_refounded =
+            cx.section.certified.as_ref().is_some_and(|last| last.approval.is_some());
         if is_refounded && cx.section.authority.has(&cx.key.public()) {
             let absent = before.authority.seats.iter().filter(|seat| !cx.section.knows(&seat.key));
             self.deposed = absent.map(|seat| cx.book.peer(seat.key)).collect();
@@ -94,8 +95,8 @@ impl Vigil {
     pub fn handle_reply(&mut self, own: &Address, id: CallId, result: &CallResult) {
         if let Some(roll_call) = &mut self.roll_call
             && roll_call.calls.remove(&id)
-            && let Ok(Reply { response: Response::Confirmed(_), mark }) = result
-            && mark.prefix.covers(own)
+            && let Ok(Reply { response: Response::Confirmed(_), tip }) = result
+            && tip.prefix.covers(own)
         {
             roll_call.missing = roll_call.missing.saturating_sub(1);
         }

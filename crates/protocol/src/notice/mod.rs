@@ -195,18 +195,18 @@ impl Notices {
         self.merge_checked(network, &Self { service, ..Self::default() }).1.map_or(Ok(()), Err)
     }
 
-    /// Signs the steward's last notice again so that it is later than `rival`, unless it is already.
+    /// Signs the steward's last notice again so that it is later than `competitor`, unless it is already.
     pub fn outbid_steward(
         &mut self,
         network: &Network,
         key: &SecretKey,
-        rival: Version,
+        competitor: Version,
     ) -> Result<(), BadNotice> {
-        if rival <= self.steward.version {
+        if competitor <= self.steward.version {
             return Ok(());
         }
         let mut last = self.steward.clone();
-        last.version.number = rival.number;
+        last.version.number = competitor.number;
         let steward = amended(network, &last, self.steward_key(network), key, |_| {})?;
         self.merge_checked(network, &Self { steward, ..Self::default() }).1.map_or(Ok(()), Err)
     }

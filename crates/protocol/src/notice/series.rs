@@ -43,7 +43,7 @@ pub struct RootNotice {
     pub kept: List,
     /// The chunks that nodes delete, and never take again.
     pub purged: List,
-    /// Entries that have truly ended a term. In a map that has such an entry, a rival by that term's
+    /// Entries that have truly ended a term. In a map that has such an entry, a conflicting entry by that term's
     /// elders is no alarm. A map on the other branch keeps its alarm.
     pub cleared: Vec<Hash>,
     /// Programs of an older protocol ask to be upgraded, and sections stop waiting for them.

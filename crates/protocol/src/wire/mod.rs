@@ -23,7 +23,7 @@ use crate::chunk::{BadChunk, Chunk, Slice};
 use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
-    Candidate, Entry, Equivocation, Generation, Invalid, Join, Mark, Petition, Report, Slot,
+    Candidate, Entry, Equivocation, Generation, Invalid, Join, MemberRequest, Report, Slot, Tip,
 };
 use crate::map::Correction;
 use crate::names::StampedVersion;
@@ -58,7 +58,7 @@ pub enum Priority {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     /// The section that the caller takes the callee to be in, as far as the caller knows it.
-    pub known: Mark,
+    pub known: Tip,
     /// What it wants.
     pub request: Request,
 }
@@ -67,7 +67,7 @@ pub struct Call {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
     /// The callee's own section when it answered.
-    pub mark: Mark,
+    pub tip: Tip,
     /// What it says.
     pub response: Response,
 }
@@ -76,7 +76,7 @@ pub struct Reply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     /// The sender's own section.
-    pub mark: Mark,
+    pub tip: Tip,
     /// What it says.
     pub notice: Notice,
 }
@@ -117,13 +117,13 @@ pub enum Request {
     Custody(custody::Request),
     /// Would this node be an adult of its section, if that were re-founded? Gives [`Response::Stance`].
     Consent,
-    /// Delivers a re-founding, with its members' contacts. Gives [`Response::Noted`], whose mark
+    /// Delivers a re-founding, with its members' contacts. Gives [`Response::Noted`], whose tip
     /// shows a member if it was accepted.
     Refound { entry: Entry, contacts: Vec<Contact> },
     /// The caller's side of a swap. The transport gives its own, in [`Response::Notices`].
     Notices(Box<Swap>),
     /// Passes a request on to another member of the node's section, whom the caller cannot reach
-    /// or who refuses it. Gives that member's reply, with that member's mark.
+    /// or who refuses it. Gives that member's reply, with that member's tip.
     Forward { to: PublicKey, request: Forwarded },
     /// Asks an elder to make this its name's newest version. Gives [`Response::Noted`].
     Publish(Box<StampedVersion>),
@@ -215,9 +215,9 @@ pub enum Response {
     Contacts(Vec<Contact>),
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
-    /// What the elder holds of the caller's votes for the entry after the reply's mark.
+    /// What the elder holds of the caller's votes for the entry after the reply's tip.
     Recalled(Vec<consensus::Message>),
-    /// The elder's signature on a [`Confirmation`] of the generation in the reply's mark.
+    /// The elder's signature on a [`Confirmation`] of the generation in the reply's tip.
     Confirmed(Signature),
     Whole(Bytes),
     Slice(Slice),
@@ -241,7 +241,7 @@ pub enum Response {
     Verified(Box<Verified>),
 }
 
-/// What a node says to a re-founding after the generation in its reply's mark.
+/// What a node says to a re-founding after the generation in its reply's tip.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Stance {
@@ -291,21 +291,21 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Notice {
-    /// Only the note's mark: the receiver has shown that it is behind. Never answered.
+    /// Only the note's tip: the receiver has shown that it is behind. Never answered.
     Ahead,
-    /// Between elders: deciding the entry after the note's mark.
+    /// Between elders: deciding the entry after the note's tip.
     Consensus(consensus::Message),
-    /// Between elders: what the sender finds, for the slot after the note's mark.
+    /// Between elders: what the sender finds, for the slot after the note's tip.
     Report(Report),
     /// To elders: an elder-to-be's signature on [`Ready`](crate::history::Ready) for that slot.
     Ready((Address, Signature)),
-    /// To elders: the sender's wish.
-    Petition(Petition),
+    /// To elders: what the sender asks for itself.
+    MemberRequest(MemberRequest),
     /// To elders: these members do not answer the sender.
     Suspect(Vec<Address>),
     /// To elders: evidence for a ban.
     Equivocation(Box<Equivocation>),
-    /// To the elders of the other side: the sender's section has pledged to merge, or has sealed.
+    /// To the elders of the other side: the sender's section has prepared to merge, or has sealed.
     Merge,
     /// To members: the next entry, with the contacts of those that it admits.
     Decided { entry: Entry, contacts: Vec<Contact> },

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::history::{Change, Entry, Finding, Slot, Vote, VoteKind, Wish};
+use sectionstore_protocol::history::{Change, Entry, Intent, Observation, Slot, Vote, VoteKind};
 use sectionstore_protocol::{Address, Hash, Prefix};
 
 use super::facts::Facts;
@@ -173,7 +173,7 @@ impl Chains {
 /// The sections that `entry` continues: its own, and the one that it absorbs.
 pub fn parents(entry: &Entry) -> Vec<Head> {
     let mut parents = vec![(entry.header().parent, entry.header().authority.prefix)];
-    if let Change::Absorb { sealed, .. } = &*entry.change {
+    if let Change::CommitMerge { sealed, .. } = &*entry.change {
         parents.push((sealed.head(), sealed.prefix()));
     }
     parents
@@ -219,13 +219,13 @@ fn check_certificate(
 fn asked_for(facts: &Facts, change: &Change) -> Millis {
     let Change::Batch(batch) = change else { return 0 };
     let joins = batch.joins.iter().map(|j| (Kind::Join, j.invitation.address(&facts.network)));
-    let leaves = batch.petitions.iter().filter(|p| matches!(p.wish, Wish::Leave));
+    let leaves = batch.member_requests.iter().filter(|p| matches!(p.intent, Intent::Leave));
     let first_cause = |(kind, node)| {
         let causes = facts.faults.iter().filter(|(f, _)| f.kind == kind && f.nodes.contains(&node));
         causes.map(|(fault, _)| fault.span.start).min()
     };
-    let wishes = joins.chain(leaves.map(|petition| (Kind::Leave, petition.address)));
-    wishes.filter_map(first_cause).max().unwrap_or(0)
+    let intents = joins.chain(leaves.map(|member_request| (Kind::Leave, member_request.address)));
+    intents.filter_map(first_cause).max().unwrap_or(0)
 }
 
 fn check_evidence(
@@ -267,9 +267,9 @@ pub fn kind(change: &Change) -> &'static str {
         Change::Batch(_) => "members",
         Change::Handover { .. } => "handover",
         Change::Split { .. } => "split",
-        Change::Pledge { .. } => "pledge",
+        Change::PrepareMerge { .. } => "pledge",
         Change::Seal { .. } => "seal",
-        Change::Absorb { .. } => "merge",
+        Change::CommitMerge { .. } => "merge",
         Change::Refound { .. } => "re-founding",
     }
 }
@@ -281,15 +281,16 @@ fn count(facts: &Facts, entry: &Entry, parent: &Section, verdict: &mut Verdict) 
         verdict.count("OUTSIDE THE ASSUMPTIONS: entries with more than f liars seated", 1);
     }
     if let Change::Batch(batch) = &*entry.change {
-        let found = |is: fn(&Finding) -> bool| batch.findings.iter().filter(|f| is(f)).count();
+        let found =
+            |is: fn(&Observation) -> bool| batch.observations.iter().filter(|f| is(f)).count();
         verdict.count("members: admitted", batch.joins.len());
-        let resizes = batch.petitions.iter().filter(|petition| {
-            let is_adult = parent.members.get(&petition.address).is_some_and(|m| m.is_adult);
-            is_adult && matches!(petition.wish, Wish::Serve(_))
+        let resizes = batch.member_requests.iter().filter(|member_request| {
+            let is_adult = parent.members.get(&member_request.address).is_some_and(|m| m.is_adult);
+            is_adult && matches!(member_request.intent, Intent::Serve(_))
         });
         verdict.count("members: changed their radius", resizes.count());
         verdict.count("members: banned", batch.bans.len());
-        verdict.count("members: removed", found(|f| matches!(f, Finding::Unreachable(_))));
-        verdict.count("members: demoted", found(|f| matches!(f, Finding::Refuses(_))));
+        verdict.count("members: removed", found(|f| matches!(f, Observation::Unreachable(_))));
+        verdict.count("members: demoted", found(|f| matches!(f, Observation::Refuses(_))));
     }
 }

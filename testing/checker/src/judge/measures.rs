@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use sectionstore_protocol::history::{Change, Entry, Finding};
+use sectionstore_protocol::history::{Change, Entry, Observation};
 use serde_json::{Value, json};
 
 use super::chains::{Chains, kind, parents};
@@ -122,14 +122,14 @@ impl Run<'_> {
                 }
             }
             let Change::Batch(batch) = &*entry.change else { continue };
-            for finding in &batch.findings {
-                match finding {
-                    Finding::Unreachable(node) => match self.outages.since(node, time) {
+            for observation in &batch.observations {
+                match observation {
+                    Observation::Unreachable(node) => match self.outages.since(node, time) {
                         Some(since) => removals.push(Some(time - since)),
                         None => count("healthy_removed"),
                     },
-                    Finding::Refuses(_) => count("demoted"),
-                    Finding::Unfit(_) => count("ranked_last"),
+                    Observation::Refuses(_) => count("demoted"),
+                    Observation::Inactive(_) => count("ranked_last"),
                     _ => {}
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::crypto::Statement;
-use sectionstore_protocol::history::{Batch, Change, Finding, Ready, Report, Slot, Wish};
+use sectionstore_protocol::history::{Batch, Change, Intent, Observation, Ready, Report, Slot};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Radius, Signature, codec};
 
 /// A section at one generation: the entry that made it, and its prefix.
@@ -96,7 +96,7 @@ impl Section {
         adults.into_iter().map(|(address, _)| *address).collect()
     }
 
-    /// The section or the two that `change` makes, still with this one's slot. An absorb needs the
+    /// The section or the two that `change` makes, still with this one's slot. A merge commit needs the
     /// `sealed` sibling.
     pub fn after(&self, network: &Network, change: &Change, sealed: Option<&Self>) -> Vec<Self> {
         let mut next = Self { generation: self.generation + 1, next: Vec::new(), ..self.clone() };
@@ -112,9 +112,9 @@ impl Section {
                 };
                 return self.prefix.children().into_iter().flatten().map(child).collect();
             }
-            Change::Pledge { .. } | Change::Refound { .. } => {}
+            Change::PrepareMerge { .. } | Change::Refound { .. } => {}
             Change::Seal { .. } => next.is_sealed = true,
-            Change::Absorb { .. } => {
+            Change::CommitMerge { .. } => {
                 let (Some(sealed), Some(parent)) = (sealed, self.prefix.parent()) else {
                     return Vec::new();
                 };
@@ -146,20 +146,20 @@ impl Section {
                 Member { key: join.key, is_adult: false, radius: u64::MAX, since: self.generation };
             self.members.insert(join.invitation.address(network), member);
         }
-        for petition in &batch.petitions {
-            match petition.wish {
-                Wish::Serve(radius) => {
-                    self.change(petition.address, true, greatest_distance(steps(radius)))
+        for member_request in &batch.member_requests {
+            match member_request.intent {
+                Intent::Serve(radius) => {
+                    self.change(member_request.address, true, greatest_distance(steps(radius)))
                 }
-                Wish::Leave => drop(self.members.remove(&petition.address)),
+                Intent::Leave => drop(self.members.remove(&member_request.address)),
             }
         }
-        for finding in &batch.findings {
-            match finding {
-                Finding::Unreachable(address) | Finding::Revoked(address) => {
+        for observation in &batch.observations {
+            match observation {
+                Observation::Unreachable(address) | Observation::Revoked(address) => {
                     self.members.remove(address);
                 }
-                Finding::Refuses(address) => self.change(*address, false, u64::MAX),
+                Observation::Refuses(address) => self.change(*address, false, u64::MAX),
                 _ => {}
             }
         }
@@ -173,7 +173,7 @@ impl Section {
 
     /// What in `change` lacks its evidence, if anything does.
     pub fn unproved(&self, network: &Network, change: &Change) -> Option<String> {
-        let unreported = |reports, finding| self.unreported(network, reports, [&finding]);
+        let unreported = |reports, observation| self.unreported(network, reports, [&observation]);
         match change {
             Change::Batch(batch) => self.unproved_in(network, batch),
             Change::Handover { ready } => self.unready(network, ready, &[self.prefix]),
@@ -181,11 +181,11 @@ impl Section {
                 let children = self.prefix.children().map_or(Vec::new(), Vec::from);
                 self.unready(network, ready, &children)
             }
-            Change::Pledge { .. } => None,
+            Change::PrepareMerge { .. } => None,
             Change::Refound { .. } => Some("a re-founding, which no run orders".into()),
-            Change::Seal { reports } => unreported(reports, Finding::SiblingWaits),
-            Change::Absorb { sealed, reports } => {
-                unreported(reports, Finding::SiblingSealed(sealed.head()))
+            Change::Seal { reports } => unreported(reports, Observation::SiblingWaits),
+            Change::CommitMerge { sealed, reports } => {
+                unreported(reports, Observation::SiblingSealed(sealed.head()))
             }
         }
     }
@@ -212,21 +212,23 @@ impl Section {
         unsound.or(short.map(|prefix| format!("the readiness of the elders of {prefix:?}")))
     }
 
-    /// One of `findings` that no quorum has reported for this slot.
+    /// One of `observations` that no quorum has reported for this slot.
     fn unreported<'a>(
         &self,
         network: &Network,
         reports: &BTreeMap<u8, Report>,
-        findings: impl IntoIterator<Item = &'a Finding>,
+        observations: impl IntoIterator<Item = &'a Observation>,
     ) -> Option<String> {
         let reports = reports.iter().filter(|(seat, report)| {
             let seat = self.seats.get(usize::from(**seat));
             seat.is_some_and(|(_, key)| report.verify(network, key, self.slot))
         });
-        let reports: Vec<_> = reports.map(|(_, report)| &report.findings).collect();
-        let witnesses = |finding| reports.iter().filter(|report| report.contains(finding)).count();
-        let finding = findings.into_iter().find(|finding| witnesses(*finding) < self.quorum());
-        finding.map(|finding| format!("{finding:?}"))
+        let reports: Vec<_> = reports.map(|(_, report)| &report.observations).collect();
+        let witnesses =
+            |observation| reports.iter().filter(|report| report.contains(observation)).count();
+        let observation =
+            observations.into_iter().find(|observation| witnesses(*observation) < self.quorum());
+        observation.map(|observation| format!("{observation:?}"))
     }
 
     fn unproved_in(&self, network: &Network, batch: &Batch) -> Option<String> {
@@ -240,19 +242,23 @@ impl Section {
                 return Some(format!("the admission of {address}"));
             }
         }
-        for petition in &batch.petitions {
+        for member_request in &batch.member_requests {
             // One that names an earlier change of the member is a replay.
-            let member = self.members.get(&petition.address).filter(|m| m.since == petition.since);
-            if !member.is_some_and(|member| petition.verify(network, &member.key)) {
-                return Some(format!("the petition of {}", petition.address));
+            let member = self
+                .members
+                .get(&member_request.address)
+                .filter(|m| m.since == member_request.since);
+            if !member.is_some_and(|member| member_request.verify(network, &member.key)) {
+                return Some(format!("the request of {}", member_request.address));
             }
             let most = (u32::from(self.prefix.depth()) + LEAST_HALVINGS) * STEPS_TO_HALF;
-            if matches!(petition.wish, Wish::Serve(radius) if steps(radius) > most) {
-                return Some(format!("so small a radius for {}", petition.address));
+            if matches!(member_request.intent, Intent::Serve(radius) if steps(radius) > most) {
+                return Some(format!("so small a radius for {}", member_request.address));
             }
         }
         let ban = batch.bans.iter().find(|ban| !ban.verify(network));
-        self.unreported(network, &batch.reports, &batch.findings).or(ban.map(|_| "a ban".into()))
+        self.unreported(network, &batch.reports, &batch.observations)
+            .or(ban.map(|_| "a ban".into()))
     }
 }
 
@@ -299,7 +305,8 @@ mod tests {
     }
 
     #[test]
-    fn an_adult_comes_last_beyond_its_radius_which_only_a_fresh_petition_above_the_floor_changes() {
+    fn an_adult_comes_last_beyond_its_radius_which_only_a_fresh_member_request_above_the_floor_changes()
+     {
         let mut cast = Cast::new(Params::default());
         let (entries, grown) = cast.grow(&history::Section::genesis(&cast.network), 1..8);
         let network = &cast.network;
@@ -309,8 +316,8 @@ mod tests {
         let node = cast.address(1);
         let shrink = |steps: u16| {
             let radius = postcard::from_bytes(&codec::encode(&steps)).unwrap();
-            let petitions = vec![cast.petition(&grown, node, Wish::Serve(radius))];
-            Change::Batch(Batch { petitions, ..Batch::default() })
+            let member_requests = vec![cast.member_request(&grown, node, Intent::Serve(radius))];
+            Change::Batch(Batch { member_requests, ..Batch::default() })
         };
         let at = |distance: u64| {
             let mut chunk = node;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_net::{Config, Transport};
-use sectionstore_protocol::history::{Change, Entry, Mark};
+use sectionstore_protocol::history::{Change, Entry, Tip};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::wire::{Call, Note, Notice, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, Peer, Prefix, Reach, Ticket, codec};
@@ -224,7 +224,7 @@ impl Target {
         Ok(())
     }
 
-    /// Forged entries for the next slot, under a mark that claims a far generation.
+    /// Forged entries for the next slot, under a tip that claims a far generation.
     async fn send_proofs(&self, mut stranger: Transport) -> Result<()> {
         let asked = self.ask(&mut stranger, Request::Map { address: self.chunk, since: 0 }).await?;
         let Response::Map(correction) = asked else { return Ok(()) };
@@ -233,8 +233,8 @@ impl Target {
         let mut certified = section.certified.context("no entry")?;
         Arc::make_mut(&mut certified).header = draft.header;
         let entry = Entry { certified, change: draft.change };
-        let mark = Mark { prefix: Prefix::ROOT, generation: u64::MAX };
-        let note = Note { mark, notice: Notice::Decided { entry, contacts: Vec::new() } };
+        let tip = Tip { prefix: Prefix::ROOT, generation: u64::MAX };
+        let note = Note { tip, notice: Notice::Decided { entry, contacts: Vec::new() } };
         loop {
             stranger.execute(NetOp::Notify { to: self.node.clone(), note: note.clone() });
             self.sent[2].fetch_add(1, Relaxed);
@@ -257,7 +257,7 @@ impl Target {
     }
 
     fn call(&self, transport: &mut Transport, number: u64, request: Request) {
-        let (to, call) = (self.node.clone(), Call { known: Mark::default(), request });
+        let (to, call) = (self.node.clone(), Call { known: Tip::default(), request });
         transport.execute(NetOp::Call { id: CallId(number), to, call, timeout: PATIENCE });
     }
 

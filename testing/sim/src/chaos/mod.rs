@@ -301,7 +301,7 @@ impl Chaos {
     }
 
     fn merging_with(&self, section: &Section) -> impl Iterator<Item = &Section> {
-        let whole = section.prefix().truncate(section.pledge.unwrap_or(Prefix::MAX_DEPTH));
+        let whole = section.prefix().truncate(section.prepared_merge.unwrap_or(Prefix::MAX_DEPTH));
         self.world.history().sections().filter(move |other| whole.contains(other.prefix()))
     }
 

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::history::{Generation, Mark};
+use sectionstore_protocol::history::{Generation, Tip};
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::{Address, Prefix, PublicKey};
 
@@ -32,12 +32,12 @@ pub struct Deletions {
 
 impl Deletions {
     /// The `prover`, whose disk has `chunk`, has answered `call` with a proof of that.
-    pub fn sent(&mut self, call: Call, chunk: Address, at: Mark, prover: PublicKey) {
+    pub fn sent(&mut self, call: Call, chunk: Address, at: Tip, prover: PublicKey) {
         self.sent.insert((call, at.prefix, at.generation), (chunk, prover));
     }
 
     /// An answer to `call`, which was made `at` some generation, has reached `node`, which is at `own`.
-    pub fn arrived(&mut self, call: Call, at: Mark, node: Address, own: Mark) {
+    pub fn arrived(&mut self, call: Call, at: Tip, node: Address, own: Tip) {
         if let Some((chunk, prover)) = self.sent.remove(&(call, at.prefix, at.generation))
             && !(own.prefix.covers(&chunk) && own.is_ahead_of(at))
         {
@@ -52,7 +52,7 @@ impl Deletions {
     pub fn deleted(&mut self, history: &History, node: Address, chunk: Address) -> Verdict {
         let proofs = self.proofs.remove(&(node, chunk)).unwrap_or_default();
         let count_beside = |&(prefix, generation, _): &Proof| {
-            let section = history.section_at(Mark { prefix, generation })?;
+            let section = history.section_at(Tip { prefix, generation })?;
             // One that is no adult there is behind them all.
             let ahead = order(section, &chunk).into_iter().take_while(|(adult, _)| *adult != node);
             let provers = ahead.filter(|(_, key)| proofs.contains(&(prefix, generation, *key)));

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::history::{Change, Draft, Entry, Generation, Mark, Section, Slot, Term};
+use sectionstore_protocol::history::{Change, Draft, Entry, Generation, Section, Slot, Term, Tip};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Time};
 
 use super::promised::is_supermajority;
@@ -83,9 +83,9 @@ impl History {
         self.past.get(slot)
     }
 
-    /// The section as it was at `mark`.
-    pub(crate) fn section_at(&self, mark: Mark) -> Option<&Section> {
-        self.section_before(self.slots.get(&(mark.prefix, mark.generation))?)
+    /// The section as it was at `tip`.
+    pub(crate) fn section_at(&self, tip: Tip) -> Option<&Section> {
+        self.section_before(self.slots.get(&(tip.prefix, tip.generation))?)
     }
 
     /// The sections as they are now, in the order of addresses.
@@ -160,7 +160,7 @@ impl History {
             return Ok(false);
         }
         let before = self.end_chain(prefix, header.parent, hash)?;
-        if let Change::Absorb { sealed, .. } = &*entry.change {
+        if let Change::CommitMerge { sealed, .. } = &*entry.change {
             self.end_chain(sealed.prefix(), sealed.head(), hash)?;
         }
         let after = self.judge(&before, entry)?;
@@ -175,7 +175,7 @@ impl History {
         let fork = Violation::Fork { prefix, entry: entry.header().hash() };
         ensure(prefix.contains(before.prefix()), fork)?;
         let after = (before.advance(&self.network, entry))
-            .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))?;
+            .map_err(|invalid| Violation::InvalidEntry(before.tip(), invalid))?;
         self.abandoned.extend(self.sections.extract_if(.., |part, _| prefix.contains(*part)));
         self.extend(Decision { at, before, entry: entry.clone(), after });
         Ok(())
@@ -185,12 +185,12 @@ impl History {
     fn judge(&self, before: &Section, entry: &Entry) -> Result<Vec<Section>, Violation> {
         let (signers, elders) =
             (entry.certified.certificate.precommits.len(), before.authority.seats.len());
-        let too_few = Violation::NoSupermajority(before.mark(), signers, elders);
+        let too_few = Violation::NoSupermajority(before.tip(), signers, elders);
         ensure(is_supermajority(signers, elders), too_few)?;
         let draft = Draft { header: entry.header().clone(), change: entry.change.clone() };
         (before.check(&self.network, &draft))
             .and_then(|()| before.advance(&self.network, entry))
-            .map_err(|invalid| Violation::InvalidEntry(before.mark(), invalid))
+            .map_err(|invalid| Violation::InvalidEntry(before.tip(), invalid))
     }
 
     fn extend(&mut self, decision: Decision) {

@@ -14,7 +14,7 @@ pub use copies::Copies;
 pub use deletions::Deletions;
 pub use history::{Decision, History};
 pub use removals::Witnesses;
-use sectionstore_protocol::history::{Finding, Invalid, Mark, Vote};
+use sectionstore_protocol::history::{Invalid, Observation, Tip, Vote};
 use sectionstore_protocol::{Address, Hash, Prefix};
 pub use signatures::Signatures;
 pub use votes::Votes;
@@ -31,14 +31,14 @@ pub enum Violation {
     #[error("fork: {0:?} and {1:?} are both certified in one slot")]
     TwoCertified(Hash, Hash),
     #[error("an invalid entry was certified after {0:?}: {1}")]
-    InvalidEntry(Mark, Invalid),
+    InvalidEntry(Tip, Invalid),
     #[error("an entry was certified after {0:?} by only {1} of {2} elders")]
-    NoSupermajority(Mark, usize, usize),
+    NoSupermajority(Tip, usize, usize),
     #[error("a forged {0} was accepted")]
     Forged(&'static str),
     #[error("a {0} was taken for a quorum's, though only {1} of {2} had signed it")]
     TooFewSigned(&'static str, usize, usize),
-    #[error("false alarm: {0:?} reports rival histories")]
+    #[error("false alarm: {0:?} reports a fork")]
     FalseAlarm(HostId),
     #[error("honest {0:?} contradicted itself with {1:?}")]
     HonestEquivocation(HostId, Vote),
@@ -59,7 +59,7 @@ pub enum Violation {
     #[error("180 s after the last fault, {0:?} is still missing on {1:?}")]
     NotRepaired(Address, HostId),
     #[error("healthy {0:?} was found {1:?}")]
-    HealthyRemoved(HostId, Finding),
+    HealthyRemoved(HostId, Observation),
     #[error("honest {0:?} was banned")]
     HonestBanned(HostId),
 }

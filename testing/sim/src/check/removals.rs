@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sectionstore_protocol::history::{Change, Finding, Section};
+use sectionstore_protocol::history::{Change, Observation, Section};
 use sectionstore_protocol::{PublicKey, Time};
 
 use super::promised::is_supermajority;
@@ -36,16 +36,16 @@ impl Witnesses<'_> {
         for host in batch.bans.iter().map(|ban| self.host(&ban.voter())) {
             ensure(host.may_equivocate(), Violation::HonestBanned(host.id))?;
         }
-        for finding in &batch.findings {
-            if let Finding::Unreachable(address) = finding {
+        for observation in &batch.observations {
+            if let Observation::Unreachable(address) = observation {
                 let key = &section.members[address].key;
-                let violation = Violation::HealthyRemoved(self.host(key).id, *finding);
+                let violation = Violation::HealthyRemoved(self.host(key).id, *observation);
                 ensure(!self.is_healthy(key, section), violation)?;
-            } else if let Finding::Revoked(address) = finding {
+            } else if let Observation::Revoked(address) = observation {
                 let (root, steward) = (section.notices.root(), section.notices.steward());
                 let revokes = root.steward.is_some() || !steward.revoked.pieces().is_empty();
                 let host = self.host(&section.members[address].key);
-                ensure(revokes, Violation::HealthyRemoved(host.id, *finding))?;
+                ensure(revokes, Violation::HealthyRemoved(host.id, *observation))?;
             }
         }
         Ok(())

@@ -15,8 +15,9 @@ use sectionstore_protocol::consensus::{Input, Logged, Message, Proposal};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::{DiskOp, Record};
 use sectionstore_protocol::history::{
-    Authority, Batch, Certified, Change, Draft, Entry, Equivocation, Finding, Join, Mandate,
-    Petition, Refounding, Report, SeatIndex, Section, SignedVote, Slot, Vote, VoteKind,
+    Authority, Batch, Certified, Change, Draft, Entry, Equivocation, Join, MemberRequest,
+    Observation, Refounding, RefoundingApproval, Report, SeatIndex, Section, SignedVote, Slot,
+    Vote, VoteKind,
 };
 use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::names::{StampedVersion, Version};
@@ -93,8 +94,8 @@ impl Signatures<'_> {
         }
     }
 
-    fn note(&self, sender: &PublicKey, Note { mark, notice }: &Note) -> Verdict {
-        match (notice, self.history.section_at(*mark)) {
+    fn note(&self, sender: &PublicKey, Note { tip, notice }: &Note) -> Verdict {
+        match (notice, self.history.section_at(*tip)) {
             (Notice::Consensus(message), _) => self.consensus(message),
             (Notice::Equivocation(evidence), _) => self.equivocation(evidence),
             (Notice::Moved(contact), _) => self.contacts([contact]),
@@ -103,7 +104,9 @@ impl Signatures<'_> {
             }
             (Notice::Report(report), Some(section)) => self.report(section, sender, report),
             (Notice::Ready((address, said)), Some(section)) => self.ready(section, address, said),
-            (Notice::Petition(petition), Some(section)) => self.petition(section, petition),
+            (Notice::MemberRequest(member_request), Some(section)) => {
+                self.member_request(section, member_request)
+            }
             (other, _) => has_no_garbage(other),
         }
     }
@@ -197,19 +200,19 @@ impl Signatures<'_> {
         ensure(is_supermajority(signers, seats), Violation::TooFewSigned(purpose, signers, seats))
     }
 
-    fn certified(&self, Certified { header, certificate, mandate }: &Certified) -> Verdict {
+    fn certified(&self, Certified { header, certificate, approval }: &Certified) -> Verdict {
         self.history.accept(header.authority.prefix, header.hash())?;
         if let Some(Refounding { number, prefix, signature }) = header.permit.as_deref() {
             let root = &self.network.genesis().root;
             self.signed(root, "re-founding number", (number, prefix), signature)?;
         }
-        let Some(mandate) = mandate else {
+        let Some(approval) = approval else {
             let (slot, round, value) = (header.slot(), certificate.round, Some(header.hash()));
             let vote = vote_fields(Vote { slot, round, kind: VoteKind::Precommit, value });
             return self.quorum(&header.authority, "vote", vote, &certificate.precommits);
         };
-        let Mandate { consents, order } = &**mandate;
-        self.signed(&self.network.genesis().root, "re-founding", header.hash(), order)?;
+        let RefoundingApproval { consents, by_root } = &**approval;
+        self.signed(&self.network.genesis().root, "re-founding", header.hash(), by_root)?;
         let seats = &header.authority.seats;
         for (seat, consent) in seats.iter().zip(consents) {
             self.signed(&seat.key, "consent", slot_fields(consent.slot), &consent.signature)?;
@@ -252,14 +255,14 @@ impl Signatures<'_> {
             Change::Batch(batch) => self.batch(section, batch),
             Change::Handover { ready } => all_ready(ready),
             Change::Split { ready } => all_ready(ready),
-            Change::Pledge { depth, reports } => {
-                let is_asked = section.due_pledge(self.network.params()) != Some(*depth);
-                self.reports(section, reports, is_asked.then_some(Finding::MergeAsked(*depth)))
+            Change::PrepareMerge { depth, reports } => {
+                let is_asked = section.due_merge_depth(self.network.params()) != Some(*depth);
+                self.reports(section, reports, is_asked.then_some(Observation::MergeAsked(*depth)))
             }
-            Change::Seal { reports } => self.reports(section, reports, [Finding::SiblingWaits]),
-            Change::Absorb { sealed, reports } => {
+            Change::Seal { reports } => self.reports(section, reports, [Observation::SiblingWaits]),
+            Change::CommitMerge { sealed, reports } => {
                 self.section(sealed)?;
-                self.reports(section, reports, [Finding::SiblingSealed(sealed.head())])
+                self.reports(section, reports, [Observation::SiblingSealed(sealed.head())])
             }
             other => has_no_garbage(other),
         }
@@ -267,10 +270,13 @@ impl Signatures<'_> {
 
     fn batch(&self, section: &Section, batch: &Batch) -> Verdict {
         batch.joins.iter().try_for_each(|join| self.join(join))?;
-        batch.petitions.iter().try_for_each(|petition| self.petition(section, petition))?;
+        batch
+            .member_requests
+            .iter()
+            .try_for_each(|member_request| self.member_request(section, member_request))?;
         batch.bans.iter().try_for_each(|evidence| self.equivocation(evidence))?;
         batch.versions.iter().try_for_each(|stamped| self.version(stamped))?;
-        self.reports(section, &batch.reports, batch.findings.iter().copied())?;
+        self.reports(section, &batch.reports, batch.observations.iter().copied())?;
         batch.notices.iter().try_for_each(|notices| self.notices(notices))?;
         has_no_garbage(batch)
     }
@@ -310,12 +316,12 @@ impl Signatures<'_> {
         self.chunk(&Address::of_chunk(&bytes), &Chunk { stamp: *stamp, bytes: bytes.into() })
     }
 
-    fn petition(&self, section: &Section, petition: &Petition) -> Verdict {
-        let Petition { address, since, wish, signature } = petition;
+    fn member_request(&self, section: &Section, member_request: &MemberRequest) -> Verdict {
+        let MemberRequest { address, since, intent, signature } = member_request;
         let member = section.members.get(address).ok_or(Violation::Forged("petition"))?;
         // One from before the member's last change is a replay.
         ensure(*since >= member.since, Violation::Forged("petition"))?;
-        self.signed(&member.key, "petition", (address, since, wish), signature)
+        self.signed(&member.key, "petition", (address, since, intent), signature)
     }
 
     fn equivocation(&self, Equivocation(first, second): &Equivocation) -> Verdict {
@@ -334,24 +340,25 @@ impl Signatures<'_> {
     }
 
     fn report(&self, section: &Section, elder: &PublicKey, report: &Report) -> Verdict {
-        let fields = (slot_fields(section.slot()), &report.findings);
+        let fields = (slot_fields(section.slot()), &report.observations);
         self.signed(elder, "report", fields, &report.signature)
     }
 
-    /// Checks that all `reports` are genuine, and that a supermajority has each of the `findings`.
+    /// Checks that all `reports` are genuine, and that a supermajority has each of the `observations`.
     fn reports(
         &self,
         section: &Section,
         reports: &BTreeMap<SeatIndex, Report>,
-        findings: impl IntoIterator<Item = Finding>,
+        observations: impl IntoIterator<Item = Observation>,
     ) -> Verdict {
         let seats = &section.authority.seats;
         for (index, report) in reports {
             let seat = seats.get(usize::from(*index)).ok_or(Violation::Forged("report"))?;
             self.report(section, &seat.key, report)?;
         }
-        findings.into_iter().try_for_each(|finding| {
-            let agreeing = reports.values().filter(|r| r.findings.contains(&finding)).count();
+        observations.into_iter().try_for_each(|observation| {
+            let agreeing =
+                reports.values().filter(|r| r.observations.contains(&observation)).count();
             let too_few = Violation::TooFewSigned("report", agreeing, seats.len());
             ensure(is_supermajority(agreeing, seats.len()), too_few)
         })

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sectionstore_protocol::consensus::Proposal;
 use sectionstore_protocol::history::{
-    Change, Finding, Report, Section, SignedVote, Vote, VoteKind,
+    Change, Observation, Report, Section, SignedVote, Vote, VoteKind,
 };
 use sectionstore_protocol::wire::{Confirmation, Note, Notice, Receipt, Reply, Request, Response};
 use sectionstore_protocol::{PublicKey, consensus};
@@ -76,14 +76,14 @@ pub struct Slanderer;
 impl Liar for Slanderer {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
         let section = cx.section.filter(|_| message.request() == Some(&Request::Ping))?;
-        let everyone = || section.members.keys().copied().take(Report::MAX_FINDINGS);
-        let findings: BTreeSet<_> = everyone().map(Finding::Unreachable).collect();
+        let everyone = || section.members.keys().copied().take(Report::MAX_OBSERVATIONS);
+        let observations: BTreeSet<_> = everyone().map(Observation::Unreachable).collect();
         cx.notify_elders(&Notice::Suspect(everyone().collect()));
         cx.notify_elders(&Notice::Report(Report::new(
             cx.network,
             cx.key,
             section.slot(),
-            findings,
+            observations,
         )));
         None
     }
@@ -105,7 +105,7 @@ impl Replayer {
     fn replay(&self, cx: &mut Lies) -> Option<()> {
         let mut message = cx.rng.choice(&self.heard)?.clone();
         if let (Message::Note(note), true) = (&mut message, cx.rng.bool()) {
-            note.mark = cx.mark();
+            note.tip = cx.tip();
         }
         let seats = cx.section?.authority.seats.iter();
         seats.for_each(|seat| cx.send(seat.key, message.clone()));
@@ -146,7 +146,7 @@ impl Willing {
 
 impl std::fmt::Debug for Willing {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Willing at {:?}", self.0.mark())
+        write!(f, "Willing at {:?}", self.0.tip())
     }
 }
 
@@ -164,7 +164,7 @@ impl Liar for Willing {
             Request::Read { .. } => Response::Absent,
             _ => return None,
         };
-        Some(Reply { mark: section.mark(), response })
+        Some(Reply { tip: section.tip(), response })
     }
 
     fn keeps_chunks(&self) -> bool {

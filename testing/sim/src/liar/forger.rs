@@ -15,8 +15,9 @@ use sectionstore_protocol::chunk::{Chunk, Slice};
 use sectionstore_protocol::consensus::{self, Proposal};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::history::{
-    Batch, Candidate, Certificate, Certified, Change, Draft, Entry, Equivocation, Finding, Join,
-    Motion, Petition, Ready, Report, Section, SignedConsent, SignedVote, Slot, Vote, Wish,
+    Batch, Candidate, Certificate, Certified, Change, Draft, Entry, Equivocation, Intent, Join,
+    MemberRequest, Observation, Ready, RefoundingProposal, Report, Section, SignedConsent,
+    SignedVote, Slot, Vote,
 };
 use sectionstore_protocol::names::StampedVersion;
 use sectionstore_protocol::testing::impostor;
@@ -91,7 +92,7 @@ impl Liar for Forger {
         if (draft_in(&note.notice).is_some() || cx.rng.u8(..4) == 0)
             && let Some(notice) = self.forge_notice(cx, &note.notice)
         {
-            cx.send(to, Message::Note(Note { mark: note.mark, notice }));
+            cx.send(to, Message::Note(Note { tip: note.tip, notice }));
         }
         Some(note)
     }
@@ -147,7 +148,7 @@ impl Forger {
             let Some(forged) = self.forge_draft(cx, draft) else { continue };
             let proposal = Proposal::new(cx.network, cx.key, round, forged);
             let notice = Notice::Consensus(consensus::Message::Proposal(proposal));
-            cx.send(seat.key, Message::Note(Note { mark: cx.mark(), notice }));
+            cx.send(seat.key, Message::Note(Note { tip: cx.tip(), notice }));
         }
         Some(())
     }
@@ -199,8 +200,8 @@ impl Forger {
         }
         let mut change = Change::clone(&draft.change);
         match &mut change {
-            // A run has only one absorb, too few to leave this to chance.
-            Change::Absorb { sealed, .. } if cx.rng.bool() => {
+            // A run has only one merge commit, too few to leave this to chance.
+            Change::CommitMerge { sealed, .. } if cx.rng.bool() => {
                 Arc::make_mut(&mut sealed.state).members.pop_first();
             }
             _ => change = self.tamper(cx, &change)?,
@@ -249,11 +250,11 @@ impl Forger {
     fn echo(&self, cx: &mut Lies) -> Option<()> {
         let message = match self.recall(cx)? {
             Message::Note(Note { notice, .. }) => {
-                Message::Note(Note { mark: cx.mark(), notice: self.forge_notice(cx, notice)? })
+                Message::Note(Note { tip: cx.tip(), notice: self.forge_notice(cx, notice)? })
             }
             message => {
                 let request = self.tamper(cx, message.request()?)?;
-                Message::Call(Call { known: cx.mark(), request })
+                Message::Call(Call { known: cx.tip(), request })
             }
         };
         let to = cx.rng.choice(cx.section?.keys())?;
@@ -268,12 +269,13 @@ impl Forger {
         let batch = |batch| Some(Change::Batch(batch));
         let change = match cx.rng.u8(..11) {
             0 => {
-                let wish =
-                    cx.rng.choice([Wish::Leave, Wish::Serve(Radius::least(section.prefix()))])?;
+                let intent = cx
+                    .rng
+                    .choice([Intent::Leave, Intent::Serve(Radius::least(section.prefix()))])?;
                 let since = member.since;
-                let petition = Petition::new(cx.network, cx.key, victim, since, wish);
-                cx.notify_elders(&Notice::Petition(petition));
-                batch(Batch { petitions: vec![petition], ..Batch::default() })
+                let member_request = MemberRequest::new(cx.network, cx.key, victim, since, intent);
+                cx.notify_elders(&Notice::MemberRequest(member_request));
+                batch(Batch { member_requests: vec![member_request], ..Batch::default() })
             }
             1 => {
                 let evidence = self.frame(cx)?;
@@ -302,7 +304,7 @@ impl Forger {
             0 => {
                 let entry = certify_alone(cx, draft);
                 let notice = Notice::Decided { entry, contacts: Vec::new() };
-                cx.send(member.key, Message::Note(Note { mark: cx.mark(), notice }));
+                cx.send(member.key, Message::Note(Note { tip: cx.tip(), notice }));
             }
             // Whether or not it is the liar's turn.
             1 => {
@@ -383,17 +385,17 @@ fn redraft(cx: &Lies, change: Change) -> Option<Draft> {
 
 /// Removes `victim` on the liar's own report, filed under some or all of the seats.
 fn removal(cx: &mut Lies, section: &Section, victim: Address) -> Batch {
-    let findings = BTreeSet::from([Finding::Unreachable(victim)]);
-    let report = Report::new(cx.network, cx.key, section.slot(), findings.clone());
+    let observations = BTreeSet::from([Observation::Unreachable(victim)]);
+    let report = Report::new(cx.network, cx.key, section.slot(), observations.clone());
     let (own, for_all) = (cx.key.public(), cx.rng.u8(..4) > 0);
     let seats = section.authority.indexed().filter(|(_, seat)| for_all || seat.key == own);
     let reports = seats.map(|(index, _)| (index, report.clone())).collect();
-    Batch { findings, reports, ..Batch::default() }
+    Batch { observations, reports, ..Batch::default() }
 }
 
 /// The liar's own precommit, filed under its own seat alone or under all.
 fn certify_alone(cx: &mut Lies, Draft { header, change }: Draft) -> Entry {
-    let mut certified = Certified { header, certificate: Certificate::default(), mandate: None };
+    let mut certified = Certified { header, certificate: Certificate::default(), approval: None };
     let signature = cx.network.sign(cx.key, &certified.precommit());
     let (own, for_all) = (cx.key.public(), cx.rng.u8(..4) > 0);
     let seats = certified.header.authority.indexed().filter(|(_, s)| for_all || s.key == own);
@@ -406,7 +408,7 @@ fn redirect(cx: &mut Lies, victim: PublicKey) -> Option<()> {
     let mut contact = Contact::new(cx.network, cx.key, Reach::default(), u64::MAX / 2);
     contact.peer.key = victim;
     let to = cx.rng.choice(cx.section?.keys())?;
-    cx.send(to, Message::Note(Note { mark: cx.mark(), notice: Notice::Moved(contact) }));
+    cx.send(to, Message::Note(Note { tip: cx.tip(), notice: Notice::Moved(contact) }));
     Some(())
 }
 
@@ -423,7 +425,7 @@ fn store_unstamped(cx: &mut Lies) -> Option<()> {
         custody::Request::Store { address, chunk: chunk.into() }.into()
     };
     let (_, holder) = *cx.section?.holders(&address).first()?;
-    cx.send(holder, Message::Call(Call { known: cx.mark(), request }));
+    cx.send(holder, Message::Call(Call { known: cx.tip(), request }));
     Some(())
 }
 
@@ -437,7 +439,7 @@ fn false_version(cx: &mut Lies) -> Option<StampedVersion> {
     let stamped = grant.version(network, None, bytes::Bytes::new(), 0)?;
     let (elder, request) =
         (cx.rng.choice(&section.authority.seats)?, Request::Publish(stamped.clone().into()));
-    cx.send(elder.key, Message::Call(Call { known: cx.mark(), request }));
+    cx.send(elder.key, Message::Call(Call { known: cx.tip(), request }));
     Some(stamped)
 }
 
@@ -453,10 +455,10 @@ fn refound(cx: &mut Lies, to: PublicKey) -> Option<()> {
     };
     let candidates = keys.take(network.params().elders.into()).map(candidate).collect();
     let (prefix, stopped) = (section.prefix(), vec![section.clone()]);
-    let motion = Motion { prefix, stopped, neighbour: None, candidates };
-    let entry = motion.order(&network, cx.key, motion.least_number()).ok()?;
+    let proposal = RefoundingProposal { prefix, stopped, neighbour: None, candidates };
+    let entry = proposal.approve(&network, cx.key, proposal.least_number()).ok()?;
     let request = Request::Refound { entry, contacts: Vec::new() };
-    cx.send(to, Message::Call(Call { known: cx.mark(), request }));
+    cx.send(to, Message::Call(Call { known: cx.tip(), request }));
     Some(())
 }
 

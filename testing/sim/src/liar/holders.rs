@@ -76,7 +76,7 @@ pub struct Refuser;
 
 impl Liar for Refuser {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
-        let refusal = Reply { mark: cx.mark(), response: Response::Refused(Refusal::DiskFailed) };
+        let refusal = Reply { tip: cx.tip(), response: Response::Refused(Refusal::DiskFailed) };
         let about_chunks = matches!(
             message.request()?,
             Request::Write { .. } | Request::Read { .. } | Request::Custody(_)

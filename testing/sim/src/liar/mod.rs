@@ -12,7 +12,7 @@ use std::time::Duration;
 pub use elders::{Equivocator, NeverReady, Replayer, Silent, Slanderer, Willing};
 pub use forger::Forger;
 pub use holders::{Corrupter, Pretender, Refuser, Trickler};
-use sectionstore_protocol::history::{Mark, Section};
+use sectionstore_protocol::history::{Section, Tip};
 use sectionstore_protocol::wire::{Note, Notice, Reply, Request};
 use sectionstore_protocol::{Network, PublicKey, SecretKey};
 pub(crate) use tamper::GARBAGE;
@@ -59,9 +59,9 @@ pub struct Lies<'a> {
 }
 
 impl Lies<'_> {
-    /// The mark of the node's section.
-    pub fn mark(&self) -> Mark {
-        self.section.map(|section| section.mark()).unwrap_or_default()
+    /// The tip of the node's section.
+    pub fn tip(&self) -> Tip {
+        self.section.map(|section| section.tip()).unwrap_or_default()
     }
 
     /// Sends a note or a call that the node knows nothing of. A reply is ignored.
@@ -74,7 +74,7 @@ impl Lies<'_> {
     /// Tells every sitting elder.
     pub fn notify_elders(&mut self, notice: &Notice) {
         for seat in self.section.into_iter().flat_map(|section| &section.authority.seats) {
-            self.send(seat.key, Message::Note(Note { mark: self.mark(), notice: notice.clone() }));
+            self.send(seat.key, Message::Note(Note { tip: self.tip(), notice: notice.clone() }));
         }
     }
 }

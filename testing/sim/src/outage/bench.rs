@@ -33,7 +33,7 @@ const CHUNK_BYTES: usize = 16;
 pub const LINK: Bandwidth =
     Bandwidth { up: Bandwidth::HOME.up * 92 / 100, down: Bandwidth::HOME.down * 92 / 100 };
 const DELAY: Duration = millis(30);
-/// From a node's petition to the entry that grants it.
+/// From a node's request to the entry that grants it.
 const AGREEMENT: Duration = secs(2);
 /// A node does not doze if it has something due this soon.
 const SOON: Duration = secs(5);
@@ -81,7 +81,7 @@ enum Event {
     Wake(usize),
     Carried(usize),
     Remove(usize),
-    /// With the generation of the member's last change, as in a petition.
+    /// With the generation of the member's last change, as in a request.
     Grant(usize, Generation, Radius),
 }
 
@@ -107,7 +107,7 @@ struct Process {
     slowness: u32,
     wakeful_until: Time,
     wake: Option<Time>,
-    is_petitioning: bool,
+    is_requesting: bool,
 }
 
 /// A message that carries a chunk.
@@ -243,7 +243,7 @@ impl Bench {
             slowness: 1,
             wakeful_until: self.now + WAKEFUL,
             wake: None,
-            is_petitioning: false,
+            is_requesting: false,
         });
         let (key, since) = (node.disk.identity.key.public(), self.section.generation);
         let members = &mut Arc::make_mut(&mut self.section.state).members;
@@ -325,7 +325,7 @@ impl Bench {
         let Node { address, process: Some(process), .. } = &mut self.nodes[at] else { return };
         let (address, member) = (*address, self.section.members[address]);
         if member.since == since {
-            (process.is_petitioning, process.wakeful_until) = (false, self.now + WAKEFUL);
+            (process.is_requesting, process.wakeful_until) = (false, self.now + WAKEFUL);
             self.decide(|state| {
                 let (role, since) = (Role::Adult, state.generation);
                 state.members.insert(address, Member { role, radius, since, ..member });
@@ -362,7 +362,7 @@ impl Bench {
         };
         let Process { custody, clock, slowness, .. } = process;
         *clock = (clock.0 + (*now - clock.1) / *slowness, *now);
-        out.mark = section.mark();
+        out.tip = section.tip();
         let (key, book) = (&disk.identity.key.clone(), &Book::default());
         let (network, address) = (&cast.network, *address);
         let notices = &Default::default();
@@ -371,8 +371,8 @@ impl Bench {
         while let Some((id, op)) = cx.out.poll_disk() {
             custody.handle_disk(cx, id, disk.execute(op));
         }
-        if let Some(radius) = custody.wished_radius().filter(|_| !process.is_petitioning) {
-            process.is_petitioning = true;
+        if let Some(radius) = custody.wanted_radius().filter(|_| !process.is_requesting) {
+            process.is_requesting = true;
             let grant = Event::Grant(at, section.members[&address].since, radius);
             self.queue.push(*now + AGREEMENT, grant);
         }

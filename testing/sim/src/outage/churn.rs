@@ -1,5 +1,5 @@
 //! Who comes and goes in one section, and when. It does not depend on what custody does, so
-//! rival settings meet the same events on the same seed.
+//! competing settings meet the same events on the same seed.
 
 use std::collections::BTreeSet;
 use std::f64::consts::TAU;

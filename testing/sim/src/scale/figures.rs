@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sectionstore_protocol::client::Stats;
-use sectionstore_protocol::history::{Change, Finding, Section};
+use sectionstore_protocol::history::{Change, Observation, Section};
 use sectionstore_protocol::{Address, Prefix, Time};
 
 use crate::{Count, HostId, Kind, Op, Tally, Traffic, World, secs};
@@ -111,8 +111,8 @@ pub fn time_removals(world: &World, start: Time, gone: &BTreeMap<HostId, Time>, 
     let mut waits = BTreeMap::<&str, Vec<Duration>>::new();
     for decision in world.history().since(start) {
         let Change::Batch(batch) = decision.change() else { continue };
-        for finding in &batch.findings {
-            if let Finding::Unreachable(address) = finding
+        for observation in &batch.observations {
+            if let Observation::Unreachable(address) = observation
                 && let Some(died) = gone.get(&world.node_at(address))
             {
                 let seated = decision.before.authority.seats.iter().any(|s| s.address == *address);

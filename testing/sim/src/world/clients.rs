@@ -256,7 +256,7 @@ impl World {
     #[track_caller]
     pub fn ask(&mut self, node: HostId, request: Request) -> CallResult {
         let id = self.add_outsider(|_| Machine::Stranger(Box::default()));
-        let (peer, known) = (self.peer(node), self.section_of(node).mark());
+        let (peer, known) = (self.peer(node), self.section_of(node).tip());
         if let Machine::Stranger(stranger) = &mut self.process(id).machine {
             stranger.0.call(peer, known, request, secs(10));
         }
@@ -275,8 +275,8 @@ impl World {
         let summary = match &outcome {
             Outcome::Read(result) => format_args!("read {:?}", result.as_ref().map(Bytes::len)),
             Outcome::Written(result) => format_args!("write {:?}", result.as_ref().map(drop)),
-            Outcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.mark())),
-            Outcome::Confirmed(mark) => format_args!("confirmation {:?}", *mark),
+            Outcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.tip())),
+            Outcome::Confirmed(tip) => format_args!("confirmation {:?}", *tip),
             Outcome::Published(result) => format_args!("version {:?}", *result),
         };
         self.tell(format_args!("{host:?} {address:?} after {:.3?}: {summary}", self.now - began));

@@ -328,7 +328,7 @@ impl World {
             Message::Note(note) => self.input(to, Input::Note(sender, note)),
             Message::Reply(reply) => {
                 if let Some((_, id)) = call.filter(|(life, _)| *life == self.host(to).life) {
-                    self.watch_answer(to, id, reply.mark);
+                    self.watch_answer(to, id, reply.tip);
                     self.end_call(to, id, Ok(reply));
                 }
             }

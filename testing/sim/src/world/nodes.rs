@@ -218,7 +218,7 @@ impl World {
     /// Whether the node has accepted the last entry of its section.
     pub fn is_up_to_date(&self, node: HostId) -> bool {
         let own = self.node(node).and_then(Node::section);
-        own.is_some_and(|own| own.mark() == self.section_of(node).mark())
+        own.is_some_and(|own| own.tip() == self.section_of(node).tip())
     }
 
     /// The hosts of a section's seats, in the seats' order.

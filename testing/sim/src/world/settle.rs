@@ -100,14 +100,14 @@ impl World {
         let mut gone = gone.filter(|(host, key)| host.process.is_none() || host.key != *key);
         let what = if let Some((host, _)) = gone.next() {
             format!("{:?} is gone but still a member", host.id)
-        } else if section.pledge.or(section.due_pledge(params)).is_some() {
-            format!("a merge is due, with pledge {:?}", section.pledge)
+        } else if section.prepared_merge.or(section.due_merge_depth(params)).is_some() {
+            format!("a merge is due, prepared to depth {:?}", section.prepared_merge)
         } else if section.due_split(params).is_some() {
             "a split is due".into()
         } else {
             section.due_handover(params).map(|_| "a handover is due".into())?
         };
-        Some(format!("in {:?}, {what}", section.mark()))
+        Some(format!("in {:?}, {what}", section.tip()))
     }
 
     fn unrest_of(&self, node: HostId) -> Option<String> {
@@ -118,7 +118,7 @@ impl World {
             (Some(Role::Adult), Standing::Adult | Standing::Elder) => self.is_up_to_date(node),
             _ => false,
         };
-        let own = self.node(node)?.section().map(|own| own.mark());
-        (!settled).then(|| format!("{node:?} is {standing:?} at {own:?} of {:?}", section.mark()))
+        let own = self.node(node)?.section().map(|own| own.tip());
+        (!settled).then(|| format!("{node:?} is {standing:?} at {own:?} of {:?}", section.tip()))
     }
 }

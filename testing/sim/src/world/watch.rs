@@ -6,7 +6,7 @@ use sectionstore_protocol::Address;
 use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::consensus::{self, Logged};
 use sectionstore_protocol::disk::Record;
-use sectionstore_protocol::history::{Change, Draft, Entry, Mark, SignedVote, Vote, VoteKind};
+use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Tip, Vote, VoteKind};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::{Event, Standing};
 use sectionstore_protocol::wire::{Forwarded, Note, Notice, Reply, Request, Response, custody};
@@ -64,7 +64,7 @@ impl World {
     /// An honest elder puts `draft` forward.
     fn watch_draft(&mut self, Draft { header, change }: &Draft) {
         let section = self.history.section(&header.authority.prefix.first());
-        if matches!(&**change, Change::Batch(batch) if !batch.findings.is_empty())
+        if matches!(&**change, Change::Batch(batch) if !batch.observations.is_empty())
             && section.head() == header.parent
             && !self.proposed.contains_key(&header.hash())
         {
@@ -150,7 +150,7 @@ impl World {
         match event {
             Event::Accepted(section) => {
                 require(self.history.accept(section.prefix(), section.head()));
-                let line = format_args!("{host:?} is at {:?}", section.mark());
+                let line = format_args!("{host:?} is at {:?}", section.tip());
                 self.trace.tell(Detail::Messages, self.now, line);
             }
             Event::Standing(standing) => {
@@ -161,9 +161,11 @@ impl World {
             }
             Event::JoinRefused(why) => self.tell(format_args!("{host:?} is not admitted: {why}")),
             Event::VotingFailed(error) => panic!("{host:?} could not vote: {error}"),
-            Event::RetiredRivals(_) => self.tell(format_args!("{host:?} logs a retired rival")),
+            Event::RetiredFork(_) => {
+                self.tell(format_args!("{host:?} logs a fork by retired elders"))
+            }
             Event::Misled => panic!("{host:?} has followed a false checkpoint"),
-            Event::Rivals(_) => require(Err(Violation::FalseAlarm(host))),
+            Event::Fork(_) => require(Err(Violation::FalseAlarm(host))),
         }
     }
 
@@ -230,7 +232,7 @@ impl World {
                     && host.volunteer().disk.had_after(address, asked.at)
                     && (host.liar.is_none() || self.is_true_slice(address, range, slice))
                 {
-                    self.deletions.sent((asked.by, life, id), *address, reply.mark, host.key);
+                    self.deletions.sent((asked.by, life, id), *address, reply.tip, host.key);
                 }
             }
             _ => {}
@@ -238,10 +240,10 @@ impl World {
     }
 
     /// The answer to a call has reached the host that made it.
-    pub(super) fn watch_answer(&mut self, to: HostId, id: CallId, at: Mark) {
+    pub(super) fn watch_answer(&mut self, to: HostId, id: CallId, at: Tip) {
         let host = &self.hosts[to.index()];
         if let Some(own) = host.node().and_then(|node| node.section()) {
-            self.deletions.arrived((to, host.life, id), at, host.volunteer().address, own.mark());
+            self.deletions.arrived((to, host.life, id), at, host.volunteer().address, own.tip());
         }
     }
 

@@ -33,7 +33,7 @@ fn a_vote_that_is_not_on_disk_is_caught() {
     let vote = Vote { slot: section.slot(), round: 0, kind: VoteKind::Prevote, value: None };
     let vote = SignedVote::new(world.network(), world.secret_key(voter), vote);
     let notice = Notice::Consensus(Consensus::Votes(vec![vote]));
-    world.inject(voter, elders(&world)[1], Message::Note(Note { mark: section.mark(), notice }));
+    world.inject(voter, elders(&world)[1], Message::Note(Note { tip: section.tip(), notice }));
 }
 
 /// Passes for a sound holder, but signs its receipts before its disk has seen the chunk.
@@ -44,7 +44,7 @@ impl Liar for Hasty {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
         let &Request::Write { address, nonce, .. } = message.request()? else { return None };
         let receipt = cx.network.sign(cx.key, &Receipt { address, nonce });
-        Some(Reply { mark: cx.mark(), response: Response::Receipt(receipt) })
+        Some(Reply { tip: cx.tip(), response: Response::Receipt(receipt) })
     }
 }
 

@@ -108,7 +108,7 @@ fn busy_holders_do_not_send_a_read_round_the_whole_section() {
 enum Misleads {
     AsBusy,
     WithWrongBytes,
-    WithAnInflatedMark,
+    WithAnInflatedTip,
 }
 
 impl Liar for Misleads {
@@ -120,7 +120,7 @@ impl Liar for Misleads {
             (Self::AsBusy, Request::Read { .. }) => {
                 reply.response = Response::Refused(Refusal::Busy)
             }
-            (Self::WithAnInflatedMark, Request::Read { .. }) => reply.mark.generation = u64::MAX,
+            (Self::WithAnInflatedTip, Request::Read { .. }) => reply.tip.generation = u64::MAX,
             _ => {}
         }
         Some(reply)
@@ -145,10 +145,10 @@ fn a_holder_that_sends_wrong_bytes_is_asked_once() {
 }
 
 #[test]
-fn inflated_marks_cause_no_storm_of_lookups() {
+fn inflated_tips_cause_no_storm_of_lookups() {
     let (mut world, client, chunk) = stocked(4);
     for holder in world.holders(&chunk) {
-        world.corrupt(holder, Misleads::WithAnInflatedMark);
+        world.corrupt(holder, Misleads::WithAnInflatedTip);
     }
     let before = world.client(client).stats().corrections;
     for _ in 0..1000 {

@@ -133,11 +133,11 @@ fn a_leaver_does_not_count_a_prover_that_has_gone_before_the_last_proof_came() {
     world.leave(leaver);
     world.run_until("four have sent proofs", secs(10), |_| proofs.count() == 4);
     world.drop_messages(move |e| is_prove(e) && e.from == leaver);
-    let petitions = world.record(move |e| e.is_petition() && e.from == leaver);
+    let member_requests = world.record(move |e| e.is_member_request() && e.from == leaver);
     world.leave(gone);
     world.run_until("a prover has gone", secs(7), |w| !w.is_member(gone));
     world.run_for(secs(20));
-    assert!(petitions.count() == 0 && is_owing(&world, leaver));
+    assert!(member_requests.count() == 0 && is_owing(&world, leaver));
 }
 
 #[test]

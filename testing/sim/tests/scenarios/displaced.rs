@@ -23,18 +23,18 @@ fn assert_cheap_miss(world: &mut World, client: HostId, missing: Address) {
 /// has each wave promoted at once. None of them gets through to an old node's chunks, for a while.
 fn overtake(world: &mut World, old: &[HostId], waves: &[Vec<HostId>], chunk: (Address, Chunk)) {
     let (client, address) = (world.add_client(), chunk.0);
-    let petitions = waves
+    let member_requests = waves
         .iter()
         .cloned()
-        .map(|wave| world.drop_messages(move |e| wave.contains(&e.from) && e.is_petition()));
-    let petitions: Vec<_> = petitions.collect();
+        .map(|wave| world.drop_messages(move |e| wave.contains(&e.from) && e.is_member_request()));
+    let member_requests: Vec<_> = member_requests.collect();
     world.run_for(secs(4));
     let seniors = old.to_vec();
     let cut = world.drop_messages(move |e| {
         e.kind == Kind::Custody && seniors.contains(&e.from) != seniors.contains(&e.to)
     });
     world.write(client, chunk).unwrap();
-    for (wave, held_back) in waves.iter().zip(petitions) {
+    for (wave, held_back) in waves.iter().zip(member_requests) {
         world.unfilter(held_back);
         world.run_until("a wave is promoted", secs(30), |w| wave.iter().all(|n| w.is_adult(*n)));
     }
@@ -86,7 +86,7 @@ fn s25_a_merge_makes_new_holders_and_they_fetch() {
     let leavers = world.plain_adults(&world.sections()[1]);
     see_off(&mut world, &leavers);
     world.settle();
-    assert_eq!(entries(&world, start, |c| matches!(c, Change::Absorb { .. })).len(), 1);
+    assert_eq!(entries(&world, start, |c| matches!(c, Change::CommitMerge { .. })).len(), 1);
     assert_eq!(nodes_under(&world, prefix("1")).len(), 4);
     let is_full = |w: &World| chunks.iter().all(|chunk| w.keepers(chunk).len() == 7);
     world.run_until("the spares are filled too", secs(180), is_full);
@@ -236,7 +236,7 @@ fn isolate(world: &mut World, nodes: &[HostId]) -> FilterId {
 fn displace_receipts(world: &mut World, client: HostId, count: usize) -> Displaced {
     let (address, chunk) = world.new_chunk(1024);
     let holders = world.holders(&address);
-    let petitions = world.drop_messages(Envelope::is_petition);
+    let member_requests = world.drop_messages(Envelope::is_member_request);
     let near = |_| world.add_node_under(Prefix::of(&address, 10));
     let newcomers: Vec<_> = (0..count).map(near).collect();
     world.run_for(secs(4));
@@ -244,7 +244,7 @@ fn displace_receipts(world: &mut World, client: HostId, count: usize) -> Displac
     let isolated = isolate(world, &signers);
     let missed = world.drop_messages(move |e| e.kind == Kind::Write && e.to == closest);
     world.write(client, (address, chunk)).unwrap();
-    world.unfilter(petitions);
+    world.unfilter(member_requests);
     world.run_until("they are promoted", secs(30), |w| newcomers.iter().all(|n| w.is_adult(*n)));
     world.read(client, address).unwrap();
     (address, signers, [isolated, missed])

@@ -16,7 +16,7 @@ fn stocked(limits: Limits) -> (World, Address, HostId) {
 }
 
 fn send(world: &mut World, from: HostId, to: HostId, count: usize, request: &Request) {
-    let call = Call { known: world.section_of(to).mark(), request: request.clone() };
+    let call = Call { known: world.section_of(to).tip(), request: request.clone() };
     (0..count).for_each(|_| world.inject(from, to, Message::Call(call.clone())));
     world.run_for(millis(100));
 }

@@ -47,7 +47,7 @@ fn votes_in_other_elders_names_are_refused_beside_a_genuine_one() {
     votes.extend(others.iter().map(|other| SignedVote { voter: world.key(*other), ..genuine }));
     for _ in 0..votes.len() {
         let notice = Notice::Consensus(consensus::Message::Votes(votes.clone()));
-        world.inject(*liar, *victim, Message::Note(Note { mark: section.mark(), notice }));
+        world.inject(*liar, *victim, Message::Note(Note { tip: section.tip(), notice }));
         votes.rotate_left(1);
     }
     world.run_for(secs(5));

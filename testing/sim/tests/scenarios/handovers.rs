@@ -6,7 +6,7 @@ use std::time::Duration;
 use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::{
-    Batch, Change, Draft, Generation, Join, Petition, Section, Wish,
+    Batch, Change, Draft, Generation, Intent, Join, MemberRequest, Section,
 };
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Note, Notice};
@@ -65,7 +65,7 @@ fn s02_a_join_and_a_leave_survive_a_handover() {
     world.leave(retiring);
     world.step_until("a handover is proposed", secs(10), |_| offers.count() > 0);
     let held = world.drop_messages(|e| !votes(e).is_empty());
-    let requests = world.record(|e| matches!(e.kind, Kind::Join | Kind::Petition));
+    let requests = world.record(|e| matches!(e.kind, Kind::Join | Kind::MemberRequest));
     let successors = root(&world).due_handover(&params).unwrap();
     let is_plain = |node: &&_| successors.iter().all(|seat| seat.key != world.key(**node));
     let leaver = *plain[1..].iter().find(is_plain).unwrap();
@@ -111,7 +111,7 @@ fn s05_an_elder_to_be_that_stays_silent_is_passed_over() {
     assert!(root(&world).due_handover(&world.setup.params).is_some());
 
     see_off(&mut world, &[retiring]);
-    assert!(root(&world).unfit.contains_key(&world.address(candidate)));
+    assert!(root(&world).ranked_last.contains_key(&world.address(candidate)));
     assert!(world.is_adult(candidate) && !world.is_elder(candidate) && elders(&world).len() == 7);
     assert_works(&mut world);
 }
@@ -176,7 +176,7 @@ fn s05_a_successor_that_has_just_died_is_never_seated_and_keeps_its_rank() {
 
     world.step_until("the seat is filled", secs(15), |w| !w.is_elder(dead));
     println!("the handover waited for {:?}", world.now() - start);
-    assert!(!world.is_elder(successor) && root(&world).unfit.is_empty());
+    assert!(!world.is_elder(successor) && root(&world).ranked_last.is_empty());
     assert_works(&mut world);
 }
 
@@ -230,8 +230,8 @@ fn s16_elders_that_never_vote_are_replaced_in_an_idle_section() {
     silent.iter().for_each(|elder| world.corrupt(*elder, Silent));
     assert_sound_elders(&mut world);
     // They answered probes throughout, so they are ranked last and not removed.
-    let is_unfit = |node| root(&world).unfit.contains_key(&world.address(node));
-    assert!(silent.iter().all(|node| world.is_adult(*node) && is_unfit(*node)));
+    let is_inactive = |node| root(&world).ranked_last.contains_key(&world.address(node));
+    assert!(silent.iter().all(|node| world.is_adult(*node) && is_inactive(*node)));
 }
 
 #[test]
@@ -242,7 +242,9 @@ fn s16_the_best_candidates_never_say_ready() {
     candidates.iter().for_each(|candidate| world.corrupt(*candidate, NeverReady));
     remove(&mut world, &[dead]);
     assert_sound_elders(&mut world);
-    assert!(candidates.iter().any(|node| root(&world).unfit.contains_key(&world.address(*node))));
+    assert!(
+        candidates.iter().any(|node| root(&world).ranked_last.contains_key(&world.address(*node)))
+    );
 }
 
 /// An elder that is never ready, and has valid work for each slot as soon as that begins: its
@@ -257,9 +259,9 @@ impl Busybody {
     fn work(&self, network: &Network, section: &Section) -> Draft {
         let (Identity { key, invite }, mut batch) = (&self.accomplice, Batch::default());
         if let Some((address, member)) = section.member_with(&key.public()) {
-            let wish = Wish::Leave;
+            let intent = Intent::Leave;
             let since = member.since;
-            batch.petitions.push(Petition::new(network, key, *address, since, wish));
+            batch.member_requests.push(MemberRequest::new(network, key, *address, since, intent));
         } else {
             let zone = invite.zone.unwrap_or(Zone::Unknown);
             batch.joins.push(Join::new(network, invite, key, zone, section.generation));
@@ -299,7 +301,7 @@ fn s16_an_elder_who_fills_every_slot_starves_neither_removals_nor_handovers() {
     let shirker = add_ranked(&mut world, Prefix::ROOT, true);
     world.corrupt(shirker, NeverReady);
     let address = world.address(shirker);
-    world.run_until("it is passed over", secs(60), |w| root(w).unfit.contains_key(&address));
+    world.run_until("it is passed over", secs(60), |w| root(w).ranked_last.contains_key(&address));
     remove(&mut world, &[sitting[1]]);
     assert!(!world.is_elder(shirker));
     assert_works(&mut world);

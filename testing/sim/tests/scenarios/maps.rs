@@ -97,7 +97,7 @@ impl Liar for PointsAt {
             return None;
         };
         let routes = vec![NodeInfo { address: *address, ..self.0.clone() }];
-        Some(Reply { mark: cx.mark(), response: Response::Nodes(routes) })
+        Some(Reply { tip: cx.tip(), response: Response::Nodes(routes) })
     }
 }
 
@@ -140,7 +140,7 @@ fn s19_a_sender_newer_than_its_receivers_causes_few_bounces() {
     let began = world.now();
     (0..200).for_each(|_| assert!(world.read(client, chunk).is_ok()));
     let sent = world.sent_by(client).since(&before);
-    let gained = world.client(client).map().mark(&chunk).generation.checked_sub(known).unwrap();
+    let gained = world.client(client).map().tip(&chunk).generation.checked_sub(known).unwrap();
     assert_eq!(sent.of(Kind::Read).messages, 200);
     assert!(sent.total().messages <= 200 + gained, "only a later generation is worth a lookup");
     let pulls = (world.sent_by(stale[0]).of(Kind::Map) - asked).messages;

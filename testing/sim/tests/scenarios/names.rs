@@ -9,7 +9,7 @@ use sectionstore_sim::{
     Batch, Detail, Direction, Fate, HostId, Kind, Op, Setup, World, chaos, millis, secs,
 };
 
-use crate::refounding::{behead, deliver, order, quarters, replace};
+use crate::refounding::{approve, behead, deliver, quarters, replace};
 use crate::words::*;
 
 fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
@@ -66,19 +66,22 @@ fn s49_two_publishers_move_one_name_while_its_section_splits() {
         while rounds_after < 3 {
             assert!(world.now() - start < secs(300), "the race keeps the section from splitting");
             let was_split = world.sections().len() > 1;
-            let rivals =
+            let competitors =
                 ["left", "right"].map(|link| world.cast().version(&name, chain.last(), link));
             let first = world.dice.usize(..2);
             let mut ops = [first, 1 - first].map(|at| {
                 let pause = millis(world.dice.u64(..20));
                 world.run_for(pause);
-                (at, world.begin_publish(publishers[at], rivals[at].clone()))
+                (at, world.begin_publish(publishers[at], competitors[at].clone()))
             });
             ops.sort();
             let [left, right] = ops.map(|(_, op)| end(&mut world, op).unwrap());
             assert_eq!(left, right, "both are told the same");
-            let winner = rivals.iter().position(|rival| rival.version.head() == left).unwrap();
-            chain.push(rivals[winner].version.clone());
+            let winner = competitors
+                .iter()
+                .position(|competitor| competitor.version.head() == left)
+                .unwrap();
+            chain.push(competitors[winner].version.clone());
             wins[winner] += 1;
             crossed += usize::from(!was_split && world.sections().len() > 1);
             rounds_after += usize::from(was_split);
@@ -133,7 +136,7 @@ fn without_a_quorum_no_version_is_announced_and_a_re_founding_keeps_the_name() {
     let op = world.begin_publish(client, other);
     assert!(matches!(end(&mut world, op), Err(PublishError::Undecided(_))));
 
-    let entry = order(&mut world, &section, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &dead);
     world.settle();
@@ -152,7 +155,7 @@ fn versions_that_a_re_founding_has_undone_are_brought_back_one_by_one() {
     world.partition(&[&rebels[..], &[client]].concat(), Direction::Both);
     await_removal(&mut world, &survivors);
     (0..2).for_each(|_| publish(&mut world, client, "maps", &mut chain));
-    let entry = order(&mut world, &section, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &rebels);
     world.heal();
@@ -205,7 +208,7 @@ fn a_record_that_its_publisher_has_not_saved_is_handed_over_at_once() {
 fn a_publisher_whose_answers_are_lost_finds_its_own_version() {
     let mut world = one_section(5, 4, 8);
     let client = world.add_client();
-    world.drop_messages(move |e| e.to == client && e.kind == Kind::Petition);
+    world.drop_messages(move |e| e.to == client && e.kind == Kind::MemberRequest);
     publish(&mut world, client, "maps", &mut Vec::new());
 }
 

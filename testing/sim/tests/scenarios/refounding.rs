@@ -1,7 +1,7 @@
 //! A section whose quorum is gone for good is re-founded.
 
 use sectionstore_protocol::client::ReadError;
-use sectionstore_protocol::history::{Entry, JUMP, Motion, Section};
+use sectionstore_protocol::history::{Entry, JUMP, RefoundingProposal, Section};
 use sectionstore_protocol::node::REFOUND_AFTER;
 use sectionstore_protocol::wire::{Request, Response, Stance};
 use sectionstore_protocol::{Address, Contact, Prefix};
@@ -10,7 +10,7 @@ use sectionstore_sim::{Direction, HostId, Setup, World, secs};
 use crate::words::*;
 
 /// A re-founding with its members' contacts.
-pub type Order = (Entry, Vec<Contact>);
+pub type Approved = (Entry, Vec<Contact>);
 
 fn stances(world: &mut World, nodes: &[HostId]) -> Vec<Stance> {
     let stance = |node: &HostId| match world.ask(*node, Request::Consent).unwrap().response {
@@ -26,33 +26,38 @@ fn wait(world: &mut World, nodes: &[HostId]) {
     world.run_for(REFOUND_AFTER + secs(1));
 }
 
-/// Adds the consents of the `nodes` to the motion, and signs it.
-fn sign(world: &mut World, mut motion: Motion, nodes: &[HostId], number: u32) -> Order {
+/// Adds the consents of the `nodes` to the proposal, and signs it.
+fn sign(
+    world: &mut World,
+    mut proposal: RefoundingProposal,
+    nodes: &[HostId],
+    number: u32,
+) -> Approved {
     let mut contacts = Vec::new();
     for (node, stance) in nodes.iter().zip(stances(world, nodes)) {
         let Stance::Consents(said) = stance else { panic!("{node:?} says {stance:?}") };
-        motion.candidates.push(said.0);
+        proposal.candidates.push(said.0);
         contacts.push(said.1);
     }
-    (motion.order(world.network(), world.cast().root(), number).unwrap(), contacts)
+    (proposal.approve(world.network(), world.cast().root(), number).unwrap(), contacts)
 }
 
-fn motion(section: &Section) -> Motion {
+fn proposal(section: &Section) -> RefoundingProposal {
     let (prefix, stopped) = (section.prefix(), vec![section.clone()]);
-    Motion { prefix, stopped, neighbour: None, candidates: Vec::new() }
+    RefoundingProposal { prefix, stopped, neighbour: None, candidates: Vec::new() }
 }
 
 /// The first re-founding of a network, by the `survivors` of `section`.
-pub fn order(world: &mut World, section: &Section, survivors: &[HostId]) -> Order {
+pub fn approve(world: &mut World, section: &Section, survivors: &[HostId]) -> Approved {
     wait(world, survivors);
-    sign(world, motion(section), survivors, 1)
+    sign(world, proposal(section), survivors, 1)
 }
 
 /// One member is told, and the others must hear it from that one.
-pub fn deliver(world: &mut World, (entry, contacts): Order, member: HostId) {
+pub fn deliver(world: &mut World, (entry, contacts): Approved, member: HostId) {
     world.expect_refounding(&entry);
     assert!(
-        world.ask(member, Request::Refound { entry, contacts }).unwrap().mark.generation >= JUMP
+        world.ask(member, Request::Refound { entry, contacts }).unwrap().tip.generation >= JUMP
     );
 }
 
@@ -113,7 +118,7 @@ fn every_chunk_survives_and_old_elders_who_return_yield() {
     let (section, client) = (root(&world), world.add_client());
     let mut chunks = world.save(client, 40);
     let (dead, survivors) = behead(&mut world, &section, 3);
-    let entry = order(&mut world, &section, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &dead);
     world.settle();
@@ -143,7 +148,7 @@ fn old_elders_who_went_on_by_themselves_yield_and_bring_their_chunks() {
     assert!(!entries(&world, start, is_handover).is_empty());
     let apart = world.save(client, 20);
 
-    let entry = order(&mut world, &section, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &rebels);
     let reader = world.add_client();
@@ -174,13 +179,13 @@ fn a_sibling_that_waits_to_merge_does_so_after_the_re_founding() {
     world.calm_down();
     let client = world.add_client();
     let chunks = world.save(client, 20);
-    let [absorber, small] = &world.sections()[..] else { panic!("there is no split") };
-    let (_, survivors) = behead(&mut world, absorber, 2);
+    let [merge_target, small] = &world.sections()[..] else { panic!("there is no split") };
+    let (_, survivors) = behead(&mut world, merge_target, 2);
     let leavers = world.plain_adults(small)[..2].to_vec();
     leavers.iter().for_each(|node| world.kill(*node));
 
-    let entry = order(&mut world, absorber, &survivors);
-    assert!(world.sections()[1].pledge.is_some());
+    let entry = approve(&mut world, merge_target, &survivors);
+    assert!(world.sections()[1].prepared_merge.is_some());
     deliver(&mut world, entry, survivors[0]);
     assert_works(&mut world);
     assert!(root(&world).was_refounded());
@@ -193,7 +198,7 @@ fn the_checkers_reject_a_re_founding_that_the_scenario_has_not_ordered() {
     let mut world = one_section(5, 4, 6);
     let section = root(&world);
     let (_, survivors) = behead(&mut world, &section, 2);
-    let (entry, contacts) = order(&mut world, &section, &survivors);
+    let (entry, contacts) = approve(&mut world, &section, &survivors);
     world.ask(survivors[0], Request::Refound { entry, contacts }).unwrap();
 }
 
@@ -222,7 +227,7 @@ fn old_elders_who_have_split_the_section_meanwhile_yield_too() {
     side.push(client);
     world.heal();
     world.partition(&side, Direction::Both);
-    let entry = order(&mut world, &section, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     world.run_for(secs(60));
     world.heal();
@@ -244,8 +249,8 @@ fn s47_a_fifth_of_the_adults_and_fresh_invites_restart_a_section_and_repair_ever
     assert!(left.iter().any(|chunk| world.keepers(chunk).len() == 1));
 
     let seated = [survivors, invite(&mut world, &section, 5)].concat();
-    let order = order(&mut world, &section, &seated);
-    deliver(&mut world, order, seated[0]);
+    let refounding = approve(&mut world, &section, &seated);
+    deliver(&mut world, refounding, seated[0]);
     assert_eq!(root(&world).authority.seats.len(), 13);
     world.await_repair();
     assert!(left.iter().all(|chunk| world.keepers(chunk).len() >= 5));
@@ -268,9 +273,10 @@ pub fn replace(world: &mut World, lost: &Section) -> Vec<HostId> {
     }));
     wait(world, &fresh);
     let neighbour = world.history().section(&lost.prefix().sibling().unwrap().first()).clone();
-    let motion = Motion { stopped: vec![], neighbour: Some(neighbour), ..motion(lost) };
-    let order = sign(world, motion, &fresh, 1);
-    deliver(world, order, fresh[0]);
+    let proposal =
+        RefoundingProposal { stopped: vec![], neighbour: Some(neighbour), ..proposal(lost) };
+    let refounding = sign(world, proposal, &fresh, 1);
+    deliver(world, refounding, fresh[0]);
     fresh
 }
 
@@ -329,9 +335,10 @@ fn many_sections_are_re_founded_at_once() {
         nodes.extend(invite(&mut world, section, 4_usize.saturating_sub(nodes.len())));
     }
     wait(&mut world, &Vec::from_iter(stopped.iter().flat_map(|(_, nodes)| nodes.clone())));
-    let orders = (1..).zip(&stopped).map(|(n, (s, nodes))| sign(&mut world, motion(s), nodes, n));
-    for (order, (_, nodes)) in Vec::from_iter(orders).into_iter().zip(&stopped) {
-        deliver(&mut world, order, nodes[0]);
+    let refoundings =
+        (1..).zip(&stopped).map(|(n, (s, nodes))| sign(&mut world, proposal(s), nodes, n));
+    for (refounding, (_, nodes)) in Vec::from_iter(refoundings).into_iter().zip(&stopped) {
+        deliver(&mut world, refounding, nodes[0]);
     }
     assert_works(&mut world);
     assert!(world.sections().len() < 4, "the small ones merge");
@@ -348,8 +355,8 @@ fn nodes_whose_owner_says_so_replace_elders_that_still_answer() {
     world.run_for(secs(2));
     assert!(stances(&mut world, &fresh).iter().all(|stance| *stance == Stance::HasQuorum));
     fresh.iter().for_each(|node| world.refound_after(*node, secs(0)));
-    let order = sign(&mut world, motion(&captured), &fresh, 1);
-    deliver(&mut world, order, fresh[0]);
+    let refounding = sign(&mut world, proposal(&captured), &fresh, 1);
+    deliver(&mut world, refounding, fresh[0]);
     assert_works(&mut world);
     assert!(world.history().section(&captured.prefix().first()).was_refounded());
     read_all(&mut world, client, &chunks);

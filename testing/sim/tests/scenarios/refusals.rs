@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::client::WriteError;
 use sectionstore_protocol::custody::Limits;
-use sectionstore_protocol::history::{Change, Finding, State};
+use sectionstore_protocol::history::{Change, Observation, State};
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, PublicKey, Radius, Time};
 use sectionstore_sim::liar::{Corrupter, Liar, Lies, Pretender, Refuser, Trickler};
@@ -15,11 +15,11 @@ use crate::words::*;
 
 fn demotions(world: &World, since: Time) -> Vec<HostId> {
     let batches = world.history().since(since).iter().filter_map(|d| match d.change() {
-        Change::Batch(batch) => Some(&batch.findings),
+        Change::Batch(batch) => Some(&batch.observations),
         _ => None,
     });
-    let demoted = batches.flatten().filter_map(|finding| match finding {
-        Finding::Refuses(address) => Some(world.node_at(address)),
+    let demoted = batches.flatten().filter_map(|observation| match observation {
+        Observation::Refuses(address) => Some(world.node_at(address)),
         _ => None,
     });
     demoted.collect()
@@ -210,7 +210,7 @@ fn complaints_get_no_honest_holder_demoted() {
         let chunk = chunks[world.dice.usize(..chunks.len())];
         let accused = world.holders(&chunk)[world.dice.usize(..5)];
         let request = custody::Request::Complain { holder: world.address(accused), chunk }.into();
-        let call = Call { known: root(&world).mark(), request };
+        let call = Call { known: root(&world).tip(), request };
         elders(&world)
             .into_iter()
             .for_each(|elder| world.inject(liar, elder, Message::Call(call.clone())));
@@ -240,7 +240,7 @@ impl Liar for Withholds {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
         let withheld = matches!(message.request()?,
             Request::Custody(custody::Request::Fetch { address, .. }) if self.0.contains(address));
-        withheld.then(|| Reply { mark: cx.mark(), response: Response::Refused(Refusal::Busy) })
+        withheld.then(|| Reply { tip: cx.tip(), response: Response::Refused(Refusal::Busy) })
     }
 }
 
@@ -251,7 +251,7 @@ fn boast_until(world: &mut World, victim: HostId, len: u32, done: impl Fn(&World
     let chunks = phantoms.iter().map(|phantom| (*phantom, len)).collect();
     world.corrupt(liar, Withholds(phantoms));
     let request = custody::Request::Offer { chunks }.into();
-    let (start, call) = (world.now(), Call { known: root(world).mark(), request });
+    let (start, call) = (world.now(), Call { known: root(world).tip(), request });
     while !done(world) {
         assert!(world.now() - start < World::REPAIR_TIME, "the liar has its way");
         world.inject(liar, victim, Message::Call(call.clone()));
@@ -297,7 +297,7 @@ impl Liar for Gossip {
             }
             cx.send(
                 member,
-                Message::Call(Call { known: cx.mark(), request: survey.clone().into() }),
+                Message::Call(Call { known: cx.tip(), request: survey.clone().into() }),
             );
         }
         None

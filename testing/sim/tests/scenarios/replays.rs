@@ -32,7 +32,7 @@ fn s07_replays_neither_apply_twice_nor_block() {
     world.calm_down();
     let heard = heard.take();
     let kinds: BTreeSet<_> = heard.iter().map(|envelope| envelope.kind).collect();
-    let expected = [Kind::Consensus, Kind::Decided, Kind::Report, Kind::Petition, Kind::Join];
+    let expected = [Kind::Consensus, Kind::Decided, Kind::Report, Kind::MemberRequest, Kind::Join];
     assert!(kinds.is_superset(&expected.into()), "{kinds:?}");
 
     let (before, everyone) = (root(&world), world.nodes());
@@ -91,7 +91,7 @@ fn s09_an_equivocator_is_banned_after_it_has_left_and_rejoined() {
 
     let notice = Notice::Equivocation(Box::new(Equivocation(first, second)));
     let to = elders(&world).into_iter().find(|elder| ![liar, witness].contains(elder)).unwrap();
-    world.inject(witness, to, Message::Note(Note { mark: root(&world).mark(), notice }));
+    world.inject(witness, to, Message::Note(Note { tip: root(&world).tip(), notice }));
     await_removal(&mut world, &[liar]);
     assert!(root(&world).banned.contains(&world.address(liar)));
 }
@@ -199,7 +199,7 @@ impl Liar for Misleader {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
         matches!(message.request()?, Request::Join(_)).then(|| {
             cx.delay = millis(700);
-            Reply { mark: cx.mark(), response: Response::Refused(Refusal::Zone(Zone::V4([1, 2]))) }
+            Reply { tip: cx.tip(), response: Response::Refused(Refusal::Zone(Zone::V4([1, 2]))) }
         })
     }
 }

@@ -10,7 +10,7 @@ use sectionstore_protocol::{Address, Grant, Hash, Invite, Notices, Prefix};
 use sectionstore_sim::liar::Silent;
 use sectionstore_sim::{HostId, World, secs};
 
-use crate::refounding::{deliver, order};
+use crate::refounding::{approve, deliver};
 use crate::words::*;
 
 const REVOKED: WriteError = WriteError::Chunk(BadChunk::Revoked);
@@ -265,8 +265,8 @@ fn a_section_that_the_thief_has_captured_is_won_back_only_by_a_re_founding() {
     assert_eq!(members(&world, &thieves), thieves.len());
 
     let section = root(&world);
-    let order = order(&mut world, &section, &honest);
-    deliver(&mut world, order, honest[0]);
+    let refounding = approve(&mut world, &section, &honest);
+    deliver(&mut world, refounding, honest[0]);
     await_adoption(&mut world);
     world.run_for(secs(300));
     assert_eq!(members(&world, &thieves), 0);

@@ -131,7 +131,7 @@ fn forge_for_a_go_between() {
                 Request::Confirm { .. } => Response::Confirmed(noise),
                 _ => return None,
             };
-            Some(Reply { mark: cx.mark(), response })
+            Some(Reply { tip: cx.tip(), response })
         }
 
         fn keeps_chunks(&self) -> bool {
@@ -168,7 +168,7 @@ fn forge_a_complaint() {
         fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
             let response = custody::Response::Chunk(self.0.clone().into()).into();
             let is_fetch = matches!(message.custody()?, custody::Request::Fetch { .. });
-            is_fetch.then(|| Reply { mark: cx.mark(), response })
+            is_fetch.then(|| Reply { tip: cx.tip(), response })
         }
     }
 
@@ -207,12 +207,12 @@ fn forge_for_the_steward() {
     let world = world();
     let (network, cast, noise) = (world.network(), world.cast(), Signature([1; 32], [1; 32]));
     let section = root(&world);
-    let mut motion = cast.clone().motion(&section, 100..107);
-    let entry = motion.order(network, cast.root(), 1).unwrap();
-    motion.candidates[0].consent.signature = noise;
-    assert_eq!(motion.order(network, cast.root(), 1), Err(Invalid::Forged));
+    let mut proposal = cast.clone().proposal(&section, 100..107);
+    let entry = proposal.approve(network, cast.root(), 1).unwrap();
+    proposal.candidates[0].consent.signature = noise;
+    assert_eq!(proposal.approve(network, cast.root(), 1), Err(Invalid::Forged));
 
-    // An absorb that claims a number which the root has not used.
+    // A merge commit that claims a number which the root has not used.
     let mut absorb = Certified::clone(&entry.certified);
     absorb.header.authority =
         Authority { prefix: prefix("0"), ..Authority::clone(&section.authority) }.into();

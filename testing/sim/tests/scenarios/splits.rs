@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::Prefix;
-use sectionstore_protocol::history::{Change, Finding, Invalid, Report, Section};
+use sectionstore_protocol::history::{Change, Invalid, Observation, Report, Section};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response};
@@ -16,8 +16,8 @@ fn prefixes(world: &World) -> Vec<Prefix> {
     world.history().sections().map(|section| section.prefix()).collect()
 }
 
-fn is_absorb(change: &Change) -> bool {
-    matches!(change, Change::Absorb { .. })
+fn is_commit_merge(change: &Change) -> bool {
+    matches!(change, Change::CommitMerge { .. })
 }
 
 /// A calm network with so many nodes under each of these prefixes. Halves of 12 split.
@@ -51,9 +51,8 @@ fn s03_a_split_happens_amid_a_handover_and_removals() {
     dead.iter().for_each(|node| world.kill(*node));
     for second in 0..25 {
         if second == 15 {
-            let finding = Finding::Unreachable(world.address(dead[0]));
-            let finds =
-                |e| matches!(notice(e), Some(Notice::Report(r)) if r.findings.contains(&finding));
+            let observation = Observation::Unreachable(world.address(dead[0]));
+            let finds = |e| matches!(notice(e), Some(Notice::Report(r)) if r.observations.contains(&observation));
             assert!(reports.take().iter().any(finds));
             assert!(root(&world).due_handover(&params).is_some() && world.is_member(dead[0]));
             world.unfilter(stall);
@@ -170,7 +169,7 @@ fn s14_a_section_shrinks_while_its_sibling_has_split() {
 
         shrink(&mut world, prefix(small));
         world.run_until("all have merged", secs(120), |w| prefixes(w) == [Prefix::ROOT]);
-        assert_eq!(entries(&world, start, is_absorb).len(), 2);
+        assert_eq!(entries(&world, start, is_commit_merge).len(), 2);
         assert_works(&mut world);
         world.save(client, 16);
         assert!(chunks.into_iter().all(|chunk| world.read(client, chunk).is_ok()));
@@ -205,17 +204,17 @@ fn s14_a_section_shrinks_while_its_sibling_is_splitting() {
     }
 }
 
-/// An absorb of `sealed` that every elder of `section` vouches for.
+/// A merge commit of `sealed` that every elder of `section` vouches for.
 fn absorb_vouched_for(world: &World, section: &Section, sealed: Section) -> Change {
-    let findings = [Finding::SiblingSealed(sealed.head())];
+    let observations = [Observation::SiblingSealed(sealed.head())];
     let reports: BTreeMap<_, _> = (0..)
         .zip(world.elders(section))
         .map(|(seat, elder)| {
             let key = world.secret_key(elder);
-            (seat, Report::new(world.network(), key, section.slot(), findings.into()))
+            (seat, Report::new(world.network(), key, section.slot(), observations.into()))
         })
         .collect();
-    Change::Absorb { sealed, reports }
+    Change::CommitMerge { sealed, reports }
 }
 
 #[test]
@@ -229,7 +228,8 @@ fn s15_seals_and_requests_from_an_earlier_life_are_rejected() {
     let mut first_life = first_life.take();
     first_life.dedup_by(|a, b| a.message.note() == b.message.note());
     assert!(first_life.iter().any(|envelope| envelope.kind == Kind::Merge));
-    let Change::Absorb { sealed, .. } = entries(&world, start, is_absorb)[0].change().clone()
+    let Change::CommitMerge { sealed, .. } =
+        entries(&world, start, is_commit_merge)[0].change().clone()
     else {
         unreachable!()
     };
@@ -244,14 +244,14 @@ fn s15_seals_and_requests_from_an_earlier_life_are_rejected() {
 
     // Now the 0-child does wait for a seal, while its sibling lives on and has not been asked.
     let unasked = world.drop_messages(move |e| {
-        e.kind == Kind::Merge && e.message.note().is_some_and(|n| n.mark.prefix == zero)
+        e.kind == Kind::Merge && e.message.note().is_some_and(|n| n.tip.prefix == zero)
     });
     shrink(&mut world, zero);
-    world.run_until("it pledges", secs(30), |w| w.sections()[0].pledge.is_some());
+    world.run_until("it prepares to merge", secs(30), |w| w.sections()[0].prepared_merge.is_some());
     replay(&mut world, &first_life, &everyone);
     world.run_for(secs(20));
     let waiting = world.sections()[0].clone();
-    assert_eq!(entries(&world, start, is_absorb).len(), 1);
+    assert_eq!(entries(&world, start, is_commit_merge).len(), 1);
     let absorb = absorb_vouched_for(&world, &waiting, sealed);
     assert_eq!(waiting.draft(world.network(), absorb.into()), Err(Invalid::Stale));
 
@@ -314,14 +314,14 @@ impl Liar for HidesTheSeal {
 }
 
 #[test]
-fn one_member_cannot_hide_a_seal_from_its_absorber() {
+fn one_member_cannot_hide_a_seal_from_its_merge_target() {
     let mut world = shaped(41, &[("0", 12), ("1", 12)]);
     let one = world.sections()[1].clone();
     let liar = world.plain_adults(&one)[0];
     world.corrupt(liar, HidesTheSeal::default());
     shrink(&mut world, prefix("0"));
     // Whoever last asked for the merge is the first to be asked about it.
-    let (ask, start) = (Note { mark: one.mark(), notice: Notice::Merge }, world.now());
+    let (ask, start) = (Note { tip: one.tip(), notice: Notice::Merge }, world.now());
     while prefixes(&world) != [Prefix::ROOT] {
         assert!(world.now() - start < secs(120), "the seal is never absorbed");
         let sitting = world.elders(&world.sections()[0]);

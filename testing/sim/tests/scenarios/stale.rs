@@ -130,14 +130,14 @@ fn two_sides_that_have_each_lost_all_of_their_leads_still_merge() {
 #[test]
 fn a_node_keeps_only_the_steps_that_can_prove_its_own_section() {
     let mut world = two_sections(5);
-    let (absorbers, side) = (nodes_under(&world, prefix("0")), world.sections().remove(1));
+    let (merge_targets, side) = (nodes_under(&world, prefix("0")), world.sections().remove(1));
     let elders = world.elders(&side);
     replace(&mut world, side.prefix(), &elders);
     let leavers = nodes_under(&world, side.prefix()).split_off(4);
     see_off(&mut world, &leavers);
     world.calm_down();
     assert_eq!(world.sections().len(), 1);
-    for node in absorbers {
+    for node in merge_targets {
         let steps = &world.disk(node).journal.steps;
         assert!(steps.iter().all(|step| step.header.authority.prefix != side.prefix()));
     }

@@ -12,7 +12,7 @@ use crate::words::*;
 fn strand(world: &mut World, away: Prefix) -> (Address, FilterId) {
     let (old, client) = (world.nodes(), world.add_client());
     let chunk = chunk_under(world, away);
-    let petitions = world.drop_messages(Envelope::is_petition);
+    let member_requests = world.drop_messages(Envelope::is_member_request);
     fill(world, away, 7);
     world.run_for(secs(4));
     let cut = world.drop_messages(move |e| {
@@ -20,7 +20,7 @@ fn strand(world: &mut World, away: Prefix) -> (Address, FilterId) {
     });
     let (address, wave) = (chunk.0, nodes_under(world, away));
     world.write(client, chunk).unwrap();
-    world.unfilter(petitions);
+    world.unfilter(member_requests);
     world.run_until("they are promoted", secs(30), |w| wave.iter().all(|n| w.is_adult(*n)));
     world.run_for(secs(10));
     assert!(wave.iter().all(|node| !world.disk(*node).has(&address)));
@@ -70,7 +70,7 @@ fn s44_the_other_half_never_gives_up_on_a_chunk_that_only_it_has() {
 fn a_split_does_not_wait_for_chunks_and_blames_nobody() {
     let (mut world, away) = lopsided(1);
     let stranded = strand(&mut world, away);
-    assert!(world.sections().iter().all(|section| section.unfit.is_empty()));
+    assert!(world.sections().iter().all(|section| section.ranked_last.is_empty()));
     assert_crosses(&mut world, stranded);
 }
 
@@ -89,7 +89,7 @@ fn a_split_does_not_wait_for_proofs() {
 fn s44_more_than_a_page_of_chunks_crosses_from_the_other_half() {
     let (mut world, away) = lopsided(2);
     let old = world.nodes();
-    let petitions = world.drop_messages(Envelope::is_petition);
+    let member_requests = world.drop_messages(Envelope::is_member_request);
     fill(&mut world, away, 7);
     world.run_for(secs(4));
     let cut = world.drop_messages(move |e| {
@@ -104,7 +104,7 @@ fn s44_more_than_a_page_of_chunks_crosses_from_the_other_half() {
             assert!(world.succeeded(write));
         }
     }
-    world.unfilter(petitions);
+    world.unfilter(member_requests);
     world.run_until("the split", secs(60), |w| w.sections().len() == 2);
     let holders = nodes_under(&world, away);
     assert!(holders.iter().all(|node| world.disk(*node).files().next().is_none()));

@@ -1,7 +1,7 @@
 //! A chunk whose holders go before their successors have it stays readable, and returns to them.
 
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::history::Wish;
+use sectionstore_protocol::history::Intent;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::custody::Request::{Fetch, Prove};
 use sectionstore_protocol::wire::{Notice, custody};
@@ -28,7 +28,7 @@ fn detain(world: &mut World, nodes: &[HostId]) -> FilterId {
     let nodes = nodes.to_vec();
     world.drop_messages(move |e| {
         nodes.contains(&e.from)
-            && matches!(notice(e), Some(Notice::Petition(p)) if p.wish == Wish::Leave)
+            && matches!(notice(e), Some(Notice::MemberRequest(p)) if p.intent == Intent::Leave)
     })
 }
 
@@ -154,7 +154,7 @@ fn a_chunk_comes_back_if_its_keepers_die_in_turn_while_nobody_can_fetch_it() {
 /// of it while the filters last. Gives the chunk, the keepers and the newcomers.
 fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], [FilterId; 2]) {
     let (mut world, chunk) = rings(seed, 0);
-    let petitions = world.drop_messages(Envelope::is_petition);
+    let member_requests = world.drop_messages(Envelope::is_member_request);
     let (keepers, newcomers) = (nearest(&world, &chunk.0, 7), surround(&mut world, &chunk.0, 12));
     world.run_for(secs(4));
     let (to, from) = (newcomers.clone(), keepers.clone());
@@ -163,7 +163,7 @@ fn displace(seed: u32) -> (World, Address, [Vec<HostId>; 2], [FilterId; 2]) {
     });
     let chunk = save(&mut world, chunk);
     let copies = world.drop_messages(Envelope::is_copy);
-    world.unfilter(petitions);
+    world.unfilter(member_requests);
     world.calm_down();
     (world, chunk, [keepers, newcomers], [deaf, copies])
 }
@@ -232,22 +232,22 @@ fn a_leaver_does_not_go_on_the_proofs_of_successors_that_have_failed_since() {
 }
 
 #[test]
-fn a_leaver_stays_if_those_who_had_its_chunks_fail_before_the_elders_hear_its_wish() {
+fn a_leaver_stays_if_those_who_had_its_chunks_fail_before_the_elders_hear_its_request() {
     let (mut world, chunk) = rings(57, 2);
     let chunk = save(&mut world, chunk);
     let leavers = nearest(&world, &chunk, 7);
-    let petitions = world.record(Envelope::is_petition);
+    let member_requests = world.record(Envelope::is_member_request);
     let detained = detain(&mut world, &leavers);
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(60));
     let copies = world.drop_messages(Envelope::is_copy);
     let mut successors = world.keepers(&chunk);
     successors.retain(|node| !leavers.contains(node));
-    let (late, seated) = (petitions.take(), elders(&world));
+    let (late, seated) = (member_requests.take(), elders(&world));
     fail_in_turn(&mut world, &successors, 0);
     world.unfilter(detained);
     replay(&mut world, &late, &seated);
-    // The replayed wishes may be granted, but nobody may ever tell its owner that it can be stopped.
+    // The replayed requests may be granted, but nobody may ever tell its owner that it can be stopped.
     let start = world.now();
     world.step_until("half a minute has passed", secs(31), |w| {
         assert!(leavers.iter().all(|node| w.standing(*node) != Some(Standing::Left)));

@@ -1,7 +1,7 @@
 //! Chunks that the steward withdraws, and that the root purges.
 
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::history::{Change, Finding};
+use sectionstore_protocol::history::{Change, Observation};
 use sectionstore_protocol::notice::{List, RoleKey};
 use sectionstore_protocol::testing::key;
 use sectionstore_protocol::wire::custody::{self, Need};
@@ -38,7 +38,9 @@ fn ways_to_read(world: &mut World, node: HostId, address: Address) -> usize {
 
 fn has_blamed_a_holder(world: &World) -> bool {
     world.history().decisions().iter().any(|decision| match decision.change() {
-        Change::Batch(batch) => batch.findings.iter().any(|f| matches!(f, Finding::Refuses(_))),
+        Change::Batch(batch) => {
+            batch.observations.iter().any(|f| matches!(f, Observation::Refuses(_)))
+        }
         _ => false,
     })
 }

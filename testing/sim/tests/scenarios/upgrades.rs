@@ -86,7 +86,7 @@ fn a_section_that_must_seat_an_old_node_keeps_the_old_rules_and_comes_to_rest() 
 }
 
 #[test]
-fn sections_under_different_rules_merge_and_go_on_under_the_absorbers() {
+fn sections_under_different_rules_merge_and_go_on_under_the_merge_targets() {
     for (upgraded, merged) in [("0", NEXT), ("1", PROTOCOL)] {
         let mut world = sides(Setup::new(4).sections(4, 8, 7), [9, 9]);
         let nodes = nodes_under(&world, prefix(upgraded));

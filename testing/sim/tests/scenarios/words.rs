@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
-    Change, Draft, Finding, Member, Role, Section, SignedVote, State,
+    Change, Draft, Member, Observation, Role, Section, SignedVote, State,
 };
 use sectionstore_protocol::wire::{Notice, Response, custody};
 use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time, Zone};
@@ -157,8 +157,8 @@ pub fn is_split(change: &Change) -> bool {
 }
 
 pub fn is_removal(change: &Change) -> bool {
-    let removes = |finding| matches!(finding, &Finding::Unreachable(_));
-    matches!(change, Change::Batch(batch) if batch.findings.iter().any(removes))
+    let removes = |observation| matches!(observation, &Observation::Unreachable(_));
+    matches!(change, Change::Batch(batch) if batch.observations.iter().any(removes))
 }
 
 pub fn notice(envelope: &Envelope) -> Option<&Notice> {
@@ -189,7 +189,7 @@ pub fn replay(world: &mut World, recorded: &[Envelope], receivers: &[HostId]) {
     for (envelope, &to) in recorded.iter().flat_map(|e| receivers.iter().map(move |to| (e, to))) {
         world.inject(envelope.from, to, envelope.message.clone());
         if let Message::Note(mut note) = envelope.message.clone() {
-            note.mark = world.section_of(envelope.from).mark();
+            note.tip = world.section_of(envelope.from).tip();
             world.inject(envelope.from, to, Message::Note(note));
         }
     }

@@ -155,7 +155,7 @@ impl Liar for Snob {
                 Response::Noted
             }
         };
-        Some(Reply { mark: cx.mark(), response })
+        Some(Reply { tip: cx.tip(), response })
     }
 }
 
@@ -196,7 +196,7 @@ impl Liar for FalseGoBetween {
                 Response::Confirmed(cx.network.sign(cx.key, &Confirmation { slot, nonce }))
             }
         };
-        Some(Reply { mark: cx.mark(), response })
+        Some(Reply { tip: cx.tip(), response })
     }
 }
 

@@ -226,7 +226,7 @@ fn invent(world: &World) -> (Entry, Section) {
 }
 
 #[test]
-fn s46_the_founders_key_signs_a_rival_past_and_writes_go_on() {
+fn s46_the_founders_key_signs_a_forked_past_and_writes_go_on() {
     let mut world = one_section(46, 4, 10);
     let (founder, publisher) = (world.nodes()[0], world.add_client());
     world.save(publisher, 1);
@@ -237,12 +237,12 @@ fn s46_the_founders_key_signs_a_rival_past_and_writes_go_on() {
         .corrupt(founder, Impostor(Correction { steps, section: Some(section), contacts: vec![] }));
     for node in world.nodes().into_iter().filter(|node| *node != founder) {
         let notice = Notice::Decided { entry: handover.clone(), contacts: Vec::new() };
-        world.inject(founder, node, Message::Note(Note { mark: Default::default(), notice }));
+        world.inject(founder, node, Message::Note(Note { tip: Default::default(), notice }));
     }
     for _ in 0..100 {
         world.locate(publisher, world.address(founder)).unwrap();
     }
-    assert_eq!(world.client(publisher).map().retired_rivals().count(), 1);
+    assert_eq!(world.client(publisher).map().retired_forks().count(), 1);
     world.save(publisher, 5);
     world.grow(1);
     assert_works(&mut world);
@@ -284,7 +284,7 @@ fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_un
     await_removal(&mut world, &[sleeper]);
     world.restart(sleeper);
     for node in world.nodes().into_iter().filter(|node| !liars.contains(node)) {
-        let note = Note { mark: section.mark(), notice: Notice::Ahead };
+        let note = Note { tip: section.tip(), notice: Notice::Ahead };
         world.inject(liars[0], node, Message::Note(note));
     }
     world.run_until("the sleeper is back", secs(120), |w| w.is_adult(sleeper));

@@ -9,7 +9,7 @@ use futures_util::future::{join, join_all};
 use sectionstore_client::{Client, Error, Survey};
 use sectionstore_node::Status;
 use sectionstore_protocol::contact::Book;
-use sectionstore_protocol::history::{JUMP, Mark, Motion, Section};
+use sectionstore_protocol::history::{JUMP, RefoundingProposal, Section, Tip};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Call, Reply, Request, Response, Stance};
 use sectionstore_protocol::{Address, Peer, Prefix, PublicKey, Reach};
@@ -62,7 +62,7 @@ impl<'a> Gatherer<'a> {
         Ok(())
     }
 
-    /// The prefixes that take no writes. A sealed section needs no quorum, only its absorber.
+    /// The prefixes that take no writes. A sealed section needs no quorum, only its merge target.
     pub fn stopped(&self) -> Result<Vec<Prefix>> {
         let Survey { sections, unreached, unconfirmed } = &self.survey;
         if let Some(Error::Lookup(error @ LookupError::NoAnswer)) = unreached.get(&Prefix::ROOT) {
@@ -97,7 +97,7 @@ impl<'a> Gatherer<'a> {
     }
 
     /// Asks each node for its consent, which also starts its wait.
-    pub async fn plan(&self, prefix: Prefix) -> Result<Plan<Motion>> {
+    pub async fn plan(&self, prefix: Prefix) -> Result<Plan<RefoundingProposal>> {
         let (network, mut stopped) = (self.client.network(), self.parts(prefix)?);
         let mut others = self.peers(stopped.iter().flat_map(|section| section.keys()));
         let members = stopped.iter().flat_map(|section| &section.members).filter(|_| !self.force);
@@ -119,7 +119,8 @@ impl<'a> Gatherer<'a> {
             "no node of its sibling answers either: name the prefix that they share"
         );
 
-        let mut motion = Motion { prefix, stopped, neighbour, candidates: Vec::new() };
+        let mut proposal =
+            RefoundingProposal { prefix, stopped, neighbour, candidates: Vec::new() };
         let (mut contacts, mut waits, mut content) = (Vec::new(), Vec::new(), 0);
         let (mut keys, notices) = (BTreeSet::new(), self.client.notices().await?);
         for (peer, stance) in self.stances(&Vec::from_iter(nodes.values().cloned())).await {
@@ -135,7 +136,7 @@ impl<'a> Gatherer<'a> {
                         && notices.is_live(invite, &notices) != Some(false)
                         && keys.insert(peer.key)
                     {
-                        motion.candidates.push(candidate);
+                        proposal.candidates.push(candidate);
                         contacts.push(contact);
                     }
                 }
@@ -143,11 +144,11 @@ impl<'a> Gatherer<'a> {
                 Stance::HasQuorum => content += 1,
             }
         }
-        let (needed, consents) = (motion.needed(network), contacts.len());
+        let (needed, consents) = (proposal.needed(network), contacts.len());
         let Some(lacking) = needed.checked_sub(consents + 1) else {
             others.retain(|other| !keys.contains(&other.key));
-            let least_number = self.least_number.max(motion.least_number());
-            return Ok(Plan { what: motion, least_number, contacts, others });
+            let least_number = self.least_number.max(proposal.least_number());
+            return Ok(Plan { what: proposal, least_number, contacts, others });
         };
         let tally = format!("{consents} of {} adults consent, and {needed} must", nodes.len());
         waits.sort_unstable();
@@ -198,7 +199,7 @@ impl<'a> Gatherer<'a> {
 /// The replies of those that answer.
 pub async fn ask(client: &Client, nodes: &[Peer], request: &Request) -> Vec<(Peer, Reply)> {
     let asks = nodes.iter().map(async |peer| {
-        let call = Call { known: Mark::default(), request: request.clone() };
+        let call = Call { known: Tip::default(), request: request.clone() };
         Some((peer.clone(), client.call_peer(peer.clone(), call, TIMEOUT).await.ok()?))
     });
     join_all(asks).await.into_iter().flatten().collect()

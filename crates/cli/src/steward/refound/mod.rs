@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
-use sectionstore_protocol::history::{Entry, Motion, Section};
+use sectionstore_protocol::history::{Entry, RefoundingProposal, Section};
 use sectionstore_protocol::wire::{Reply, Request};
 use sectionstore_protocol::{Contact, Peer, Prefix, codec};
 use serde::de::DeserializeOwned;
@@ -77,7 +77,7 @@ pub struct Args {
     deliver: Option<PathBuf>,
 }
 
-/// One section's re-founding: a [`Motion`] until it is signed, and then an [`Entry`].
+/// One section's re-founding: a [`RefoundingProposal`] until it is signed, and then an [`Entry`].
 #[derive(Serialize, Deserialize)]
 struct Plan<T> {
     what: T,
@@ -99,7 +99,7 @@ impl Args {
             self.save(file, GATHERED, &plans, "on the steward's machine", "--yes --sign")?;
             report(console, "gathered", plans)
         } else if let Some(file) = &self.sign {
-            let plans = self.order(self.read(GATHERED, file)?)?;
+            let plans = self.approve(self.read(GATHERED, file)?)?;
             self.save(file, SIGNED, &plans, "with the network", "--ticket TICKET --deliver")?;
             report(console, "signed", plans)
         } else {
@@ -119,7 +119,7 @@ impl Args {
         Ok(Access::forgetful(self.ticket()?))
     }
 
-    async fn gather(&self, client: &Client) -> Result<Plans<Motion>> {
+    async fn gather(&self, client: &Client) -> Result<Plans<RefoundingProposal>> {
         let mut gatherer = Gatherer::new(client, &self.fresh, self.force).await?;
         gatherer.recall(&Access::new(self.ticket()?)).await?;
         let prefixes = if self.all { gatherer.stopped()? } else { self.sections.clone() };
@@ -139,7 +139,7 @@ impl Args {
             let check = |(prefix, plan)| (prefix, now.parts(prefix).and(plan));
             plans.into_iter().map(check).collect()
         } else {
-            self.order(self.gather(client).await?)?
+            self.approve(self.gather(client).await?)?
         };
         let delivered = stream::iter(plans)
             .map(async |(prefix, plan)| (prefix, async { deliver(client, plan?).await }.await));
@@ -148,7 +148,7 @@ impl Args {
 
     /// Gives each its own number, and writes the last one down before anybody can see it: two
     /// re-foundings of one address with one number would be a fork.
-    fn order(&self, plans: Plans<Motion>) -> Result<Plans<Entry>> {
+    fn approve(&self, plans: Plans<RefoundingProposal>) -> Result<Plans<Entry>> {
         let ready = || plans.iter().filter_map(|(_, plan)| plan.as_ref().ok());
         let (steward, path) = (Steward::open(&self.folder.dir)?, self.folder.dir.join(NUMBER_FILE));
         let root = self.root.read(&self.folder.dir, &steward.network)?;
@@ -167,9 +167,9 @@ impl Args {
             );
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
-        let mut sign = |Plan::<Motion> { what, least_number, contacts, others }| {
+        let mut sign = |Plan::<RefoundingProposal> { what, least_number, contacts, others }| {
             number = number.checked_add(1).context("the numbers are used up")?;
-            let what = (what.order(&steward.network, &root, number))
+            let what = (what.approve(&steward.network, &root, number))
                 .context("the consents do not hold for this network: gather again")?;
             Ok(Plan { what, least_number, contacts, others })
         };
@@ -213,7 +213,7 @@ impl Args {
     }
 }
 
-fn explain(Motion { prefix, stopped, candidates, .. }: &Motion) {
+fn explain(RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingProposal) {
     let keys = || candidates.iter().map(|candidate| &candidate.join.key);
     let left = |section: &Section| {
         let members = keys().filter_map(|key| section.member_with(key));
@@ -243,7 +243,7 @@ async fn deliver(client: &Client, plan: Plan<Entry>) -> Result<Plan<Entry>> {
     entry.verify(client.network()).context("the file is another network's")?;
     let request = Request::Refound { entry: entry.clone(), contacts: contacts.clone() };
     let members = Vec::from_iter(contacts.iter().map(|contact| contact.peer.clone()));
-    let accepts = |(_, reply): &(Peer, Reply)| reply.mark.generation >= entry.header().generation;
+    let accepts = |(_, reply): &(Peer, Reply)| reply.tip.generation >= entry.header().generation;
     for _ in 0..DELIVERIES {
         if ask(client, &members, &request).await.iter().any(accepts) {
             ask(client, others, &request).await;

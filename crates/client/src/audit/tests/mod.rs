@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_protocol::chunk::{self, Slice};
-use sectionstore_protocol::history::{Batch, Change, Draft, Entry, Finding, Invalid};
+use sectionstore_protocol::history::{Batch, Change, Draft, Entry, Invalid, Observation};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::wire::custody;
@@ -47,26 +47,26 @@ impl Story {
         self.decide(section, self.cast.succession(section).unwrap())
     }
 
-    fn pledge(&mut self, section: &Section) -> Section {
-        let reports = self.cast.reports(section, &[Finding::MergeAsked(0)]);
-        self.decide(section, Change::Pledge { depth: 0, reports }).remove(0)
+    fn prepare_merge(&mut self, section: &Section) -> Section {
+        let reports = self.cast.reports(section, &[Observation::MergeAsked(0)]);
+        self.decide(section, Change::PrepareMerge { depth: 0, reports }).remove(0)
     }
 
-    fn seal(&mut self, pledged: &Section) -> Section {
-        let reports = self.cast.reports(pledged, &[Finding::SiblingWaits]);
-        self.decide(pledged, Change::Seal { reports }).remove(0)
+    fn seal(&mut self, prepared: &Section) -> Section {
+        let reports = self.cast.reports(prepared, &[Observation::SiblingWaits]);
+        self.decide(prepared, Change::Seal { reports }).remove(0)
     }
 
-    fn absorb(&mut self, pledged: &Section, sealed: Section) -> Section {
-        let reports = self.cast.reports(pledged, &[Finding::SiblingSealed(sealed.head())]);
-        self.decide(pledged, Change::Absorb { sealed, reports }).remove(0)
+    fn absorb(&mut self, prepared: &Section, sealed: Section) -> Section {
+        let reports = self.cast.reports(prepared, &[Observation::SiblingSealed(sealed.head())]);
+        self.decide(prepared, Change::CommitMerge { sealed, reports }).remove(0)
     }
 
     /// A split, a merge and a split again. Gives the two last sections.
     fn eventful() -> (Self, Vec<Section>) {
         let (mut story, root) = Self::begin();
         let halves = story.split(&root);
-        let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
+        let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
         let sealed = story.seal(&one);
         let merged = story.absorb(&zero, sealed);
         let heads = story.split(&merged);
@@ -77,7 +77,7 @@ impl Story {
     fn removal(&self, section: &Section) -> Change {
         let is_seated = |address| section.authority.seats.iter().any(|s| s.address == address);
         let victim = section.members.keys().find(|address| !is_seated(**address)).unwrap();
-        self.cast.find(section, &[Finding::Unreachable(*victim)])
+        self.cast.find(section, &[Observation::Unreachable(*victim)])
     }
 
     /// The last two entries up to `last`, so that every walk takes several pages.
@@ -172,7 +172,7 @@ async fn each_entry_is_missed_if_nobody_has_it() {
         let (mut story, heads) = Story::eventful();
         let hash = story.entries.remove(index).header().hash();
         let found = story.audit(&heads).await;
-        // Only the pledge and the seal of the absorbed side leave the rest to be replayed.
+        // Only the merge prepare and the seal of the absorbed side leave the rest to be replayed.
         let missed = match (found.fault, &found.gaps[..]) {
             (None, [gap]) if (5..7).contains(&index) => gap.entry,
             (Some(Fault::Withheld { entry, .. }), _) if !(5..7).contains(&index) => entry,
@@ -191,16 +191,19 @@ async fn a_gap_in_an_absorbed_side_leaves_the_rest_to_be_replayed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rival_is_a_fork_whichever_entry_is_withheld() {
+async fn a_conflicting_entry_is_a_fork_whichever_entry_is_withheld() {
     for withheld in [5, 6] {
         let (mut story, root) = Story::begin();
         let halves = story.split(&root);
-        let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
-        let (sealed, rival) = (story.seal(&one), story.cast.decide(&one, Change::empty()).1);
+        let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
+        let (sealed, conflicting) = (story.seal(&one), story.cast.decide(&one, Change::empty()).1);
         let heads = [story.absorb(&zero, sealed)];
         story.entries.remove(withheld);
         let members = |section: &Section, key: PublicKey, request: Request| {
-            story.answer(if key == any_member(section) { &rival[0] } else { section }, &request)
+            story.answer(
+                if key == any_member(section) { &conflicting[0] } else { section },
+                &request,
+            )
         };
         let fault = story.audit_with(&members, &heads, &unrecorded()).await.fault;
         assert!(matches!(fault, Some(Fault::Fork { .. })), "{fault:?}");
@@ -223,7 +226,7 @@ async fn a_certified_removal_without_evidence_is_invalid() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn halves_of_rival_splits_are_a_fork() {
+async fn halves_of_conflicting_splits_are_a_fork() {
     let (mut story, root) = Story::begin();
     let later = story.decide(&root, Change::empty()).remove(0);
     let heads = [story.split(&root).remove(0), story.split(&later).remove(1)];
@@ -234,7 +237,7 @@ async fn halves_of_rival_splits_are_a_fork() {
 async fn a_section_that_lives_on_beside_its_absorbed_seal_is_a_fork() {
     let (mut story, root) = Story::begin();
     let halves = story.split(&root);
-    let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
+    let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
     let (sealed, living) = (story.seal(&one), story.decide(&one, Change::empty()).remove(0));
     let merged = story.absorb(&zero, sealed);
     let heads = [story.split(&merged).remove(0), living];
@@ -242,15 +245,15 @@ async fn a_section_that_lives_on_beside_its_absorbed_seal_is_a_fork() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_member_on_a_rival_entry_is_a_fork_but_one_that_is_ahead_or_forges_is_not() {
+async fn a_member_on_a_conflicting_entry_is_a_fork_but_one_that_is_ahead_or_forges_is_not() {
     let (mut story, root) = Story::begin();
     let heads = story.decide(&root, Change::empty());
-    let rival = story.cast.decide(&root, story.removal(&root)).1.remove(0);
+    let conflicting = story.cast.decide(&root, story.removal(&root)).1.remove(0);
     let ahead = story.cast.decide(&heads[0], Change::empty()).1.remove(0);
-    let mut forged = rival.clone();
+    let mut forged = conflicting.clone();
     std::sync::Arc::make_mut(forged.certified.as_mut().unwrap()).certificate.round += 1;
-    let fork = Fault::Fork { prefix: Prefix::ROOT, entry: rival.head() };
-    for (own, expected) in [(rival, Some(fork)), (ahead, None), (forged, None)] {
+    let fork = Fault::Fork { prefix: Prefix::ROOT, entry: conflicting.head() };
+    for (own, expected) in [(conflicting, Some(fork)), (ahead, None), (forged, None)] {
         let members = |section: &Section, key: PublicKey, request: Request| {
             story.answer(if key == any_member(section) { &own } else { section }, &request)
         };

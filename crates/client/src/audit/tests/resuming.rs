@@ -26,7 +26,7 @@ async fn an_audit_replays_only_what_is_new_through_merges_and_splits() {
     assert_eq!(story.audit_into(&halves, &records).await.entries, 4);
 
     story.forget(0);
-    let (zero, one) = (story.pledge(&halves[0]), story.pledge(&halves[1]));
+    let (zero, one) = (story.prepare_merge(&halves[0]), story.prepare_merge(&halves[1]));
     let sealed = story.seal(&one);
     let merged = story.absorb(&zero, sealed);
     let heads = story.split(&merged);
@@ -47,9 +47,12 @@ async fn a_history_that_avoids_the_last_audits_end_is_a_fork_every_time() {
     let (dir, (mut story, root)) = (tempfile::tempdir().unwrap(), Story::begin());
     let (records, first) = (records(&dir, false), story.decide(&root, story.removal(&root)));
     assert_eq!(story.audit_into(&first, &records).await.fault, None);
-    let rival = [story.idle(&root, 5)];
+    let conflicting = [story.idle(&root, 5)];
     for _ in 0..2 {
-        assert!(matches!(story.audit_into(&rival, &records).await.fault, Some(Fault::Fork { .. })));
+        assert!(matches!(
+            story.audit_into(&conflicting, &records).await.fault,
+            Some(Fault::Fork { .. })
+        ));
     }
 }
 

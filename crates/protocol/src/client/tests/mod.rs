@@ -11,7 +11,9 @@ use world::{Answer, World};
 
 use super::{BadProof, Confirmed, Proof, WriteError};
 use crate::chunk::{BadChunk, Chunk};
-use crate::history::{BadCertificate, Batch, Change, Finding, Join, Mark, Section, Slot, Wish};
+use crate::history::{
+    BadCertificate, Batch, Change, Intent, Join, Observation, Section, Slot, Tip,
+};
 use crate::testing::{assert_tamper_proof, key};
 use crate::wire::{Confirmation, Receipt, Refusal, Reply, Request, Response};
 use crate::{Address, Hash, PublicKey, Zone};
@@ -78,8 +80,8 @@ fn a_write_is_not_saved_if_more_than_f_confirmations_are_missing_or_forged() {
             sign(world, node, Confirmation { slot: Slot { parent: OTHER, ..said.slot }, ..said })
         }),
         ("a generation that is not proved", |world, node, said| {
-            let mark = Mark { generation: world.section.generation + 1, ..world.section.mark() };
-            sign(world, node, said).map(|reply| Reply { mark, ..reply })
+            let tip = Tip { generation: world.section.generation + 1, ..world.section.tip() };
+            sign(world, node, said).map(|reply| Reply { tip, ..reply })
         }),
     ];
     for ((what, lie), liars) in lies.into_iter().flat_map(|lie| [(lie, 2), (lie, 3)]) {
@@ -126,7 +128,7 @@ fn confirmations_of_two_generations_do_not_add_up_to_a_quorum() {
         Request::Confirm { nonce } if old.authority.index_of(&node) < Some(4) => {
             let said = Confirmation { slot: old.slot(), nonce };
             let signature = world.cast.network.sign(world.cast.secret(&node), &said);
-            Some(Reply { mark: old.mark(), response: Response::Confirmed(signature) })
+            Some(Reply { tip: old.tip(), response: Response::Confirmed(signature) })
         }
         request => world.honest(node, request),
     });
@@ -151,7 +153,7 @@ fn an_elder_that_has_lost_its_seat_confirms_nothing() {
     let mut world = World::new(10);
     let retired = world.section.authority.seats[0];
     let mut hands_over = before_confirming(|world| {
-        world.decide(world.cast.find(&world.section, &[Finding::Unfit(retired.address)]));
+        world.decide(world.cast.find(&world.section, &[Observation::Inactive(retired.address)]));
         world.decide(world.cast.succession(&world.section).unwrap());
     });
     let result = world.write(|world, node, request| {
@@ -198,12 +200,12 @@ fn receipts_do_not_count_if_their_signers_hold_no_more_in_the_confirmed_generati
                     vec![Join::new(&world.cast.network, &invite, &node, Zone::Unknown, seen)];
                 world.decide(Change::Batch(Batch { joins, ..Batch::default() }));
                 let address = world.cast.address(number);
-                let petitions = vec![world.cast.petition(
+                let member_requests = vec![world.cast.member_request(
                     &world.section,
                     address,
-                    Wish::Serve(crate::Radius::UNLIMITED),
+                    Intent::Serve(crate::Radius::UNLIMITED),
                 )];
-                world.decide(Change::Batch(Batch { petitions, ..Batch::default() }));
+                world.decide(Change::Batch(Batch { member_requests, ..Batch::default() }));
             }
         }),
     ];
@@ -263,9 +265,9 @@ fn a_write_is_not_saved_in_a_generation_that_is_sealed_or_has_four_adults() {
 }
 
 fn seal(world: &mut World) {
-    let reports = world.cast.reports(&world.section, &[Finding::MergeAsked(0)]);
-    world.decide(Change::Pledge { depth: 0, reports });
-    let reports = world.cast.reports(&world.section, &[Finding::SiblingWaits]);
+    let reports = world.cast.reports(&world.section, &[Observation::MergeAsked(0)]);
+    world.decide(Change::PrepareMerge { depth: 0, reports });
+    let reports = world.cast.reports(&world.section, &[Observation::SiblingWaits]);
     world.decide(Change::Seal { reports });
 }
 
@@ -276,7 +278,9 @@ fn a_write_is_not_saved_once_two_histories_have_been_seen() {
     world.decide(Change::empty());
     let result = world.write(before_confirming(|world| {
         world.section = parent;
-        world.decide(world.cast.find(&world.section, &[Finding::Unfit(world.cast.address(1))]));
+        world.decide(
+            world.cast.find(&world.section, &[Observation::Inactive(world.cast.address(1))]),
+        );
         world.decide(Change::empty());
     }));
     assert_eq!(result, Err(WriteError::Fork));
@@ -364,7 +368,7 @@ fn a_proof_is_refused_unless_four_holders_signed_and_a_quorum_then_confirmed() {
         (by(&[order[0], order[1], order[2], (order[3].0, order[2].1)]), BadProof::Receipts),
         (Proof { confirmed: by(&order[..4]).confirmed, ..sound.clone() }, BadProof::Unbound),
         (edit(|c| _ = c.signatures.pop_last()), BadProof::Confirmation(BadCertificate::NoQuorum)),
-        (edit(|c| Arc::make_mut(&mut c.section.state).pledge = Some(0)), BadProof::Section),
+        (edit(|c| Arc::make_mut(&mut c.section.state).prepared_merge = Some(0)), BadProof::Section),
     ];
     for (number, (proof, error)) in cases.into_iter().enumerate() {
         assert_eq!(proof.verify(network), Err(error), "case {number}");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::chunk::Chunk;
 use crate::client::{Client, Outcome, Proof, WriteError};
-use crate::history::{Certified, Change, Finding, Section};
+use crate::history::{Certified, Change, Observation, Section};
 use crate::io::{CallError, CallId, CallResult, NetOp};
 use crate::map::Correction;
 use crate::testing::Cast;
@@ -57,8 +57,9 @@ impl World {
     }
 
     pub fn remove(&mut self, members: &[(Address, PublicKey)]) {
-        let findings = Vec::from_iter(members.iter().map(|(at, _)| Finding::Unreachable(*at)));
-        self.decide(self.cast.find(&self.section, &findings));
+        let observations =
+            Vec::from_iter(members.iter().map(|(at, _)| Observation::Unreachable(*at)));
+        self.decide(self.cast.find(&self.section, &observations));
     }
 
     /// A chunk in the upper half of the address space, which differs for each `number`.
@@ -121,7 +122,7 @@ impl World {
     }
 
     pub fn reply(&self, response: Response) -> Answer {
-        Some(Reply { mark: self.section.mark(), response })
+        Some(Reply { tip: self.section.tip(), response })
     }
 
     /// What an honest node answers.

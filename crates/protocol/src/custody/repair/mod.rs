@@ -129,7 +129,7 @@ impl Repair {
     }
 
     /// The radius to ask the elders for: as a newcomer, or in place of the one that it has.
-    pub fn wished_radius(&self) -> Option<Radius> {
+    pub fn wanted_radius(&self) -> Option<Radius> {
         let (aim, radius) = (self.neighbours.aim(), self.neighbours.radius());
         let gains = !self.neighbours.is_adult() || aim > radius;
         (if gains { self.has_share() } else { aim < radius }).then_some(aim)
@@ -411,7 +411,7 @@ impl Repair {
             self.surveys.request(cx.now, address);
         }
         // A radius that should shrink and does not may be waiting for the next holders' word.
-        if shelf.room().is_shrinking() && self.wished_radius().is_none() {
+        if shelf.room().is_shrinking() && self.wanted_radius().is_none() {
             self.ask_around(cx.now, None);
         }
         let Self { visits, challenges, neighbours, nonces, .. } = self;

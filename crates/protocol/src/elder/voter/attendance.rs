@@ -58,7 +58,7 @@ impl Attendance {
     pub fn close_height(&mut self, now: Time, section: &Section, missing: &BTreeSet<PublicKey>) {
         let mut before = std::mem::take(&mut self.absences);
         for seat in &section.authority.seats {
-            // Finding an elder unfit twice in a term changes nothing, and would never end.
+            // Finding an elder inactive twice in a term changes nothing, and would never end.
             let judged = section.is_ranked_last(&seat.address);
             if missing.contains(&seat.key) && section.is_present(seat) && !judged {
                 let new = Absence { address: seat.address, heights: 0, first: now, last: now };

@@ -42,7 +42,7 @@ impl Confirmations {
         }
     }
 
-    /// Refuses them all. The reply's mark sends the askers on to the new elders.
+    /// Refuses them all. The reply's tip sends the askers on to the new elders.
     pub fn refuse(self, cx: &mut Context) {
         for (id, ..) in self.0 {
             cx.out.reply(id, Response::Refused(Refusal::NotResponsible));

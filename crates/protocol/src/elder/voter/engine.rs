@@ -241,7 +241,7 @@ impl Host {
             .filter_map(|s| Some((cx.section.authority.index_of(&s.address)?, s.signature)))
             .collect();
         let certificate = Certificate { round: number(commit.round), precommits };
-        let certified = Arc::new(Certified { header, certificate, mandate: None });
+        let certified = Arc::new(Certified { header, certificate, approval: None });
         self.outputs.push(Output::Decided(Entry { certified, change }));
     }
 }

@@ -12,7 +12,7 @@
 //! - **It believes nothing unchecked**, and what it keeps for a peer is bounded ([`inbox`]).
 //!
 //! Catching up is not its job. An elder that has decided falls silent on that slot; the rest keep
-//! resending, and the node answers their old marks.
+//! resending, and the node answers their old tips.
 
 mod aftermath;
 mod attendance;
@@ -39,7 +39,7 @@ use recall::Recall;
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::elder::Stall;
-use crate::history::{Change, Draft, Entry, Equivocation, Mark};
+use crate::history::{Change, Draft, Entry, Equivocation, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, PublicKey, Time};
@@ -55,7 +55,7 @@ pub enum VoterEvent {
     /// An elder has voted both ways.
     Equivocation(Box<Equivocation>),
     /// This elder says that it is in a later generation.
-    Behind(PublicKey, Mark),
+    Behind(PublicKey, Tip),
     /// Something that should never happen has kept this elder from voting or proposing.
     Failed(String),
 }
@@ -115,16 +115,16 @@ impl Voter {
         self.advance(cx);
     }
 
-    /// Takes a message from anyone, whose own section is `mark`.
+    /// Takes a message from anyone, whose own section is `tip`.
     pub fn handle_message(
         &mut self,
         cx: &mut Context,
         from: PublicKey,
-        mark: Mark,
+        tip: Tip,
         message: Message,
     ) {
         if let Some(message) = self.route(cx, from, message)
-            && mark.generation > cx.section.generation
+            && tip.generation > cx.section.generation
         {
             let early = self.early.entry(from).or_default();
             if early.len() == EARLY_PER_ELDER {
@@ -220,9 +220,9 @@ impl Voter {
         let Some(recall) = &mut self.recall else { return };
         let Some(elder) = recall.end_call(cx.now, id) else { return };
         match result {
-            Ok(Reply { mark, .. }) if mark.generation > cx.section.generation => {
+            Ok(Reply { tip, .. }) if tip.generation > cx.section.generation => {
                 recall.is_ahead(elder);
-                self.events.push_back(VoterEvent::Behind(elder, mark));
+                self.events.push_back(VoterEvent::Behind(elder, tip));
             }
             Ok(Reply { response: Response::Recalled(messages), .. }) => {
                 recall.answered(&elder);

@@ -84,9 +84,9 @@ fn a_headers_hash_covers_every_field_and_its_outcomes_the_whole_state() {
     };
     assert_tamper_proof(&(header.authority.clone(), header.parent), |s| slot(s) == root.slot());
 
-    let unfit = Finding::Unfit(one.authority.seats[0].address);
-    let gone = Finding::Unreachable(one.authority.seats[1].address);
-    let sealed = seal(&cast, &next(&cast, &one, cast.find(&one, &[unfit, gone])));
+    let inactive = Observation::Inactive(one.authority.seats[0].address);
+    let gone = Observation::Unreachable(one.authority.seats[1].address);
+    let sealed = seal(&cast, &next(&cast, &one, cast.find(&one, &[inactive, gone])));
     assert_tamper_proof(&sealed.state, |state| {
         Section { state: state.clone(), ..sealed.clone() }.matches_header()
     });
@@ -153,7 +153,7 @@ fn not_even_a_quorum_can_pass_a_change_that_is_not_due() {
     let changes = [
         Change::Handover { ready: ready() },
         Change::Split { ready: ready() },
-        Change::Pledge { depth: 0, reports: reports() },
+        Change::PrepareMerge { depth: 0, reports: reports() },
         Change::Seal { reports: reports() },
     ];
     for change in changes.map(Arc::new) {
@@ -161,8 +161,10 @@ fn not_even_a_quorum_can_pass_a_change_that_is_not_due() {
         let entry = cast.certify(Draft { header, change });
         assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::NotDue), "{entry:?}");
     }
-    let change =
-        Arc::new(grant(Petition { since: 0, ..cast.petition(&section, cast.address(1), LEAVE) }));
+    let change = Arc::new(grant(MemberRequest {
+        since: 0,
+        ..cast.member_request(&section, cast.address(1), LEAVE)
+    }));
     let entry = cast.certify(Draft { header: Header { change: change.hash(), ..header }, change });
     assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::Stale));
 }

@@ -46,14 +46,16 @@ fn a_join_is_refused_if_it_names_a_label_that_the_steward_did_not_give() {
 }
 
 #[test]
-fn a_petition_is_refused_if_altered_or_another_members() {
+fn a_member_request_is_refused_if_altered_or_another_members() {
     let (cast, section) = grown(SMALL, 5);
     let signer = key("node", 1).public();
-    let petition = cast.petition(&section, cast.address(1), PROMOTE);
-    assert_tamper_proof(&(petition, signer), |(petition, key)| petition.verify(&cast.network, key));
-    let leave = cast.petition(&section, cast.address(1), LEAVE);
-    assert_tamper_proof(&leave, |petition| petition.verify(&cast.network, &signer));
-    assert!(!Petition { wish: LEAVE, ..petition }.verify(&cast.network, &signer));
+    let member_request = cast.member_request(&section, cast.address(1), PROMOTE);
+    assert_tamper_proof(&(member_request, signer), |(member_request, key)| {
+        member_request.verify(&cast.network, key)
+    });
+    let leave = cast.member_request(&section, cast.address(1), LEAVE);
+    assert_tamper_proof(&leave, |member_request| member_request.verify(&cast.network, &signer));
+    assert!(!MemberRequest { intent: LEAVE, ..member_request }.verify(&cast.network, &signer));
 }
 
 #[test]
@@ -61,14 +63,14 @@ fn a_report_is_refused_if_altered_too_long_or_for_another_slot() {
     let network = Cast::new(SMALL).network;
     let (elder, slot) = (key("node", 1), Section::genesis(&network).slot());
     let report = |count: usize| {
-        let findings = (0..count as u8).map(|n| Finding::Unreachable(Address([n; 32])));
-        Report::new(&network, &elder, slot, BTreeSet::from_iter(findings))
+        let observations = (0..count as u8).map(|n| Observation::Unreachable(Address([n; 32])));
+        Report::new(&network, &elder, slot, BTreeSet::from_iter(observations))
     };
     assert_tamper_proof(&(report(2), elder.public(), slot), |(report, key, slot)| {
         report.verify(&network, key, *slot)
     });
-    assert!(report(Report::MAX_FINDINGS).verify(&network, &elder.public(), slot));
-    assert!(!report(Report::MAX_FINDINGS + 1).verify(&network, &elder.public(), slot));
+    assert!(report(Report::MAX_OBSERVATIONS).verify(&network, &elder.public(), slot));
+    assert!(!report(Report::MAX_OBSERVATIONS + 1).verify(&network, &elder.public(), slot));
 }
 
 #[test]

@@ -13,8 +13,8 @@ use crate::testing::{Cast, key};
 use crate::{Address, Hash, Params, Prefix, Zone};
 
 const SMALL: Params = Params { elders: 4, split_at: 6, merge_at: 5, spares: 0, chunk_kib: 1 };
-const PROMOTE: Wish = Wish::Serve(crate::Radius::UNLIMITED);
-const LEAVE: Wish = Wish::Leave;
+const PROMOTE: Intent = Intent::Serve(crate::Radius::UNLIMITED);
+const LEAVE: Intent = Intent::Leave;
 
 /// The root with nodes 0 to `count` - 1 as adults, and its preferred elders seated.
 fn grown(params: Params, count: u32) -> (Cast, Section) {
@@ -37,27 +37,31 @@ fn admit(join: &Join) -> Change {
     Change::Batch(Batch { joins: vec![join.clone()], ..Batch::default() })
 }
 
-fn grant(petition: Petition) -> Change {
-    Change::Batch(Batch { petitions: vec![petition], ..Batch::default() })
+fn grant(member_request: MemberRequest) -> Change {
+    Change::Batch(Batch { member_requests: vec![member_request], ..Batch::default() })
 }
 
 fn split(cast: &Cast, section: &Section) -> [Section; 2] {
     cast.decide(section, cast.succession(section).unwrap()).1.try_into().unwrap()
 }
 
-fn pledge(cast: &Cast, section: &Section) -> Section {
-    let reports = cast.reports(section, &[Finding::MergeAsked(0)]);
-    next(cast, section, Change::Pledge { depth: 0, reports })
+fn prepare_merge(cast: &Cast, section: &Section) -> Section {
+    let reports = cast.reports(section, &[Observation::MergeAsked(0)]);
+    next(cast, section, Change::PrepareMerge { depth: 0, reports })
 }
 
 fn seal(cast: &Cast, section: &Section) -> Section {
-    let section = pledge(cast, section);
-    next(cast, &section, Change::Seal { reports: cast.reports(&section, &[Finding::SiblingWaits]) })
+    let section = prepare_merge(cast, section);
+    next(
+        cast,
+        &section,
+        Change::Seal { reports: cast.reports(&section, &[Observation::SiblingWaits]) },
+    )
 }
 
 fn absorb(cast: &Cast, section: &Section, sealed: &Section) -> Change {
-    let reports = cast.reports(section, &[Finding::SiblingSealed(sealed.head())]);
-    Change::Absorb { sealed: sealed.clone(), reports }
+    let reports = cast.reports(section, &[Observation::SiblingSealed(sealed.head())]);
+    Change::CommitMerge { sealed: sealed.clone(), reports }
 }
 
 #[test]
@@ -78,7 +82,7 @@ fn a_join_admits_once() {
     let joined = next(&cast, &section, admit(&join));
     assert_eq!(judge(&cast, &joined, admit(&join)), Err(Invalid::AddressInUse));
 
-    let leave = cast.petition(&joined, cast.address(9), Wish::Leave);
+    let leave = cast.member_request(&joined, cast.address(9), Intent::Leave);
     let mut section = next(&cast, &joined, grant(leave));
     for _ in 0..2 * State::JOIN_WINDOW {
         assert_eq!(judge(&cast, &section, admit(&join)), Err(Invalid::Stale));
@@ -112,7 +116,7 @@ fn a_join_needs_this_steward_and_both_keys() {
 #[test]
 fn a_removal_needs_a_quorum_of_this_slot() {
     let (cast, section) = grown(SMALL, 8);
-    let removal = cast.find(&section, &[Finding::Unreachable(cast.address(3))]);
+    let removal = cast.find(&section, &[Observation::Unreachable(cast.address(3))]);
     assert!(!next(&cast, &section, removal.clone()).members.contains_key(&cast.address(3)));
 
     let later = next(&cast, &section, Change::empty());
@@ -129,7 +133,7 @@ fn a_seat_outlasts_its_member_until_its_successors_are_ready() {
     let (cast, section) = grown(SMALL, 8);
     let elder = section.authority.seats[0];
     let removed =
-        next(&cast, &section, cast.find(&section, &[Finding::Unreachable(elder.address)]));
+        next(&cast, &section, cast.find(&section, &[Observation::Unreachable(elder.address)]));
     assert_eq!(removed.authority, section.authority);
 
     let Some(Change::Handover { mut ready }) = cast.succession(&removed) else { unreachable!() };
@@ -142,7 +146,7 @@ fn a_seat_outlasts_its_member_until_its_successors_are_ready() {
 #[test]
 fn a_handover_needs_a_quorum_of_the_new_elders() {
     let (cast, section) = grown(SMALL, 5);
-    let gone = Finding::Unreachable(section.authority.seats[0].address);
+    let gone = Observation::Unreachable(section.authority.seats[0].address);
     let section = next(&cast, &section, cast.find(&section, &[gone]));
     let seats = section.due_handover(&SMALL).unwrap();
     let (kept, new): (Vec<Seat>, Vec<Seat>) =
@@ -156,8 +160,9 @@ fn a_handover_needs_a_quorum_of_the_new_elders() {
     assert_eq!(without(&section, &kept[..1]), Ok(()));
     assert_eq!(without(&section, &kept[..2]), Err(Invalid::NotReady), "more than f");
 
-    let unfit = next(&cast, &section, cast.find(&section, &[Finding::Unfit(new[0].address)]));
-    assert_eq!(without(&unfit, &[new[0], kept[0]]), Err(Invalid::NotReady), "more than f");
+    let inactive =
+        next(&cast, &section, cast.find(&section, &[Observation::Inactive(new[0].address)]));
+    assert_eq!(without(&inactive, &[new[0], kept[0]]), Err(Invalid::NotReady), "more than f");
 }
 
 #[test]
@@ -185,7 +190,7 @@ fn a_ban_follows_the_key_out_of_the_section_and_is_for_good() {
     };
     let ban = |evidence| Change::Batch(Batch { bans: vec![evidence], ..Batch::default() });
     let value = Some(Hash([1; 32]));
-    let left = next(&cast, &section, grant(cast.petition(&section, liar, Wish::Leave)));
+    let left = next(&cast, &section, grant(cast.member_request(&section, liar, Intent::Leave)));
     for innocent in
         [Equivocation(vote(0, None), vote(0, None)), Equivocation(vote(0, None), vote(1, value))]
     {
@@ -199,7 +204,7 @@ fn a_ban_follows_the_key_out_of_the_section_and_is_for_good() {
 #[test]
 fn demotions_stop_at_the_floor() {
     let (cast, section) = grown(SMALL, 6);
-    let refusals: Vec<_> = (1..3).map(|n| Finding::Refuses(cast.address(n))).collect();
+    let refusals: Vec<_> = (1..3).map(|n| Observation::Refuses(cast.address(n))).collect();
     assert_eq!(judge(&cast, &section, cast.find(&section, &refusals[..1])), Ok(()));
     assert_eq!(judge(&cast, &section, cast.find(&section, &refusals)), Err(Invalid::TooFewAdults));
 }
@@ -213,10 +218,12 @@ fn no_zone_has_more_than_f_seats_while_others_can_serve() {
         |n: u32| Zone::labelled(if n < 7 { ["a", "b", "c"][n as usize % 3] } else { "big" }).ok();
     let joins = (1..40).map(|n| cast.join(&section, n, zone(n))).collect();
     section = next(&cast, &section, Change::Batch(Batch { joins, ..Batch::default() }));
-    let petitions = (1..40)
-        .map(|n| cast.petition(&section, cast.address(n), Wish::Serve(crate::Radius::UNLIMITED)))
+    let member_requests = (1..40)
+        .map(|n| {
+            cast.member_request(&section, cast.address(n), Intent::Serve(crate::Radius::UNLIMITED))
+        })
         .collect();
-    section = next(&cast, &section, Change::Batch(Batch { petitions, ..Batch::default() }));
+    section = next(&cast, &section, Change::Batch(Batch { member_requests, ..Batch::default() }));
 
     let mut seats = BTreeMap::<Zone, Vec<Address>>::new();
     for seat in section.preferred(&params, Prefix::ROOT) {
@@ -224,10 +231,10 @@ fn no_zone_has_more_than_f_seats_while_others_can_serve() {
     }
     assert!(seats.values().all(|seats| seats.len() <= 2), "{seats:?}");
 
-    let rare: Vec<_> = (1..7).map(|n| Finding::Unfit(cast.address(n))).collect();
+    let rare: Vec<_> = (1..7).map(|n| Observation::Inactive(cast.address(n))).collect();
     section = next(&cast, &section, cast.find(&section, &rare));
     let preferred = section.preferred(&params, Prefix::ROOT);
-    assert!(preferred.iter().all(|seat| !section.unfit.contains_key(&seat.address)));
+    assert!(preferred.iter().all(|seat| !section.ranked_last.contains_key(&seat.address)));
 }
 
 #[test]
@@ -240,10 +247,10 @@ fn a_merge_takes_the_later_generation_and_everyone() {
     let sealed = seal(&cast, &next(&cast, &one, Change::empty()));
     assert_eq!(judge(&cast, &sealed, Change::empty()), Err(Invalid::Sealed));
     assert_eq!(judge(&cast, &zero, absorb(&cast, &zero, &sealed)), Err(Invalid::NotDue));
-    let zero = pledge(&cast, &zero);
-    assert_eq!(zero.merge_finding(&sealed), Some(Finding::SiblingSealed(sealed.head())));
+    let zero = prepare_merge(&cast, &zero);
+    assert_eq!(zero.merge_observation(&sealed), Some(Observation::SiblingSealed(sealed.head())));
     let merged = next(&cast, &zero, absorb(&cast, &zero, &sealed));
-    assert_eq!((merged.generation, merged.pledge), (sealed.generation + 1, None));
+    assert_eq!((merged.generation, merged.prepared_merge), (sealed.generation + 1, None));
     assert_eq!((&merged.members, &merged.authority.seats), (&root.members, &zero.authority.seats));
 }
 
@@ -251,19 +258,19 @@ fn a_merge_takes_the_later_generation_and_everyone() {
 fn a_seal_from_an_earlier_life_is_refused_even_if_a_quorum_reports_it() {
     let (cast, root) = grown(SMALL, 24);
     let [zero, one] = split(&cast, &root);
-    let (zero, sealed) = (pledge(&cast, &zero), seal(&cast, &one));
+    let (zero, sealed) = (prepare_merge(&cast, &zero), seal(&cast, &one));
     let [zero, _] = split(&cast, &next(&cast, &zero, absorb(&cast, &zero, &sealed)));
-    assert_eq!(zero.merge_finding(&sealed), None);
-    let zero = pledge(&cast, &zero);
+    assert_eq!(zero.merge_observation(&sealed), None);
+    let zero = prepare_merge(&cast, &zero);
     assert_eq!(judge(&cast, &zero, absorb(&cast, &zero, &sealed)), Err(Invalid::Stale));
 }
 
 #[test]
-fn a_pledge_forbids_a_split() {
+fn a_merge_prepare_forbids_a_split() {
     let (cast, root) = grown(SMALL, 60);
     let [zero, _] = split(&cast, &root);
     assert!(zero.due_split(&SMALL).is_some());
-    assert!(pledge(&cast, &zero).due_split(&SMALL).is_none());
+    assert!(prepare_merge(&cast, &zero).due_split(&SMALL).is_none());
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn a_version_must_follow_the_newest_in_its_number_and_in_every_pointer() {
     assert_eq!(judge(&cast, &section, publish(&[&fourth])), Ok(()));
 
     let loser = cast.version("maps", Some(&chain[1]), "lost");
-    let rival = cast.version("maps", chain.last(), "rival");
+    let competitor = cast.version("maps", chain.last(), "rival");
     let fifth = cast.version("maps", Some(&fourth.version), "true");
     let after_loser = cast.version("maps", Some(&loser.version), "pipelined");
     let first = cast.version("maps", None, "again");
@@ -32,7 +32,7 @@ fn a_version_must_follow_the_newest_in_its_number_and_in_every_pointer() {
         &[&fifth],
         &[&first],
         &[&unnamed],
-        &[&fourth, &rival],
+        &[&fourth, &competitor],
         &[&fourth, &fifth],
     ];
     for versions in batches {
@@ -70,7 +70,7 @@ fn names_follow_their_addresses_through_a_split_and_a_merge() {
             expected.insert(first.name.clone(), second.version.head());
         }
     }
-    let (zero, sealed) = (pledge(&cast, &zero), seal(&cast, &one));
+    let (zero, sealed) = (prepare_merge(&cast, &zero), seal(&cast, &one));
     assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &sealed)).names, expected);
 }
 

@@ -1,12 +1,12 @@
-//! What a mandate must be, and what the new state has. What maps make of one is tested with them.
+//! What an approval must be, and what the new state has. What maps make of one is tested with them.
 
 use std::sync::Arc;
 
 use super::*;
 use crate::testing::assert_tamper_proof;
 
-fn order(cast: &Cast, motion: &Motion) -> Result<Section, Invalid> {
-    let entry = motion.order(&cast.network, cast.root(), motion.least_number())?;
+fn approve(cast: &Cast, proposal: &RefoundingProposal) -> Result<Section, Invalid> {
+    let entry = proposal.approve(&cast.network, cast.root(), proposal.least_number())?;
     Ok(Section::genesis(&cast.network).advance(&cast.network, &entry)?.remove(0))
 }
 
@@ -24,8 +24,8 @@ fn it_takes_a_full_set_of_candidates_however_few_of_them_were_members() {
         {
             let Ok(newcomers) = usize::try_from(newcomers) else { continue };
             let numbers = (0..members as u32).chain(fresh(&cast, Prefix::ROOT, newcomers));
-            let motion = cast.motion(&section, numbers);
-            let next = order(&cast, &motion);
+            let proposal = cast.proposal(&section, numbers);
+            let next = approve(&cast, &proposal);
             assert_eq!(next.clone().map(|next| next.authority.seats.len()), expected);
             // They are adults, and the preferred ones, so no handover unseats them.
             assert!(next.iter().all(|s| s.adults().count() == 4 && s.members.len() == 4));
@@ -35,11 +35,11 @@ fn it_takes_a_full_set_of_candidates_however_few_of_them_were_members() {
 }
 
 #[test]
-fn a_motion_is_refused_if_one_candidate_is_not_sound() {
+fn a_proposal_is_refused_if_one_candidate_is_not_sound() {
     let (mut cast, section) = grown(SMALL, 24);
     let [zero, _] = split(&cast, &section);
     let numbers = fresh(&cast, zero.prefix(), 5);
-    let sound = cast.motion(&zero, numbers[..4].to_vec());
+    let sound = cast.proposal(&zero, numbers[..4].to_vec());
     let (first, other) = (&sound.candidates[0], cast.candidate(&zero, numbers[4]));
     let (invite, node) = (cast.invite(numbers[4], None), key("node", numbers[0]));
     let same_key = Join::new(&cast.network, &invite, &node, Zone::Unknown, 0);
@@ -54,9 +54,9 @@ fn a_motion_is_refused_if_one_candidate_is_not_sound() {
         (cast.candidate(&zero, abroad), Err(Invalid::WrongSection)),
     ];
     for (fifth, expected) in cases {
-        let mut motion = sound.clone();
-        motion.candidates.push(fifth);
-        assert_eq!(order(&cast, &motion).map(drop), expected);
+        let mut proposal = sound.clone();
+        proposal.candidates.push(fifth);
+        assert_eq!(approve(&cast, &proposal).map(drop), expected);
     }
     assert_tamper_proof(&other, |candidate| candidate.verify(&cast.network));
 }
@@ -65,16 +65,17 @@ fn a_motion_is_refused_if_one_candidate_is_not_sound() {
 fn a_section_of_which_nothing_is_left_takes_its_splits_from_a_neighbour_and_can_merge() {
     let (mut cast, section) = grown(SMALL, 24);
     let [zero, one] = split(&cast, &section);
-    let known = cast.motion(&one, fresh(&cast, one.prefix(), 4));
-    let unknown = Motion { stopped: vec![], ..known.clone() };
-    assert_eq!(order(&cast, &unknown).err(), Some(Invalid::WrongSection));
-    let misplaced = Motion { neighbour: Some(one), ..unknown.clone() };
-    assert_eq!(order(&cast, &misplaced).err(), Some(Invalid::WrongSection));
-    let misplaced = Motion { stopped: vec![zero.clone()], ..known };
-    assert_eq!(order(&cast, &misplaced).err(), Some(Invalid::WrongSection));
+    let known = cast.proposal(&one, fresh(&cast, one.prefix(), 4));
+    let unknown = RefoundingProposal { stopped: vec![], ..known.clone() };
+    assert_eq!(approve(&cast, &unknown).err(), Some(Invalid::WrongSection));
+    let misplaced = RefoundingProposal { neighbour: Some(one), ..unknown.clone() };
+    assert_eq!(approve(&cast, &misplaced).err(), Some(Invalid::WrongSection));
+    let misplaced = RefoundingProposal { stopped: vec![zero.clone()], ..known };
+    assert_eq!(approve(&cast, &misplaced).err(), Some(Invalid::WrongSection));
 
-    let one = order(&cast, &Motion { neighbour: Some(zero.clone()), ..unknown }).unwrap();
-    let (zero, sealed) = (pledge(&cast, &zero), seal(&cast, &one));
+    let one =
+        approve(&cast, &RefoundingProposal { neighbour: Some(zero.clone()), ..unknown }).unwrap();
+    let (zero, sealed) = (prepare_merge(&cast, &zero), seal(&cast, &one));
     let whole = next(&cast, &zero, absorb(&cast, &zero, &sealed));
     assert_eq!(whole.refoundings, one.refoundings);
     assert_eq!((whole.refounding_number(), whole.refoundings.len()), (1, 1));
@@ -89,20 +90,21 @@ fn two_stopped_sections_become_one_even_if_one_is_sealed_and_keep_their_bans() {
         let banned = side.prefix().last();
         Arc::make_mut(&mut side.state).banned.insert(banned);
     }
-    let motion = Motion { stopped: vec![sealed, zero], ..cast.motion(&section, 0..4) };
-    let whole = order(&cast, &motion).unwrap();
+    let proposal =
+        RefoundingProposal { stopped: vec![sealed, zero], ..cast.proposal(&section, 0..4) };
+    let whole = approve(&cast, &proposal).unwrap();
     assert_eq!((whole.prefix(), whole.banned.len()), (Prefix::ROOT, 2));
-    assert!(!whole.sealed && whole.pledge.is_none() && whole.splits.is_empty());
+    assert!(!whole.sealed && whole.prepared_merge.is_none() && whole.splits.is_empty());
 }
 
 #[test]
 fn numbers_only_rise_and_a_state_keeps_the_latest() {
     let (mut cast, mut section) = grown(SMALL, 5);
     for number in 1..=20 {
-        let motion = cast.motion(&section, 0..4);
-        let stale = motion.order(&cast.network, cast.root(), number - 1);
+        let proposal = cast.proposal(&section, 0..4);
+        let stale = proposal.approve(&cast.network, cast.root(), number - 1);
         assert_eq!(stale.err(), Some(Invalid::Stale));
-        let entry = motion.order(&cast.network, cast.root(), number).unwrap();
+        let entry = proposal.approve(&cast.network, cast.root(), number).unwrap();
         section = section.advance(&cast.network, &entry).unwrap().remove(0);
         assert_eq!(section.generation, u64::from(number) * JUMP);
         assert_eq!(section.advance(&cast.network, &entry), Err(Invalid::Stale));
@@ -111,30 +113,30 @@ fn numbers_only_rise_and_a_state_keeps_the_latest() {
 }
 
 #[test]
-fn a_mandate_is_refused_with_another_order_other_consents_or_any_votes() {
+fn an_approval_is_refused_with_another_root_signature_other_consents_or_any_votes() {
     let (mut cast, section) = grown(SMALL, 8);
     let [entry, other] = [0..4, 4..8].map(|numbers| {
-        cast.motion(&section, numbers).order(&cast.network, cast.root(), 1).unwrap()
+        cast.proposal(&section, numbers).approve(&cast.network, cast.root(), 1).unwrap()
     });
-    let other = other.certified.mandate.as_ref().unwrap();
+    let other = other.certified.approval.as_ref().unwrap();
     assert_eq!(entry.verify(&cast.network), Ok(()));
 
-    type Lie<'a> = &'a dyn Fn(&mut Certificate, &mut Mandate);
+    type Lie<'a> = &'a dyn Fn(&mut Certificate, &mut RefoundingApproval);
     let lies: [Lie; 5] = [
-        &|_, mandate| mandate.order = other.order,
-        &|_, mandate| mandate.consents[3] = other.consents[3],
-        &|_, mandate| _ = mandate.consents.pop(),
+        &|_, approval| approval.by_root = other.by_root,
+        &|_, approval| approval.consents[3] = other.consents[3],
+        &|_, approval| _ = approval.consents.pop(),
         &|certificate, _| certificate.round = 1,
-        &|certificate, mandate| _ = certificate.precommits.insert(0, mandate.order),
+        &|certificate, approval| _ = certificate.precommits.insert(0, approval.by_root),
     ];
     for (number, lie) in lies.into_iter().enumerate() {
         let mut forged = Certified::clone(&entry.certified);
-        lie(&mut forged.certificate, Arc::make_mut(forged.mandate.as_mut().unwrap()));
-        assert_eq!(forged.verify(&cast.network), Err(BadCertificate::NoMandate), "{number}");
+        lie(&mut forged.certificate, Arc::make_mut(forged.approval.as_mut().unwrap()));
+        assert_eq!(forged.verify(&cast.network), Err(BadCertificate::NotApproved), "{number}");
     }
     let mut borrowed = Certified::clone(&cast.decide(&section, Change::empty()).0.certified);
-    (borrowed.certificate, borrowed.mandate) = (Certificate::default(), Some(other.clone()));
-    assert_eq!(borrowed.verify(&cast.network), Err(BadCertificate::NoMandate));
+    (borrowed.certificate, borrowed.approval) = (Certificate::default(), Some(other.clone()));
+    assert_eq!(borrowed.verify(&cast.network), Err(BadCertificate::NotApproved));
 }
 
 #[test]

@@ -67,13 +67,13 @@ fn a_join_must_be_proved_live_and_a_removal_revoked() {
     assert_eq!(proved(&cast, &section, &notices, live), Ok(()));
 
     let remove = |section: &Section, members: &[Address]| {
-        let findings = Vec::from_iter(members.iter().copied().map(Finding::Revoked));
-        proved(&cast, section, &notices, cast.find(section, &findings))
+        let observations = Vec::from_iter(members.iter().copied().map(Observation::Revoked));
+        proved(&cast, section, &notices, cast.find(section, &observations))
     };
     assert_eq!(remove(&section, &[first]), Ok(()));
     assert_eq!(remove(&section, &[innocent]), Err(Invalid::NoEvidence));
     assert_eq!(remove(&section, &[first, second]), Err(Invalid::BadBatch));
-    let gone = [second, third].map(Finding::Unreachable);
+    let gone = [second, third].map(Observation::Unreachable);
     let five = next(&cast, &section, cast.find(&section, &gone));
     assert_eq!(remove(&five, &[first]), Err(Invalid::TooFewAdults));
 }
@@ -83,7 +83,7 @@ fn a_merge_does_not_revive_a_replaced_key() {
     let (cast, root) = grown(SMALL, 24);
     let ([zero, one], (notices, _)) = (split(&cast, &root), replacing_the_key(&cast, &[]));
     let sealed = seal(&cast, &next(&cast, &one, adopt(notices.brief())));
-    let zero = pledge(&cast, &zero);
+    let zero = prepare_merge(&cast, &zero);
     assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &sealed)).notices, notices.brief());
 }
 

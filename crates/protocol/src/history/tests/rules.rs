@@ -6,15 +6,15 @@ use super::*;
 use crate::Radius;
 use crate::testing::assert_tamper_proof;
 
-/// A batch of all that is in these batches. Only one may have findings.
+/// A batch of all that is in these batches. Only one may have observations.
 fn together(changes: impl IntoIterator<Item = Change>) -> Change {
     let mut all = Batch::default();
     for change in changes {
         let Change::Batch(batch) = change else { unreachable!() };
         all.joins.extend(batch.joins);
-        all.petitions.extend(batch.petitions);
+        all.member_requests.extend(batch.member_requests);
         all.bans.extend(batch.bans);
-        all.findings.extend(batch.findings);
+        all.observations.extend(batch.observations);
         all.reports.extend(batch.reports);
     }
     Change::Batch(all)
@@ -34,8 +34,8 @@ fn join(cast: &Cast, invite: u32, node: u32, seen: Generation) -> Change {
     admit(&Join::new(&cast.network, &invite, &node, Zone::Unknown, seen))
 }
 
-fn wish(cast: &Cast, section: &Section, number: u32, wish: Wish) -> Change {
-    grant(cast.petition(section, cast.address(number), wish))
+fn intent(cast: &Cast, section: &Section, number: u32, intent: Intent) -> Change {
+    grant(cast.member_request(section, cast.address(number), intent))
 }
 
 /// The first `N` numbers from `start` on whose addresses `section` covers.
@@ -54,8 +54,11 @@ fn restated(cast: &Cast, section: &Section, lie: impl FnOnce(&mut State)) -> Sec
     Section { certified: Some(certified), state: state.into() }
 }
 
-fn pledge_to(cast: &Cast, section: &Section, depth: u8) -> Change {
-    Change::Pledge { depth, reports: cast.reports(section, &[Finding::MergeAsked(depth)]) }
+fn prepare_merge_to(cast: &Cast, section: &Section, depth: u8) -> Change {
+    Change::PrepareMerge {
+        depth,
+        reports: cast.reports(section, &[Observation::MergeAsked(depth)]),
+    }
 }
 
 #[test]
@@ -63,11 +66,11 @@ fn a_batch_is_refused_if_any_byte_of_any_of_its_evidence_is_altered() {
     let (cast, section) = grown(SMALL, 8);
     let pairs = [
         [8, 9].map(|n| join(&cast, n, n, section.generation)),
-        [1, 2].map(|n| wish(&cast, &section, n, LEAVE)),
+        [1, 2].map(|n| intent(&cast, &section, n, LEAVE)),
         [1, 2].map(|n| ban(&cast, &section, n)),
     ];
-    let findings = [1, 2].map(|n| Finding::Unfit(cast.address(n)));
-    for change in pairs.map(together).into_iter().chain([cast.find(&section, &findings)]) {
+    let observations = [1, 2].map(|n| Observation::Inactive(cast.address(n)));
+    for change in pairs.map(together).into_iter().chain([cast.find(&section, &observations)]) {
         assert_tamper_proof(&change, |change| judge(&cast, &section, change.clone()).is_ok());
     }
 }
@@ -75,11 +78,11 @@ fn a_batch_is_refused_if_any_byte_of_any_of_its_evidence_is_altered() {
 #[test]
 fn a_batch_of_more_than_128_changes_is_refused() {
     let (cast, section) = grown(SMALL, 8);
-    let leavers = [1, 2].map(|n| wish(&cast, &section, n, LEAVE));
+    let leavers = [1, 2].map(|n| intent(&cast, &section, n, LEAVE));
     let bans = [3, 4, 7].map(|n| ban(&cast, &section, n));
-    let unfit = cast.find(&section, &[5, 6].map(|n| Finding::Unfit(cast.address(n))));
+    let inactive = cast.find(&section, &[5, 6].map(|n| Observation::Inactive(cast.address(n))));
     let joins = (100..221).map(|n| join(&cast, n, n, section.generation));
-    let full = together(joins.chain(leavers).chain(bans).chain([unfit]));
+    let full = together(joins.chain(leavers).chain(bans).chain([inactive]));
     assert_eq!(judge(&cast, &section, full.clone()), Ok(()));
     let over = together([full, join(&cast, 99, 99, section.generation)]);
     assert_eq!(judge(&cast, &section, over), Err(Invalid::BadBatch));
@@ -89,17 +92,20 @@ fn a_batch_of_more_than_128_changes_is_refused() {
 fn a_batch_that_names_an_address_or_a_key_twice_is_refused() {
     let (mut cast, section) = grown(SMALL, 8);
     let (address, seen) = (cast.address(1), section.generation);
-    let find = |findings: &[fn(Address) -> Finding]| {
-        cast.find(&section, &Vec::from_iter(findings.iter().map(|finding| finding(address))))
+    let find = |observations: &[fn(Address) -> Observation]| {
+        cast.find(
+            &section,
+            &Vec::from_iter(observations.iter().map(|observation| observation(address))),
+        )
     };
-    let (leave, ban) = (wish(&cast, &section, 1, LEAVE), ban(&cast, &section, 1));
+    let (leave, ban) = (intent(&cast, &section, 1, LEAVE), ban(&cast, &section, 1));
     let cases = [
         together([join(&cast, 8, 8, seen), join(&cast, 8, 9, seen)]),
         together([leave.clone(), leave.clone()]),
         together([leave.clone(), ban.clone()]),
-        together([ban, find(&[Finding::Unreachable])]),
-        together([leave, find(&[Finding::Refuses])]),
-        find(&[Finding::Refuses, Finding::Unfit]),
+        together([ban, find(&[Observation::Unreachable])]),
+        together([leave, find(&[Observation::Refuses])]),
+        find(&[Observation::Refuses, Observation::Inactive]),
     ];
     for change in cases {
         assert_eq!(judge(&cast, &section, change.clone()), Err(Invalid::BadBatch), "{change:?}");
@@ -109,17 +115,17 @@ fn a_batch_that_names_an_address_or_a_key_twice_is_refused() {
 
     let request = cast.join(&section, 8, None);
     let joined = next(&cast, &section, admit(&request));
-    let both = together([PROMOTE, LEAVE].map(|wanted| wish(&cast, &joined, 8, wanted)));
+    let both = together([PROMOTE, LEAVE].map(|wanted| intent(&cast, &joined, 8, wanted)));
     assert_eq!(judge(&cast, &joined, both), Err(Invalid::BadBatch));
 }
 
 #[test]
-fn a_finding_is_refused_unless_a_quorum_has_reported_that_very_one() {
+fn an_observation_is_refused_unless_a_quorum_has_reported_that_very_one() {
     let (cast, section) = grown(SMALL, 8);
-    let [first, second] = [1, 2].map(|n| Finding::Unreachable(cast.address(n)));
-    let report = |seat: usize, findings: &[Finding]| {
+    let [first, second] = [1, 2].map(|n| Observation::Unreachable(cast.address(n)));
+    let report = |seat: usize, observations: &[Observation]| {
         let key = cast.secret(&section.authority.seats[seat].key);
-        Report::new(&cast.network, key, section.slot(), findings.iter().copied().collect())
+        Report::new(&cast.network, key, section.slot(), observations.iter().copied().collect())
     };
     let both = [first, second];
     // What is added to the reports of seats 0 and 1, who have found both.
@@ -129,34 +135,35 @@ fn a_finding_is_refused_unless_a_quorum_has_reported_that_very_one() {
         (vec![], false),
         (vec![(2, report(2, &[first])), (3, report(3, &[first]))], false),
         (vec![(2, report(2, &[second])), (3, report(3, &[second]))], false),
-        (vec![(2, report(2, &[first, Finding::Unfit(cast.address(2))]))], false),
+        (vec![(2, report(2, &[first, Observation::Inactive(cast.address(2))]))], false),
         (vec![(2, report(1, &both))], false),
         (vec![(4, report(0, &both))], false),
         (vec![(2, report(2, &both)), (3, report(0, &[]))], false),
     ];
     for (number, (more, accepted)) in cases.into_iter().enumerate() {
         let reports = [(0, report(0, &both)), (1, report(1, &both))].into_iter().chain(more);
-        let batch = Batch { findings: both.into(), reports: reports.collect(), ..Batch::default() };
+        let batch =
+            Batch { observations: both.into(), reports: reports.collect(), ..Batch::default() };
         let expected = if accepted { Ok(()) } else { Err(Invalid::NoEvidence) };
         assert_eq!(judge(&cast, &section, Change::Batch(batch)), expected, "case {number}");
     }
 }
 
 #[test]
-fn a_finding_ban_or_petition_is_refused_if_it_fits_no_member() {
+fn an_observation_ban_or_member_request_is_refused_if_it_fits_no_member() {
     let (cast, section) = grown(SMALL, 8);
     let section = next(&cast, &section, ban(&cast, &section, 1));
     assert_eq!(section.key_of(&cast.address(1)), None);
     let section = next(&cast, &section, join(&cast, 8, 8, section.generation));
     let (newcomer, stranger) = (cast.address(8), cast.address(9));
     let cases = [
-        cast.find(&section, &[Finding::Unreachable(stranger)]),
-        cast.find(&section, &[Finding::Refuses(newcomer)]),
-        cast.find(&section, &[Finding::Unfit(newcomer)]),
-        cast.find(&section, &[Finding::SiblingWaits]),
+        cast.find(&section, &[Observation::Unreachable(stranger)]),
+        cast.find(&section, &[Observation::Refuses(newcomer)]),
+        cast.find(&section, &[Observation::Inactive(newcomer)]),
+        cast.find(&section, &[Observation::SiblingWaits]),
         ban(&cast, &section, 9),
         ban(&cast, &section, 1),
-        grant(Petition::new(&cast.network, &key("node", 9), stranger, 0, LEAVE)),
+        grant(MemberRequest::new(&cast.network, &key("node", 9), stranger, 0, LEAVE)),
     ];
     for change in cases {
         let verdict = judge(&cast, &section, change.clone());
@@ -165,12 +172,18 @@ fn a_finding_ban_or_petition_is_refused_if_it_fits_no_member() {
 }
 
 #[test]
-fn a_petition_is_refused_from_another_key_and_after_the_members_next_change() {
+fn a_member_request_is_refused_from_another_key_and_after_the_members_next_change() {
     let (mut cast, section) = grown(SMALL, 8);
     let request = cast.join(&section, 8, None);
     let joined = next(&cast, &section, admit(&request));
     let sign = |node, since| {
-        grant(Petition::new(&cast.network, &key("node", node), cast.address(8), since, PROMOTE))
+        grant(MemberRequest::new(
+            &cast.network,
+            &key("node", node),
+            cast.address(8),
+            since,
+            PROMOTE,
+        ))
     };
     let since = joined.generation;
     assert_eq!(judge(&cast, &joined, sign(1, since)), Err(Invalid::Forged));
@@ -180,7 +193,7 @@ fn a_petition_is_refused_from_another_key_and_after_the_members_next_change() {
     let promoted = next(&cast, &joined, sign(8, since));
     assert!(promoted.is_adult(&cast.address(8)));
     assert!(judge(&cast, &promoted, sign(8, promoted.generation)).is_err(), "it is an adult");
-    let refuses = cast.find(&promoted, &[Finding::Refuses(cast.address(8))]);
+    let refuses = cast.find(&promoted, &[Observation::Refuses(cast.address(8))]);
     let demoted = next(&cast, &promoted, refuses);
     assert!(demoted.demoted().eq([&cast.address(8)]));
     assert_eq!(judge(&cast, &demoted, sign(8, since)), Err(Invalid::Stale));
@@ -191,7 +204,7 @@ fn a_radius_is_refused_if_too_small_unchanged_altered_or_replayed() {
     let (cast, root) = grown(SMALL, 24);
     let [section, _] = split(&cast, &root);
     let ([number], least) = (covered(&cast, &section, 0), Radius::least(section.prefix()));
-    let serve = |section: &Section, radius| wish(&cast, section, number, Wish::Serve(radius));
+    let serve = |section: &Section, radius| intent(&cast, section, number, Intent::Serve(radius));
     let shrink = serve(&section, least);
     assert_tamper_proof(&shrink, |change| judge(&cast, &section, change.clone()).is_ok());
     for radius in [least.smaller(), Radius::UNLIMITED] {
@@ -209,8 +222,8 @@ fn a_join_is_refused_if_too_old_from_the_future_or_from_before_a_departure() {
     for _ in 0..State::JOIN_WINDOW {
         section = next(&cast, &section, Change::empty());
     }
-    let section = next(&cast, &section, wish(&cast, &section, 2, LEAVE));
-    let section = next(&cast, &section, wish(&cast, &section, 1, LEAVE));
+    let section = next(&cast, &section, intent(&cast, &section, 2, LEAVE));
+    let section = next(&cast, &section, intent(&cast, &section, 1, LEAVE));
     let (now, oldest) = (section.generation, section.generation - State::JOIN_WINDOW);
     let cases = [
         (8, oldest, true),
@@ -232,7 +245,7 @@ fn a_key_gets_no_second_address_while_it_has_a_seat_or_has_lately_left() {
     let (cast, section) = grown(SMALL, 8);
     let sits = |n: &u32| section.authority.has(&key("node", *n).public());
     let (elder, adult) = ((0..8).find(sits).unwrap(), (0..8).find(|n| !sits(n)).unwrap());
-    let leavers = together([elder, adult].map(|n| wish(&cast, &section, n, LEAVE)));
+    let leavers = together([elder, adult].map(|n| intent(&cast, &section, n, LEAVE)));
     let mut section = next(&cast, &section, leavers);
     let again =
         |section: &Section, node| judge(&cast, section, join(&cast, 9, node, section.generation));
@@ -249,14 +262,14 @@ fn a_key_gets_no_second_address_while_it_has_a_seat_or_has_lately_left() {
 fn no_batch_takes_the_last_adult_and_no_demotion_goes_more_than_one_below_merge_at() {
     let (cast, root) = grown(SMALL, 24);
     let [zero, _] = split(&cast, &root);
-    let leave = |left: usize, finding: fn(Address) -> Finding| {
-        let findings = Vec::from_iter(zero.adults().skip(left).map(|(a, _)| finding(*a)));
-        judge(&cast, &zero, cast.find(&zero, &findings))
+    let leave = |left: usize, observation: fn(Address) -> Observation| {
+        let observations = Vec::from_iter(zero.adults().skip(left).map(|(a, _)| observation(*a)));
+        judge(&cast, &zero, cast.find(&zero, &observations))
     };
-    assert_eq!(leave(1, Finding::Unreachable), Ok(()));
-    assert_eq!(leave(0, Finding::Unreachable), Err(Invalid::TooFewAdults));
-    assert_eq!(leave(4, Finding::Refuses), Ok(()));
-    assert_eq!(leave(3, Finding::Refuses), Err(Invalid::TooFewAdults));
+    assert_eq!(leave(1, Observation::Unreachable), Ok(()));
+    assert_eq!(leave(0, Observation::Unreachable), Err(Invalid::TooFewAdults));
+    assert_eq!(leave(4, Observation::Refuses), Ok(()));
+    assert_eq!(leave(3, Observation::Refuses), Err(Invalid::TooFewAdults));
 }
 
 #[test]
@@ -313,26 +326,28 @@ fn no_set_of_7_or_13_elders_is_seated_with_more_than_f_of_them_not_ready() {
 fn a_split_leaves_each_child_only_its_own_and_a_merge_loses_none_of_it() {
     let (cast, root) = grown(SMALL, 30);
     let mut changes = Vec::new();
-    let mut unfit = Vec::new();
+    let mut inactive = Vec::new();
     for half in split(&cast, &root) {
         let [liar, slow] = covered(&cast, &half, 0);
         changes.push(ban(&cast, &root, liar));
-        unfit.push(Finding::Unfit(cast.address(slow)));
+        inactive.push(Observation::Inactive(cast.address(slow)));
     }
-    let root = next(&cast, &root, together(changes.into_iter().chain([cast.find(&root, &unfit)])));
+    let root =
+        next(&cast, &root, together(changes.into_iter().chain([cast.find(&root, &inactive)])));
     let [zero, one] = split(&cast, &root);
     for child in [&zero, &one] {
-        assert_eq!([child.banned.len(), child.unfit.len(), child.departures.len()], [1; 3]);
+        assert_eq!([child.banned.len(), child.ranked_last.len(), child.departures.len()], [1; 3]);
         let seated = child.authority.seats.iter().map(|seat| &seat.address);
-        let named = child.members.keys().chain(&child.banned).chain(child.unfit.keys());
+        let named = child.members.keys().chain(&child.banned).chain(child.ranked_last.keys());
         assert!(named.chain(seated).all(|address| child.prefix().covers(address)));
     }
     let [outsider] = covered(&cast, &one, 100);
     let verdict = judge(&cast, &zero, join(&cast, outsider, outsider, zero.generation));
     assert_eq!(verdict, Err(Invalid::WrongSection));
 
-    // This time the absorber is the one that has come further.
-    let zero = (0..3).fold(pledge(&cast, &zero), |zero, _| next(&cast, &zero, Change::empty()));
+    // This time the merge target is the one that has come further.
+    let zero =
+        (0..3).fold(prepare_merge(&cast, &zero), |zero, _| next(&cast, &zero, Change::empty()));
     let one = next(&cast, &one, Change::empty());
     let sealed = seal(&cast, &one);
     let merged = next(&cast, &zero, absorb(&cast, &zero, &sealed));
@@ -341,7 +356,7 @@ fn a_split_leaves_each_child_only_its_own_and_a_merge_loses_none_of_it() {
     assert_eq!(*merged.state, State { generation, authority, ancestry, ..State::clone(&root) });
     assert_eq!((merged.authority.since, merged.authority.origin), (generation, zero.head()));
     for side in [&zero, &sealed, &one] {
-        assert_eq!(merged.ancestry.rival_of(side.mark(), Hash([1; 32])), Some(side.head()));
+        assert_eq!(merged.ancestry.conflict_with(side.tip(), Hash([1; 32])), Some(side.head()));
     }
 }
 
@@ -351,57 +366,61 @@ fn a_key_that_is_on_both_sides_of_a_merge_counts_once() {
     let [zero, one] = split(&cast, &root);
     let ([node], [invite]) = (covered(&cast, &zero, 0), covered(&cast, &one, 100));
     let one = next(&cast, &one, join(&cast, invite, node, one.generation));
-    let zero = pledge(&cast, &zero);
+    let zero = prepare_merge(&cast, &zero);
     assert_eq!(next(&cast, &zero, absorb(&cast, &zero, &seal(&cast, &one))).members, root.members);
 }
 
 #[test]
-fn a_pledge_is_refused_unless_it_goes_further_up_and_is_asked_for_or_the_section_is_small() {
+fn a_merge_prepare_is_refused_unless_it_goes_further_up_and_is_asked_for_or_the_section_is_small() {
     let (cast, root) = grown(SMALL, 60);
     let [large, _] = split(&cast, &split(&cast, &root)[0]);
     let shrink = |left: usize| {
-        let gone = Vec::from_iter(large.adults().skip(left).map(|(a, _)| Finding::Unreachable(*a)));
+        let gone =
+            Vec::from_iter(large.adults().skip(left).map(|(a, _)| Observation::Unreachable(*a)));
         next(&cast, &large, cast.find(&large, &gone))
     };
     let (enough, small) = (shrink(5), shrink(4));
-    let pledged = next(&cast, &large, pledge_to(&cast, &large, 1));
-    let unasked = |depth| Change::Pledge { depth, reports: BTreeMap::new() };
-    let reports = cast.reports(&large, &[Finding::MergeAsked(1)]);
+    let prepared = next(&cast, &large, prepare_merge_to(&cast, &large, 1));
+    let unasked = |depth| Change::PrepareMerge { depth, reports: BTreeMap::new() };
+    let reports = cast.reports(&large, &[Observation::MergeAsked(1)]);
     let cases = [
         (&small, unasked(1), Ok(())),
         (&small, unasked(0), Err(Invalid::NoEvidence)),
         (&enough, unasked(1), Err(Invalid::NoEvidence)),
-        (&large, Change::Pledge { depth: 0, reports }, Err(Invalid::NoEvidence)),
-        (&large, pledge_to(&cast, &large, 2), Err(Invalid::NotDue)),
-        (&pledged, pledge_to(&cast, &pledged, 1), Err(Invalid::NotDue)),
-        (&pledged, pledge_to(&cast, &pledged, 0), Ok(())),
+        (&large, Change::PrepareMerge { depth: 0, reports }, Err(Invalid::NoEvidence)),
+        (&large, prepare_merge_to(&cast, &large, 2), Err(Invalid::NotDue)),
+        (&prepared, prepare_merge_to(&cast, &prepared, 1), Err(Invalid::NotDue)),
+        (&prepared, prepare_merge_to(&cast, &prepared, 0), Ok(())),
     ];
     for (number, (section, change, expected)) in cases.into_iter().enumerate() {
         assert_eq!(judge(&cast, section, change), expected, "case {number}");
     }
-    assert_eq!(next(&cast, &small, unasked(1)).due_pledge(&SMALL), None);
+    assert_eq!(next(&cast, &small, unasked(1)).due_merge_depth(&SMALL), None);
 }
 
 #[test]
-fn a_seal_is_refused_unless_a_pledged_1_child_has_found_its_sibling_waiting() {
+fn a_seal_is_refused_unless_a_prepared_1_child_has_found_its_sibling_waiting() {
     let (cast, root) = grown(SMALL, 24);
     let [zero, one] = split(&cast, &root);
-    let seal = |section: &Section, finding| {
-        judge(&cast, section, Change::Seal { reports: cast.reports(section, &[finding]) })
+    let seal = |section: &Section, observation| {
+        judge(&cast, section, Change::Seal { reports: cast.reports(section, &[observation]) })
     };
-    assert_eq!(seal(&pledge(&cast, &one), Finding::SiblingWaits), Ok(()));
-    assert_eq!(seal(&pledge(&cast, &one), Finding::MergeAsked(0)), Err(Invalid::NoEvidence));
-    assert_eq!(seal(&one, Finding::SiblingWaits), Err(Invalid::NotDue));
-    assert_eq!(seal(&pledge(&cast, &zero), Finding::SiblingWaits), Err(Invalid::NotDue));
+    assert_eq!(seal(&prepare_merge(&cast, &one), Observation::SiblingWaits), Ok(()));
+    assert_eq!(
+        seal(&prepare_merge(&cast, &one), Observation::MergeAsked(0)),
+        Err(Invalid::NoEvidence)
+    );
+    assert_eq!(seal(&one, Observation::SiblingWaits), Err(Invalid::NotDue));
+    assert_eq!(seal(&prepare_merge(&cast, &zero), Observation::SiblingWaits), Err(Invalid::NotDue));
 }
 
 #[test]
-fn an_absorb_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal() {
+fn a_merge_commit_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal() {
     let (cast, root) = grown(SMALL, 100);
     let [zero, one] = split(&cast, &root);
     let ([a, b], [_, cousin]) = (split(&cast, &zero), split(&cast, &one));
     let [_, nephew] = split(&cast, &b);
-    let (pledged, sealed) = (pledge(&cast, &a), seal(&cast, &b));
+    let (prepared, sealed) = (prepare_merge(&cast, &a), seal(&cast, &b));
     let mut shrunk = sealed.clone();
     Arc::make_mut(&mut shrunk.state).members.pop_first();
     let mut unsigned = sealed.clone();
@@ -411,7 +430,7 @@ fn an_absorb_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal
         ("another state", shrunk, Err(Invalid::Forged)),
         ("no header", Section { certified: None, ..sealed.clone() }, Err(Invalid::Forged)),
         ("a forged certificate", unsigned, Err(Invalid::Uncertified)),
-        ("only a pledge", pledge(&cast, &b), Err(Invalid::NotDue)),
+        ("only prepared", prepare_merge(&cast, &b), Err(Invalid::NotDue)),
         ("a cousin", seal(&cast, &cousin), Err(Invalid::Stale)),
         ("a nephew", seal(&cast, &nephew), Err(Invalid::Stale)),
         ("an uncle", seal(&cast, &one), Err(Invalid::Stale)),
@@ -422,25 +441,26 @@ fn an_absorb_is_refused_unless_it_has_the_1_siblings_certified_and_reported_seal
         ),
     ];
     for (what, sealed, expected) in cases {
-        assert_eq!(judge(&cast, &pledged, absorb(&cast, &pledged, &sealed)), expected, "{what}");
+        assert_eq!(judge(&cast, &prepared, absorb(&cast, &prepared, &sealed)), expected, "{what}");
     }
-    let reports = cast.reports(&pledged, &[Finding::SiblingSealed(b.head())]);
-    let unreported = Change::Absorb { sealed, reports };
-    assert_eq!(judge(&cast, &pledged, unreported), Err(Invalid::NoEvidence));
+    let reports = cast.reports(&prepared, &[Observation::SiblingSealed(b.head())]);
+    let unreported = Change::CommitMerge { sealed, reports };
+    assert_eq!(judge(&cast, &prepared, unreported), Err(Invalid::NoEvidence));
 
-    let (one_child, sealed) = (pledge(&cast, &b), restated(&cast, &pledged, |s| s.sealed = true));
+    let (one_child, sealed) =
+        (prepare_merge(&cast, &b), restated(&cast, &prepared, |s| s.sealed = true));
     assert_eq!(judge(&cast, &one_child, absorb(&cast, &one_child, &sealed)), Err(Invalid::Stale));
 }
 
 #[test]
-fn a_merged_section_keeps_the_further_of_its_halves_pledges() {
+fn a_merged_section_keeps_the_further_of_its_halves_merge_depths() {
     let (cast, root) = grown(SMALL, 60);
     let [a, b] = split(&cast, &split(&cast, &root)[0]);
     for (depths, kept) in [([1, 1], None), ([0, 1], Some(0)), ([1, 0], Some(0))] {
-        let a = next(&cast, &a, pledge_to(&cast, &a, depths[0]));
-        let b = next(&cast, &b, pledge_to(&cast, &b, depths[1]));
-        let reports = cast.reports(&b, &[Finding::SiblingWaits]);
+        let a = next(&cast, &a, prepare_merge_to(&cast, &a, depths[0]));
+        let b = next(&cast, &b, prepare_merge_to(&cast, &b, depths[1]));
+        let reports = cast.reports(&b, &[Observation::SiblingWaits]);
         let sealed = next(&cast, &b, Change::Seal { reports });
-        assert_eq!(next(&cast, &a, absorb(&cast, &a, &sealed)).pledge, kept, "{depths:?}");
+        assert_eq!(next(&cast, &a, absorb(&cast, &a, &sealed)).prepared_merge, kept, "{depths:?}");
     }
 }

@@ -5,9 +5,10 @@ use crate::Radius;
 
 /// The section after these adults have shrunk as far as they may.
 fn shrunk(cast: &Cast, section: &Section, adults: impl Iterator<Item = Address>) -> Section {
-    let wish = Wish::Serve(Radius::least(section.prefix()));
-    let petitions = adults.map(|address| cast.petition(section, address, wish)).collect();
-    next(cast, section, Change::Batch(Batch { petitions, ..Batch::default() }))
+    let intent = Intent::Serve(Radius::least(section.prefix()));
+    let member_requests =
+        adults.map(|address| cast.member_request(section, address, intent)).collect();
+    next(cast, section, Change::Batch(Batch { member_requests, ..Batch::default() }))
 }
 
 #[test]
@@ -68,7 +69,7 @@ fn a_section_that_is_sealed_or_has_four_adults_takes_no_writes() {
     assert!(grown(SMALL, 5).1.takes_writes());
     let (cast, root) = grown(SMALL, 24);
     let [_, one] = split(&cast, &root);
-    assert!(pledge(&cast, &one).takes_writes() && !seal(&cast, &one).takes_writes());
+    assert!(prepare_merge(&cast, &one).takes_writes() && !seal(&cast, &one).takes_writes());
 }
 
 #[test]
@@ -80,7 +81,7 @@ fn a_stranger_a_former_member_and_a_former_key_are_not_members() {
     assert!(section.is_present(&elder) && !section.is_present(&Seat { key: adult.key, ..elder }));
     assert!(section.knows(&adult.key) && section.keys().contains(&adult.key));
 
-    let gone = [elder.address, address].map(Finding::Unreachable);
+    let gone = [elder.address, address].map(Observation::Unreachable);
     let section = next(&cast, &section, cast.find(&section, &gone));
     assert!(!section.is_present(&elder));
     assert!(section.knows(&elder.key) && section.keys().contains(&elder.key), "it still sits");
@@ -93,44 +94,45 @@ fn no_split_is_due_while_either_half_lacks_one_adult() {
     for half in Prefix::ROOT.children().unwrap() {
         for (left, due) in [(6, true), (5, false)] {
             let demoted = root.adults().filter(|(address, _)| half.covers(address)).skip(left);
-            let findings = Vec::from_iter(demoted.map(|(address, _)| Finding::Refuses(*address)));
-            let section = next(&cast, &root, cast.find(&root, &findings));
+            let observations =
+                Vec::from_iter(demoted.map(|(address, _)| Observation::Refuses(*address)));
+            let section = next(&cast, &root, cast.find(&root, &observations));
             assert_eq!(section.due_split(&SMALL).is_some(), due, "{left} adults in {half:?}");
         }
     }
 }
 
 #[test]
-fn only_a_pledge_from_the_same_split_asks_for_a_merge_and_only_a_sibling_finishes_it() {
+fn only_a_merge_prepare_from_the_same_split_asks_for_a_merge_and_only_a_sibling_finishes_it() {
     let (cast, root) = grown(SMALL, 60);
     let [zero, one] = split(&cast, &root);
     let ([a, b], [_, cousin]) = (split(&cast, &zero), split(&cast, &one));
-    let pledged = |section: &Section, depth| {
-        let reports = cast.reports(section, &[Finding::MergeAsked(depth)]);
-        next(&cast, section, Change::Pledge { depth, reports })
+    let prepared = |section: &Section, depth| {
+        let reports = cast.reports(section, &[Observation::MergeAsked(depth)]);
+        next(&cast, section, Change::PrepareMerge { depth, reports })
     };
     let sealed = seal(&cast, &b);
     let cases = [
         (a.clone(), b.clone(), None),
-        (a.clone(), pledged(&b, 1), Some(Finding::MergeAsked(1))),
-        (a.clone(), pledged(&cousin, 1), None),
-        (a.clone(), pledged(&cousin, 0), Some(Finding::MergeAsked(0))),
-        (pledged(&a, 1), pledged(&b, 0), Some(Finding::MergeAsked(0))),
-        (pledged(&a, 1), pledged(&b, 1), None),
-        (pledged(&b, 1), pledged(&a, 1), Some(Finding::SiblingWaits)),
-        (pledged(&b, 0), pledged(&cousin, 0), None),
-        (pledged(&a, 0), seal(&cast, &cousin), None),
-        (pledged(&a, 0), sealed.clone(), Some(Finding::SiblingSealed(sealed.head()))),
+        (a.clone(), prepared(&b, 1), Some(Observation::MergeAsked(1))),
+        (a.clone(), prepared(&cousin, 1), None),
+        (a.clone(), prepared(&cousin, 0), Some(Observation::MergeAsked(0))),
+        (prepared(&a, 1), prepared(&b, 0), Some(Observation::MergeAsked(0))),
+        (prepared(&a, 1), prepared(&b, 1), None),
+        (prepared(&b, 1), prepared(&a, 1), Some(Observation::SiblingWaits)),
+        (prepared(&b, 0), prepared(&cousin, 0), None),
+        (prepared(&a, 0), seal(&cast, &cousin), None),
+        (prepared(&a, 0), sealed.clone(), Some(Observation::SiblingSealed(sealed.head()))),
     ];
     for (number, (own, other, expected)) in cases.into_iter().enumerate() {
-        assert_eq!(own.merge_finding(&other), expected, "case {number}");
+        assert_eq!(own.merge_observation(&other), expected, "case {number}");
     }
     assert!(!zero.shares_split(&zero, 1), "it has not split at that depth");
 }
 
 #[test]
-fn a_mark_is_ahead_only_if_it_is_later_and_shares_addresses() {
-    let mark = |bits: &str, generation| Mark { prefix: bits.parse().unwrap(), generation };
+fn a_tip_is_ahead_only_if_it_is_later_and_shares_addresses() {
+    let tip = |bits: &str, generation| Tip { prefix: bits.parse().unwrap(), generation };
     let cases = [
         ("0", 6, true),
         ("", 6, true),
@@ -140,15 +142,15 @@ fn a_mark_is_ahead_only_if_it_is_later_and_shares_addresses() {
         ("1", 6, false),
     ];
     for (bits, generation, ahead) in cases {
-        assert_eq!(mark(bits, generation).is_ahead_of(mark("0", 5)), ahead, "{bits} {generation}");
+        assert_eq!(tip(bits, generation).is_ahead_of(tip("0", 5)), ahead, "{bits} {generation}");
     }
 }
 
 #[test]
-fn only_an_adult_that_was_found_unfit_in_this_term_is_ranked_last_and_it_is_not_demoted() {
+fn only_an_adult_that_was_found_inactive_in_this_term_is_ranked_last_and_it_is_not_demoted() {
     let (cast, section) = grown(SMALL, 8);
     let slow = section.authority.seats[0].address;
-    let section = next(&cast, &section, cast.find(&section, &[Finding::Unfit(slow)]));
+    let section = next(&cast, &section, cast.find(&section, &[Observation::Inactive(slow)]));
     assert!(section.is_ranked_last(&slow) && section.demoted().next().is_none());
     let section = next(&cast, &section, cast.succession(&section).unwrap());
     assert!(!section.is_ranked_last(&slow));
@@ -159,7 +161,11 @@ fn only_an_adult_that_was_found_unfit_in_this_term_is_ranked_last_and_it_is_not_
 fn a_sealed_section_has_no_handover_due() {
     let (cast, root) = grown(SMALL, 24);
     let [_, one] = split(&cast, &root);
-    let one = next(&cast, &one, cast.find(&one, &[Finding::Unfit(one.authority.seats[0].address)]));
+    let one = next(
+        &cast,
+        &one,
+        cast.find(&one, &[Observation::Inactive(one.authority.seats[0].address)]),
+    );
     assert!(one.due_handover(&SMALL).is_some() && seal(&cast, &one).due_handover(&SMALL).is_none());
 }
 
@@ -168,31 +174,33 @@ fn the_protocol_rises_by_one_on_a_quorums_word_and_writes_stop_two_ahead_of_the_
     let (cast, mut section) = grown(SMALL, 6);
     let first = section.protocol;
     for wrong in [first - 1, first, first + 2] {
-        let change = cast.find(&section, &[Finding::Upgraded(wrong)]);
+        let change = cast.find(&section, &[Observation::Upgraded(wrong)]);
         assert_eq!(judge(&cast, &section, change), Err(Invalid::NotDue));
     }
-    let unreported = Batch { findings: [Finding::Upgraded(first + 1)].into(), ..Batch::default() };
+    let unreported =
+        Batch { observations: [Observation::Upgraded(first + 1)].into(), ..Batch::default() };
     assert_eq!(judge(&cast, &section, Change::Batch(unreported)), Err(Invalid::NoEvidence));
     for protocol in first + 1..=crate::release::PROTOCOL + 2 {
         assert!(section.takes_writes());
-        section = next(&cast, &section, cast.find(&section, &[Finding::Upgraded(protocol)]));
+        section = next(&cast, &section, cast.find(&section, &[Observation::Upgraded(protocol)]));
         assert_eq!(section.protocol, protocol);
     }
     assert!(!section.takes_writes());
 }
 
 #[test]
-fn a_mark_of_unfit_outlasts_a_departure_and_expires() {
+fn being_ranked_last_outlasts_a_departure_and_expires() {
     let (cast, section) = grown(SMALL, 9);
     let [slow, gone] = [0, 1].map(|index| section.authority.seats[index].address);
-    let marked = next(&cast, &section, cast.find(&section, &[slow, gone].map(Finding::Unfit)));
-    let mut section = next(&cast, &marked, cast.find(&marked, &[Finding::Unreachable(gone)]));
+    let marked =
+        next(&cast, &section, cast.find(&section, &[slow, gone].map(Observation::Inactive)));
+    let mut section = next(&cast, &marked, cast.find(&marked, &[Observation::Unreachable(gone)]));
     let is_preferred = |section: &Section| {
         section.preferred(&SMALL, Prefix::ROOT).iter().any(|seat| seat.address == slow)
     };
-    while section.generation < marked.generation + State::UNFIT_FOR {
-        assert!(section.unfit.len() == 2 && !is_preferred(&section));
+    while section.generation < marked.generation + State::RANKED_LAST_FOR {
+        assert!(section.ranked_last.len() == 2 && !is_preferred(&section));
         section = next(&cast, &section, Change::empty());
     }
-    assert!(section.unfit.is_empty() && is_preferred(&section));
+    assert!(section.ranked_last.is_empty() && is_preferred(&section));
 }

@@ -1,4 +1,4 @@
-//! When a checkpoint moves a map, and when a rival is no alarm.
+//! When a checkpoint moves a map, and when a conflicting entry is no alarm.
 
 use std::time::Duration;
 
@@ -137,51 +137,51 @@ fn s48_a_new_key_undoes_a_false_checkpoint_and_leaves_true_maps_alone() {
 }
 
 #[test]
-fn s46_a_rival_by_elders_who_retired_before_the_checkpoint_is_only_logged() {
-    let (mut past, rival) = (Past::new(), Past::invented(1));
+fn s46_a_fork_by_elders_who_retired_before_the_checkpoint_is_only_logged() {
+    let (mut past, fork) = (Past::new(), Past::invented(1));
     past.age(ROOT, 1);
-    for generation in [0, rival.steps[0].header.generation, 1 << 40] {
-        let header = Header { generation: generation.max(1), ..rival.steps[0].header.clone() };
+    for generation in [0, fork.steps[0].header.generation, 1 << 40] {
+        let header = Header { generation: generation.max(1), ..fork.steps[0].header.clone() };
         let draft = crate::history::Draft { header, change: Change::empty().into() };
-        let step = rival.cast.certify(draft).certified;
-        assert_eq!(offer(&mut past.map(), &past, &step), Err(Rejected::Rival));
+        let step = fork.cast.certify(draft).certified;
+        assert_eq!(offer(&mut past.map(), &past, &step), Err(Rejected::Fork));
         let mut map = told(past.map(), &past.notices(0));
         assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Retired));
-        assert_eq!((map.rivals().count(), map.retired_rivals().count()), (0, 1));
+        assert_eq!((map.forks().count(), map.retired_forks().count()), (0, 1));
         assert_eq!(map.anchors(), past.map().anchors());
     }
 }
 
 #[test]
-fn a_lookup_finds_a_rival_that_has_ended_the_first_term_sooner() {
-    let (mut past, rival) = (Past::new(), Past::invented(2));
+fn a_lookup_finds_a_fork_that_has_ended_the_first_term_sooner() {
+    let (mut past, fork) = (Past::new(), Past::invented(2));
     past.sections = [(ROOT, Section::genesis(past.network()))].into();
     past.steps.clear();
     (0..3).for_each(|_| past.idle(ROOT));
     past.grow(ROOT);
     past.age(ROOT, 1);
-    assert!(rival.steps[0].header.generation < past.steps[0].header.generation);
-    assert_eq!(look_up(past.map(), &rival, ROOT.first()).0, Err(LookupError::Fork));
+    assert!(fork.steps[0].header.generation < past.steps[0].header.generation);
+    assert_eq!(look_up(past.map(), &fork, ROOT.first()).0, Err(LookupError::Fork));
 }
 
 #[test]
-fn s46_without_a_service_a_rival_is_only_logged_once_its_elders_are_long_retired() {
-    let (past, rival) = (Past::new(), Past::invented(1));
-    for (later, expected) in [(4095, Rejected::Rival), (4096, Rejected::Retired)] {
+fn s46_without_a_service_a_fork_is_only_logged_once_its_elders_are_long_retired() {
+    let (past, fork) = (Past::new(), Past::invented(1));
+    for (later, expected) in [(4095, Rejected::Fork), (4096, Rejected::Retired)] {
         let mut map = past.map();
         map.anchors.values_mut().for_each(|anchor| anchor.generation += later);
-        assert_eq!(offer(&mut map, &past, &rival.steps[0]), Err(expected));
+        assert_eq!(offer(&mut map, &past, &fork.steps[0]), Err(expected));
     }
 }
 
 #[test]
 fn no_checkpoint_silences_an_alarm_about_sitting_elders_or_clears_one() {
-    let (mut past, mut rival, thief) = (Past::new(), Past::new(), Past::invented(8));
+    let (mut past, mut fork, thief) = (Past::new(), Past::new(), Past::invented(8));
     past.idle(ROOT);
-    let step = rival.hand_over(ROOT).certified;
+    let step = fork.hand_over(ROOT).certified;
     (0..8).for_each(|_| past.idle(ROOT));
     let mut map = told(past.map(), &thief.notices(0));
-    assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Rival));
+    assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Fork));
     past.age(ROOT, 2);
     let map = look_up(map, &past, ROOT.first()).1;
     assert!(told(map, &past.notices(1)).is_forked(&ROOT.first()));
@@ -189,17 +189,16 @@ fn no_checkpoint_silences_an_alarm_about_sitting_elders_or_clears_one() {
 
 #[test]
 fn the_root_clears_an_alarm_for_good_and_only_on_the_true_branch() {
-    let (past, rival) = (Past::new(), Past::invented(1));
+    let (past, fork) = (Past::new(), Past::invented(1));
     let mut notices = Notices::default();
     let clear = |root: &mut RootNotice| root.cleared = vec![past.steps[0].header.hash()];
     notices.amend_root(past.network(), past.cast.root(), clear).unwrap();
-    for (known, shown, again) in
-        [(&past, &rival, Rejected::Retired), (&rival, &past, Rejected::Rival)]
+    for (known, shown, again) in [(&past, &fork, Rejected::Retired), (&fork, &past, Rejected::Fork)]
     {
         let mut map = known.map();
-        assert_eq!(offer(&mut map, &past, &shown.steps[0]), Err(Rejected::Rival));
+        assert_eq!(offer(&mut map, &past, &shown.steps[0]), Err(Rejected::Fork));
         map.handle_notices(&notices);
-        assert_eq!(map.is_forked(&ROOT.first()), again == Rejected::Rival);
+        assert_eq!(map.is_forked(&ROOT.first()), again == Rejected::Fork);
         assert_eq!(offer(&mut map, &past, &shown.steps[0]), Err(again));
     }
 }
@@ -215,7 +214,7 @@ fn a_true_merge_is_no_alarm_in_a_map_that_has_skipped_only_one_side() {
     let mut map = told(map, &past.notices(0));
     map.skip(&ROOT.last());
     assert_eq!(map.correct(past.network(), &past.correction(&ROOT.first(), 0)).ok(), None);
-    assert_eq!(map.rivals().count(), 0);
+    assert_eq!(map.forks().count(), 0);
     let (result, map) = look_up(map, &past, ROOT.first());
     assert_eq!((result, map.section(&ROOT.first())), (Ok(()), Some(past.section(&ROOT.first()))));
 }

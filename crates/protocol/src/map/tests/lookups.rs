@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::contact::{Book, NodeInfo};
-use crate::history::Mark;
+use crate::history::Tip;
 use crate::io::{NetOp, Outbox};
 use crate::lookup::{Navigator, walk};
 use crate::testing::key;
@@ -64,7 +64,7 @@ impl Bench {
             }
             if let Some((at, id, response)) = replies.pop_front_if(|(at, ..)| *at <= due) {
                 self.now = at;
-                let reply = Reply { mark: Mark::default(), response };
+                let reply = Reply { tip: Tip::default(), response };
                 self.navigator.handle_reply(at, &mut self.out, id, Ok(reply));
             } else {
                 self.now = due;
@@ -146,7 +146,7 @@ fn any_old_map_catches_up_through_merges_and_new_splits() {
                 assert_eq!(bench.want(address, 0, Vec::new()).run_with(truth), [Ok(())], "{seed}");
                 assert_eq!(bench.navigator.map().section(&address), Some(section));
             }
-            assert_eq!(bench.navigator.map().rivals().count(), 0);
+            assert_eq!(bench.navigator.map().forks().count(), 0);
         }
     }
 }
@@ -204,7 +204,7 @@ fn every_lookup_ends() {
 }
 
 #[test]
-fn an_inflated_mark_costs_three_questions_and_holds_up_nobody() {
+fn an_inflated_tip_costs_three_questions_and_holds_up_nobody() {
     let past = Past::new();
     let mut bench = Bench::new(&past, past.map(), 20);
     bench.want(ROOT.first(), Generation::MAX, Vec::new()).want(ROOT.last(), 0, Vec::new());
@@ -215,8 +215,8 @@ fn an_inflated_mark_costs_three_questions_and_holds_up_nobody() {
 /// The other branch's nodes send only what is later than the map, which shows no contradiction.
 #[test]
 fn s23_a_lookup_that_meets_the_other_past_finds_where_they_part() {
-    let (past, rival) = proofs::forked();
-    for (first, second) in [(&past, &rival), (&rival, &past)] {
+    let (past, fork) = proofs::forked();
+    for (first, second) in [(&past, &fork), (&fork, &past)] {
         let mut bench = Bench::new(&past, first.map(), 1);
         let results = bench.want(ROOT.first(), 0, Vec::new()).run_with(second);
         assert_eq!(results, [Err(LookupError::Fork)]);

@@ -1,17 +1,17 @@
 //! Histories made by hand, and what maps and lookups make of them.
 
 mod checkpoints;
+mod forks;
 mod lookups;
 mod proofs;
 mod refounding;
 mod refusals;
-mod rivals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::*;
-use crate::history::{Certified, Change, Entry, Finding, Generation, Section};
+use crate::history::{Certified, Change, Entry, Generation, Observation, Section};
 use crate::lookup::{Lineage, LookupError};
 use crate::notice::{Checkpoint, Epoch, RoleKey, RootNotice};
 use crate::testing::Cast;
@@ -24,7 +24,7 @@ fn prefix(bits: &str) -> Prefix {
     Prefix::try_from((bits.len() as u8, value)).unwrap()
 }
 
-/// One history of a whole network. A clone can go on to make a rival.
+/// One history of a whole network. A clone can go on to make a fork.
 #[derive(Clone)]
 struct Past {
     cast: Cast,
@@ -77,7 +77,7 @@ impl Past {
                 break;
             }
             self.decide(at, |cast, section| {
-                cast.find(section, &[Finding::Unfit(section.authority.seats[index].address)])
+                cast.find(section, &[Observation::Inactive(section.authority.seats[index].address)])
             });
         }
         self.decide(at, |cast, section| Change::Handover {
@@ -92,28 +92,28 @@ impl Past {
         self.decide(at, |cast, section| cast.succession(section).unwrap());
     }
 
-    fn pledge(&mut self, at: Prefix) {
+    fn prepare_merge(&mut self, at: Prefix) {
         let depth = at.depth() - 1;
-        self.decide(at, |cast, section| Change::Pledge {
+        self.decide(at, |cast, section| Change::PrepareMerge {
             depth,
-            reports: cast.reports(section, &[Finding::MergeAsked(depth)]),
+            reports: cast.reports(section, &[Observation::MergeAsked(depth)]),
         });
     }
 
     fn seal(&mut self, at: Prefix) {
-        self.pledge(at);
+        self.prepare_merge(at);
         self.decide(at, |cast, section| Change::Seal {
-            reports: cast.reports(section, &[Finding::SiblingWaits]),
+            reports: cast.reports(section, &[Observation::SiblingWaits]),
         });
     }
 
     fn merge(&mut self, parent: Prefix) {
         let [zero, one] = parent.children().unwrap();
-        self.pledge(zero);
+        self.prepare_merge(zero);
         self.seal(one);
         let sealed = self.sections.remove(&one).unwrap();
-        self.decide(zero, |cast, section| Change::Absorb {
-            reports: cast.reports(section, &[Finding::SiblingSealed(sealed.head())]),
+        self.decide(zero, |cast, section| Change::CommitMerge {
+            reports: cast.reports(section, &[Observation::SiblingSealed(sealed.head())]),
             sealed,
         });
     }

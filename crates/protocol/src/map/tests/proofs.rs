@@ -27,7 +27,7 @@ fn a_correction_carries_only_the_missing_steps() {
     past.hand_over(ROOT);
     past.split(ROOT);
     past.idle(prefix("0"));
-    let correction = past.correction(&anywhere(), map.mark(&anywhere()).generation);
+    let correction = past.correction(&anywhere(), map.tip(&anywhere()).generation);
     assert_eq!(correction.steps.len(), 2);
     assert_eq!(map.correct(past.network(), &correction), Ok(()));
     assert_eq!(map.section(&anywhere()), Some(past.section(&anywhere())));
@@ -74,7 +74,7 @@ fn a_forged_certificate_or_state_moves_nothing() {
         change(certified, Arc::make_mut(&mut section.state));
         let mut map = map.clone();
         let verdict = map.correct(past.network(), &only(section));
-        assert!(map.mark(&anywhere()).generation < genuine.generation);
+        assert!(map.tip(&anywhere()).generation < genuine.generation);
         verdict.unwrap_err()
     };
     let (forged, few) = (BadCertificate::Forged.into(), BadCertificate::NoQuorum.into());
@@ -128,28 +128,28 @@ fn s22_an_early_elders_precommit_from_a_failed_round_is_no_certificate() {
         let mut map = Map::new(network);
         let section = Section { certified: Some(certified.into()), ..failed.clone() };
         let verdict = map.correct(network, &only(section));
-        assert_eq!(map.mark(&anywhere()).generation, 0);
+        assert_eq!(map.tip(&anywhere()).generation, 0);
         verdict
     };
     assert_eq!(offer(&section.authority), Err(Rejected::Unconnected(ROOT)));
     assert_eq!(offer(&Section::genesis(network).authority), Err(BadCertificate::Forged.into()));
 }
 
-/// The true past and, from the elders that it has retired, a longer rival.
+/// The true past and, from the elders that it has retired, a longer fork.
 pub(super) fn forked() -> (Past, Past) {
     let mut past = aged(1);
-    let mut rival = past.clone();
-    rival.idle(ROOT);
+    let mut fork = past.clone();
+    fork.idle(ROOT);
     (0..2).for_each(|_| drop(past.hand_over(ROOT)));
-    (0..5).for_each(|_| drop(rival.hand_over(ROOT)));
-    (past, rival)
+    (0..5).for_each(|_| drop(fork.hand_over(ROOT)));
+    (past, fork)
 }
 
 #[test]
-fn s23_a_later_checkpoint_refuses_a_rival_past() {
-    let (past, rival) = forked();
+fn s23_a_later_checkpoint_refuses_a_forked_past() {
+    let (past, fork) = forked();
     let mut map = past.checkpointed();
-    let offered = rival.correction(&anywhere(), 0);
+    let offered = fork.correction(&anywhere(), 0);
     assert_eq!(map.correct(past.network(), &offered), Err(Rejected::Unconnected(ROOT)));
     assert_eq!(map.anchors(), past.checkpointed().anchors());
 
@@ -160,30 +160,30 @@ fn s23_a_later_checkpoint_refuses_a_rival_past() {
 
 #[test]
 fn s23_a_map_that_sees_both_pasts_raises_the_alarm_and_chooses_neither() {
-    let (past, rival) = forked();
-    for (first, second) in [(&past, &rival), (&rival, &past)] {
+    let (past, fork) = forked();
+    for (first, second) in [(&past, &fork), (&fork, &past)] {
         let mut map = first.map();
         let offered = second.correction(&anywhere(), 0);
-        assert_eq!(map.correct(past.network(), &offered), Err(Rejected::Rival));
+        assert_eq!(map.correct(past.network(), &offered), Err(Rejected::Fork));
         assert_eq!(map.anchors(), first.map().anchors());
         assert!(map.is_forked(&anywhere()));
     }
 }
 
 #[test]
-fn two_entries_in_one_slot_are_rivals_but_a_forged_one_is_no_alarm() {
+fn two_entries_in_one_slot_are_a_fork_but_a_forged_one_is_no_alarm() {
     let mut past = aged(0);
-    let mut rival = past.clone();
+    let mut fork = past.clone();
     past.idle(ROOT);
-    let unfit = Finding::Unfit(past.cast.address(1));
-    rival.decide(ROOT, |cast, section| cast.find(section, &[unfit]));
-    let (mut map, mut section) = (past.map(), rival.section(&anywhere()).clone());
+    let inactive = Observation::Inactive(past.cast.address(1));
+    fork.decide(ROOT, |cast, section| cast.find(section, &[inactive]));
+    let (mut map, mut section) = (past.map(), fork.section(&anywhere()).clone());
 
     Arc::make_mut(section.certified.as_mut().unwrap()).certificate.round += 1;
     assert_eq!(map.correct(past.network(), &only(section)), Err(BadCertificate::Forged.into()));
     assert!(!map.is_forked(&anywhere()));
-    let certified = only(rival.section(&anywhere()).clone());
-    assert_eq!(map.correct(past.network(), &certified), Err(Rejected::Rival));
+    let certified = only(fork.section(&anywhere()).clone());
+    assert_eq!(map.correct(past.network(), &certified), Err(Rejected::Fork));
 }
 
 #[test]
@@ -196,8 +196,8 @@ fn a_checkpoint_moves_a_map_forwards_only() {
     for (saved, checkpoint) in [(&zero_on, &one_on), (&one_on, &zero_on)] {
         let map = skipped(saved.map(), checkpoint);
         assert!(tiles(ROOT, map.anchors().keys().copied()));
-        assert_eq!(map.mark(&ROOT.first()), zero_on.section(&ROOT.first()).mark());
-        assert_eq!(map.mark(&ROOT.last()), one_on.section(&ROOT.last()).mark());
+        assert_eq!(map.tip(&ROOT.first()), zero_on.section(&ROOT.first()).tip());
+        assert_eq!(map.tip(&ROOT.last()), one_on.section(&ROOT.last()).tip());
     }
 }
 

@@ -1,25 +1,25 @@
 //! What a map makes of a re-founding.
 
 use super::*;
-use crate::history::{BadCertificate, Draft, Invalid, JUMP, Motion};
+use crate::history::{BadCertificate, Draft, Invalid, JUMP, RefoundingProposal};
 use crate::testing::key;
 
 const ROOT: Prefix = Prefix::ROOT;
 
 impl Past {
     /// Seats four nodes that have never been members.
-    fn motion(&mut self, at: Prefix) -> Motion {
+    fn proposal(&mut self, at: Prefix) -> RefoundingProposal {
         let cast = self.cast.clone();
         let numbers = (self.invited..).filter(|number| at.covers(&cast.address(*number)));
         let numbers = Vec::from_iter(numbers.take(4));
         self.invited = numbers[3] + 1;
         let first = self.section(&at.first()).clone();
         let stopped = self.sections.values().filter(|s| at.contains(s.prefix())).cloned().collect();
-        Motion { prefix: at, stopped, ..self.cast.motion(&first, numbers) }
+        RefoundingProposal { prefix: at, stopped, ..self.cast.proposal(&first, numbers) }
     }
 
     pub(super) fn refound(&mut self, at: Prefix, number: u32) -> Entry {
-        let entry = self.motion(at).order(self.network(), self.cast.root(), number).unwrap();
+        let entry = self.proposal(at).approve(self.network(), self.cast.root(), number).unwrap();
         self.sections.retain(|part, _| !at.contains(*part));
         self.sections.insert(at, entry.refounded().unwrap());
         self.steps.push(entry.certified.clone());
@@ -38,19 +38,19 @@ fn offer(past: &Past, map: &mut Map, step: Arc<Certified>) -> Result<(), Rejecte
 #[test]
 fn a_re_founding_needs_the_root_and_its_elders_and_is_never_voted_on() {
     let mut past = Past::new();
-    let (motion, network) = (past.motion(ROOT), past.network());
+    let (proposal, network) = (past.proposal(ROOT), past.network());
     let offer = |entry: Entry| offer(&past, &mut past.map(), entry.certified);
-    let unmandated = Err(BadCertificate::NoMandate.into());
+    let unapproved = Err(BadCertificate::NotApproved.into());
     for signer in [key("node", 0), key("steward", 0)] {
-        assert_eq!(offer(motion.order(network, &signer, 1).unwrap()), unmandated);
+        assert_eq!(offer(proposal.approve(network, &signer, 1).unwrap()), unapproved);
     }
-    let sound = motion.order(network, past.cast.root(), 1).unwrap();
+    let sound = proposal.approve(network, past.cast.root(), 1).unwrap();
     assert_eq!(offer(sound.clone()), Ok(()));
 
     let mut bare = sound.clone();
-    let mandate = Arc::make_mut(&mut bare.certified).mandate.as_mut().unwrap();
-    Arc::make_mut(mandate).consents.clear();
-    assert_eq!(offer(bare), unmandated);
+    let approval = Arc::make_mut(&mut bare.certified).approval.as_mut().unwrap();
+    Arc::make_mut(approval).consents.clear();
+    assert_eq!(offer(bare), unapproved);
 
     let section = &past.sections[&ROOT];
     let empty = section.draft(network, Change::empty().into()).unwrap();
@@ -77,9 +77,9 @@ fn any_branch_yields_to_a_re_founding_in_either_order_and_without_an_alarm() {
         new.hand_over(ROOT);
         for mut map in [old.map(), old.checkpointed(), new.map(), Map::new(new.network())] {
             assert_eq!(new.show(&mut map, ROOT), Ok(()));
-            assert_ne!(old.show(&mut map, prefix("1")), Err(Rejected::Rival));
+            assert_ne!(old.show(&mut map, prefix("1")), Err(Rejected::Fork));
             assert_eq!(map.section(&ROOT.last()), Some(&new.sections[&ROOT]));
-            assert_eq!(map.rivals().count(), 0);
+            assert_eq!(map.forks().count(), 0);
         }
     }
 }
@@ -113,7 +113,7 @@ fn a_side_that_has_been_absorbed_is_re_founded_only_as_part_of_its_parent() {
     assert_eq!(past.show(&mut map, ROOT), Ok(()));
 }
 
-/// The proof of a merged section leads through the absorber, and skips the other side's steps.
+/// The proof of a merged section leads through the merge target, and skips the other side's steps.
 #[test]
 fn a_re_founding_that_is_shown_after_its_side_was_absorbed_is_no_alarm() {
     for follows_old_elders in [false, true] {
@@ -127,8 +127,8 @@ fn a_re_founding_that_is_shown_after_its_side_was_absorbed_is_no_alarm() {
         let stale = past.clone();
         past.merge(ROOT);
         assert_eq!(past.show(&mut map, ROOT), Ok(()));
-        assert_ne!(stale.show(&mut map, prefix("1")), Err(Rejected::Rival));
-        assert_eq!(map.rivals().count(), 0);
+        assert_ne!(stale.show(&mut map, prefix("1")), Err(Rejected::Fork));
+        assert_eq!(map.forks().count(), 0);
         assert_eq!(map.section(&ROOT.last()), Some(&past.sections[&ROOT]));
     }
 }
@@ -140,31 +140,31 @@ fn one_number_used_twice_is_an_alarm_and_a_higher_one_clears_it_for_good() {
     early.refound(ROOT, 1);
     late.refound(ROOT, 1);
     let mut map = early.map();
-    assert_eq!(early.show(&mut late.map(), ROOT), Err(Rejected::Rival));
-    assert_eq!(late.show(&mut map, ROOT), Err(Rejected::Rival));
+    assert_eq!(early.show(&mut late.map(), ROOT), Err(Rejected::Fork));
+    assert_eq!(late.show(&mut map, ROOT), Err(Rejected::Fork));
     early.refound(ROOT, 2);
     assert_eq!(early.show(&mut map, ROOT), Ok(()));
-    assert_ne!(late.show(&mut map, ROOT), Err(Rejected::Rival));
-    assert_eq!(map.rivals().count(), 0);
+    assert_ne!(late.show(&mut map, ROOT), Err(Rejected::Fork));
+    assert_eq!(map.forks().count(), 0);
 }
 
 #[test]
 fn a_re_founding_clears_the_alarm_of_a_fork_under_it_and_a_replay_does_not_raise_it_again() {
     let mut past = Past::new();
     past.split(ROOT);
-    let (one, mut rival) = (prefix("1"), past.clone());
+    let (one, mut fork) = (prefix("1"), past.clone());
     past.hand_over(one);
-    rival.grow(one);
-    rival.hand_over(one);
+    fork.grow(one);
+    fork.hand_over(one);
     let mut map = past.map();
-    assert_eq!(rival.show(&mut map, one), Err(Rejected::Rival));
+    assert_eq!(fork.show(&mut map, one), Err(Rejected::Fork));
     past.refound(prefix("0"), 1);
     past.show(&mut map, prefix("0")).unwrap();
     assert!(map.is_forked(&one.first()));
     past.refound(one, 2);
     past.show(&mut map, one).unwrap();
-    assert_ne!(rival.show(&mut map, one), Err(Rejected::Rival));
-    assert_eq!(map.rivals().count(), 0);
+    assert_ne!(fork.show(&mut map, one), Err(Rejected::Fork));
+    assert_eq!(map.forks().count(), 0);
 }
 
 #[test]
@@ -181,13 +181,13 @@ fn captured_elders_cannot_count_past_the_re_founding_that_would_replace_them() {
         (draft.header.generation, draft.header.permit) = (generation, permit);
         offer(&past, &mut past.map(), past.cast.certify(draft).certified)
     };
-    let unmandated = Err(BadCertificate::NoMandate.into());
+    let unapproved = Err(BadCertificate::NotApproved.into());
     assert_eq!(claim(JUMP - 1, None), Ok(()));
     assert_eq!(claim(JUMP, None), Err(Rejected::Malformed));
     assert_eq!(claim(2 * JUMP - 1, permit("1", 1)), Ok(()));
-    assert_eq!(claim(2 * JUMP, permit("1", 1)), unmandated);
-    assert_eq!(claim(JUMP + 1, permit("0", 1)), unmandated, "their own re-founding");
+    assert_eq!(claim(2 * JUMP, permit("1", 1)), unapproved);
+    assert_eq!(claim(JUMP + 1, permit("0", 1)), unapproved, "their own re-founding");
     let mut forged = permit("1", 1);
     forged.as_mut().unwrap().number = 2;
-    assert_eq!(claim(2 * JUMP, forged), unmandated);
+    assert_eq!(claim(2 * JUMP, forged), unapproved);
 }

@@ -32,15 +32,15 @@ impl Past {
         let (steps, before) = (vec![step.clone()], map.anchors().clone());
         let verdict = map.correct(self.network(), &Correction { steps, ..nothing() });
         assert!(verdict.is_ok() || *map.anchors() == before);
-        assert_eq!(map.rivals().count() > 0, verdict == Err(Rejected::Rival));
+        assert_eq!(map.forks().count() > 0, verdict == Err(Rejected::Fork));
         verdict
     }
 
     /// Asserts that a header is an alarm, and that a forgery of it is none.
     #[track_caller]
-    fn assert_rival(&self, map: &Map, step: &Arc<Certified>) {
+    fn assert_fork(&self, map: &Map, step: &Arc<Certified>) {
         assert_eq!(self.offer(&mut map.clone(), &forged(step)), FORGED);
-        assert_eq!(self.offer(&mut map.clone(), step), Err(Rejected::Rival));
+        assert_eq!(self.offer(&mut map.clone(), step), Err(Rejected::Fork));
     }
 
     /// Asserts that a header is old news.
@@ -205,10 +205,10 @@ fn sitting_elders_cannot_go_back_or_skip_the_entry_that_is_known() {
     let mut past = Past::new();
     (0..2).for_each(|_| past.idle(ROOT));
     let (map, now) = (past.checkpointed(), past.sections[&ROOT].generation);
-    past.assert_rival(&map, &past.lie("", |header| header.generation = now));
-    past.assert_rival(&map, &past.lie("", |header| header.parent = Hash([1; 32])));
-    past.assert_rival(&map, &past.lie("", handover(now)));
-    past.assert_rival(&map, &past.lie("", handover(now - 1)));
+    past.assert_fork(&map, &past.lie("", |header| header.generation = now));
+    past.assert_fork(&map, &past.lie("", |header| header.parent = Hash([1; 32])));
+    past.assert_fork(&map, &past.lie("", handover(now)));
+    past.assert_fork(&map, &past.lie("", handover(now - 1)));
     past.assert_ignored(&map, &past.lie("", |header| header.generation = now - 1));
 }
 
@@ -221,10 +221,10 @@ fn retired_elders_can_neither_go_on_nor_end_their_term_otherwise() {
     assert_eq!(past.offer(&mut map, &step), Ok(()));
     let end = step.header.generation;
     for generation in [end, end + 1, end + 100] {
-        past.assert_rival(&map, &retired.lie("", |header| header.generation = generation));
+        past.assert_fork(&map, &retired.lie("", |header| header.generation = generation));
     }
     for generation in [end - 1, end, end + 1] {
-        past.assert_rival(&map, &retired.lie("", handover(generation)));
+        past.assert_fork(&map, &retired.lie("", handover(generation)));
     }
     past.assert_ignored(&map, &step);
     past.assert_ignored(&map, &retired.lie("", |header| header.generation = end - 1));
@@ -239,11 +239,11 @@ fn a_sealed_section_cannot_go_on() {
     let after = open.lie("1", |header| {
         (header.generation, header.parent) = (sealed.generation + 1, sealed.head());
     });
-    past.assert_rival(&past.map(), &after);
+    past.assert_fork(&past.map(), &after);
 }
 
 #[test]
-fn an_absorb_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
+fn a_merge_commit_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
     let mut past = Past::halves();
     (0..3).for_each(|_| past.idle(prefix("1")));
     let (mut map, last) = (past.checkpointed(), past.sections[&prefix("1")].generation);
@@ -252,7 +252,7 @@ fn an_absorb_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
             (header.generation, header.outcomes) = (generation, vec![renewed("")])
         })
     };
-    past.assert_rival(&map, &absorb(last));
+    past.assert_fork(&map, &absorb(last));
     assert_eq!(past.offer(&mut map, &absorb(last + 2)), Ok(()));
     assert!(map.anchors().keys().eq([&ROOT]));
     let mut informed = past.map();
@@ -261,7 +261,7 @@ fn an_absorb_cannot_undo_its_siblings_entries_nor_the_sibling_outlive_it() {
 
     // A proof of the merged section skips the last steps of the absorbed side.
     past.assert_ignored(&map, &past.lie("1", handover(last + 1)));
-    past.assert_rival(&map, &past.lie("1", handover(last + 2)));
+    past.assert_fork(&map, &past.lie("1", handover(last + 2)));
 }
 
 /// A header names the terms that it installs only by their ids, so it can name anyone's.
@@ -322,7 +322,7 @@ fn the_genesis_and_the_step_that_a_checkpoint_stands_at_are_not_refused() {
 }
 
 #[test]
-fn a_checkpoint_from_a_rival_past_leaves_no_overlap_and_no_section_that_is_too_narrow() {
+fn a_checkpoint_from_a_forked_past_leaves_no_overlap_and_no_section_that_is_too_narrow() {
     let mut halves = Past::halves();
     let mut whole = Past::new();
     while whole.sections[&ROOT].generation <= halves.sections[&prefix("0")].generation {
@@ -366,7 +366,7 @@ fn only_the_oldest_ended_terms_are_forgotten() {
     let (mut map, section) = (past.map(), &past.sections[&ROOT]);
     let Draft { header, .. } = section.draft(past.network(), Change::empty().into()).unwrap();
     let term = |since| Authority { prefix: ROOT, since, origin: Hash([0; 32]), seats: Vec::new() };
-    let mut step = Certified { header, certificate: Default::default(), mandate: None };
+    let mut step = Certified { header, certificate: Default::default(), approval: None };
     for _ in 0..33_000 {
         let next = term(step.header.generation);
         step.header.outcomes[0].authority = next.id();

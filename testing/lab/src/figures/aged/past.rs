@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 
 use sectionstore_protocol::crypto::{Ed25519, Scheme};
-use sectionstore_protocol::history::{Batch, Change, Entry, Finding, Section, Wish};
+use sectionstore_protocol::history::{Batch, Change, Entry, Intent, Observation, Section};
 use sectionstore_protocol::testing::{Cast, key};
 use sectionstore_protocol::{
     Address, Hash, Network, Params, Prefix, PublicKey, Radius, SecretKey, Signature, Zone,
@@ -124,16 +124,20 @@ impl Author {
         while next.len() != 2 {
             halves.into_iter().for_each(|half| drop(self.fill(invites, &mut section, half)));
             let newcomers = section.members.keys().filter(|at| !section.is_adult(at));
-            let petitions = newcomers.map(|at| self.serve(&section, *at)).collect();
-            let promote = || Change::Batch(Batch { petitions, ..Batch::default() });
+            let member_requests = newcomers.map(|at| self.serve(&section, *at)).collect();
+            let promote = || Change::Batch(Batch { member_requests, ..Batch::default() });
             next = self.decide(&section, self.cast.succession(&section).unwrap_or_else(promote)).1;
             section = next[0].clone();
         }
         next.into_iter().flat_map(|half| self.split(invites, half)).collect()
     }
 
-    fn serve(&self, section: &Section, at: Address) -> sectionstore_protocol::history::Petition {
-        self.cast.petition(section, at, Wish::Serve(Radius::UNLIMITED))
+    fn serve(
+        &self,
+        section: &Section,
+        at: Address,
+    ) -> sectionstore_protocol::history::MemberRequest {
+        self.cast.member_request(section, at, Intent::Serve(Radius::UNLIMITED))
     }
 }
 
@@ -189,10 +193,10 @@ impl Life {
         }
         self.now = churn_at.min(ready_at);
         if let Some((_, address)) = self.newcomers.pop_front_if(|_| ready_at < churn_at) {
-            let petitions = vec![author.serve(section, address)];
-            Change::Batch(Batch { petitions, ..Batch::default() })
+            let member_requests = vec![author.serve(section, address)];
+            Change::Batch(Batch { member_requests, ..Batch::default() })
         } else if let Some(leaver) = mortals.get(rng.usize(..causes)) {
-            author.cast.find(section, &[Finding::Unreachable(*leaver)])
+            author.cast.find(section, &[Observation::Unreachable(*leaver)])
         } else {
             let number = invites.take(section.prefix(), rng);
             let zone = Zone::labelled(&format!("z{}", number % 20)).ok();

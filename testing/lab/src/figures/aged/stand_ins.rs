@@ -116,7 +116,7 @@ impl StandIns {
                 if matches!(response, Response::Map(_) | Response::Nodes(_)) {
                     self.proof_bytes.fetch_add(codec::encoded_len(&response), Relaxed);
                 }
-                let reply = Reply { mark: own.section.mark(), response };
+                let reply = Reply { tip: own.section.tip(), response };
                 transport.execute(NetOp::Reply { id, reply });
             }
         }

@@ -47,7 +47,7 @@ impl Veteran {
         for entry in entries {
             let (head, notice) =
                 (entry.header().hash(), Notice::Decided { entry, contacts: vec![] });
-            let note = Note { mark: Default::default(), notice };
+            let note = Note { tip: Default::default(), notice };
             self.node.handle_note(Time::default(), key("herald", 0).public(), note);
             self.write()?;
             ensure!(self.node.section().is_some_and(|s| s.head() == head), "it refuses an entry");

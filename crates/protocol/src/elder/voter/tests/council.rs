@@ -124,7 +124,7 @@ impl Council {
         self.crash(i);
         let elder = &mut self.elders[i];
         elder.section = elder.disk.head.clone();
-        elder.out.mark = elder.section.mark();
+        elder.out.tip = elder.section.tip();
         let log = elder.disk.votes.clone();
         self.lend(i, |voter, cx| *voter = Some(Voter::new(cx, log, restarted)));
         self.settle(i);
@@ -158,7 +158,7 @@ impl Council {
 
     /// Delivers a message at once.
     pub fn inject(&mut self, from: usize, to: usize, message: Message) {
-        let note = Note { mark: self.elders[from].out.mark, notice: Notice::Consensus(message) };
+        let note = Note { tip: self.elders[from].out.tip, notice: Notice::Consensus(message) };
         self.deliver(to, Event::Note(from, note));
     }
 
@@ -224,10 +224,10 @@ impl Council {
             return;
         }
         match event {
-            Event::Note(from, Note { mark, notice: Notice::Consensus(message) }) => {
+            Event::Note(from, Note { tip, notice: Notice::Consensus(message) }) => {
                 self.catch_up(from, i);
                 let from = self.elders[from].key;
-                self.act(i, |voter, cx| voter.handle_message(cx, from, mark, message));
+                self.act(i, |voter, cx| voter.handle_message(cx, from, tip, message));
             }
             Event::Note(from, Note { notice: Notice::Decided { entry, .. }, .. }) => {
                 self.accept(i, &entry);
@@ -268,7 +268,7 @@ impl Council {
         let elder = &mut self.elders[i];
         if entry.header().parent == elder.section.head() {
             elder.section = elder.section.advance(&self.cast.network, entry).unwrap().remove(0);
-            elder.out.mark = elder.section.mark();
+            elder.out.tip = elder.section.tip();
             elder.out.disk(DiskOp::Append(vec![Record::Head(elder.section.clone())]));
             self.with_voter(i, Voter::handle_section);
         }
@@ -379,7 +379,7 @@ impl Council {
         let (sender, receiver) = (&self.elders[from], &self.elders[to]);
         let other_face = (sender.lies || receiver.lies) && sender.side != receiver.side;
         if !other_face && !(self.cut)(sender, receiver, &notice) {
-            self.travel(to, Event::Note(from, Note { mark: sender.out.mark, notice }));
+            self.travel(to, Event::Note(from, Note { tip: sender.out.tip, notice }));
         }
     }
 

@@ -7,7 +7,7 @@ use crate::disk::DiskError;
 use crate::elder::voter::inbox::Inbox;
 use crate::elder::voter::{EARLY_PER_ELDER, Voter};
 use crate::history::VoteKind::{Precommit, Prevote};
-use crate::history::{Change, Draft, Mark, SignedVote, Slot, Vote};
+use crate::history::{Change, Draft, SignedVote, Slot, Tip, Vote};
 use crate::io::{CallId, DiskId};
 use crate::testing::assert_tamper_proof;
 use crate::wire::{Refusal, Request, Response};
@@ -35,8 +35,8 @@ fn locked() -> (Solo, Draft) {
     (solo, draft)
 }
 
-fn ahead(solo: &Solo) -> Mark {
-    Mark { generation: solo.section.generation + 1, ..solo.section.mark() }
+fn ahead(solo: &Solo) -> Tip {
+    Tip { generation: solo.section.generation + 1, ..solo.section.tip() }
 }
 
 fn has_abstained(solo: &Solo) -> bool {
@@ -257,10 +257,10 @@ fn a_locked_elder_prevotes_no_other_draft_without_a_later_polka_even_after_a_res
 #[test]
 fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
     let mut solo = Solo::new();
-    let (draft, mark) = (solo.draft(0), solo.section.mark());
-    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
-    solo.deliver(0, mark, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
-    solo.deliver(0, mark, Message::Votes(solo.votes(0..4, 0, Precommit, Some(&draft))));
+    let (draft, tip) = (solo.draft(0), solo.section.tip());
+    solo.deliver(0, tip, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    solo.deliver(0, tip, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
+    solo.deliver(0, tip, Message::Votes(solo.votes(0..4, 0, Precommit, Some(&draft))));
     let mut steps = 0;
     while !solo.appends.is_empty() {
         assert!(!solo.has_decided());
@@ -278,9 +278,9 @@ fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
 #[test]
 fn the_voter_claims_no_result_of_other_work() {
     let mut solo = recalled(6);
-    let (draft, mark) = (solo.draft(0), solo.section.mark());
-    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
-    solo.deliver(0, mark, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
+    let (draft, tip) = (solo.draft(0), solo.section.tip());
+    solo.deliver(0, tip, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    solo.deliver(0, tip, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
     let voter = solo.voter.as_ref().unwrap();
     assert!(solo.appends.iter().all(|(id, _)| voter.awaits_disk(*id)));
     assert!(!voter.awaits_disk(DiskId(u64::MAX)) && !voter.awaits(CallId(u64::MAX)));
@@ -290,8 +290,8 @@ fn the_voter_claims_no_result_of_other_work() {
 #[should_panic = "an append never fails"]
 fn a_failed_append_is_not_taken_for_a_durable_one() {
     let mut solo = Solo::new();
-    let (draft, mark) = (solo.draft(0), solo.section.mark());
-    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    let (draft, tip) = (solo.draft(0), solo.section.tip());
+    solo.deliver(0, tip, Message::Proposal(solo.proposal(0, 0, None, &draft)));
     let id = solo.appends[0].0;
     solo.act(|voter, cx| voter.handle_disk(cx, id, Err(DiskError::Failed)));
 }
@@ -311,9 +311,9 @@ fn a_decision_that_is_in_the_log_is_not_lost_in_a_restart() {
 #[test]
 fn nothing_of_an_ended_slot_is_decided_or_logged_in_the_next() {
     let mut solo = Solo::new();
-    let (draft, mark) = (solo.draft(0), solo.section.mark());
-    solo.deliver(0, mark, Message::Proposal(solo.proposal(0, 0, None, &draft)));
-    solo.deliver(0, mark, Message::Votes(solo.votes(0..5, 0, Precommit, Some(&draft))));
+    let (draft, tip) = (solo.draft(0), solo.section.tip());
+    solo.deliver(0, tip, Message::Proposal(solo.proposal(0, 0, None, &draft)));
+    solo.deliver(0, tip, Message::Votes(solo.votes(0..5, 0, Precommit, Some(&draft))));
     solo.follow(draft);
     solo.wait(0);
     assert!(!solo.has_decided());
@@ -394,7 +394,7 @@ fn requests_for_confirmations_beyond_the_bound_are_refused() {
 fn recalled(answers: usize) -> Solo {
     let mut solo = Solo::new();
     solo.start(true);
-    (0..answers).for_each(|i| solo.answer(i, solo.section.mark(), Response::Recalled(Vec::new())));
+    (0..answers).for_each(|i| solo.answer(i, solo.section.tip(), Response::Recalled(Vec::new())));
     solo
 }
 
@@ -420,7 +420,7 @@ fn an_elder_that_restarts_in_its_turn_proposes_nothing_before_the_recall_is_answ
         solo.log = heard.into_iter().map(|vote| Logged::Input(Input::Vote(vote))).collect();
         solo.start(true);
         (0..answers)
-            .for_each(|i| solo.answer(i, solo.section.mark(), Response::Recalled(Vec::new())));
+            .for_each(|i| solo.answer(i, solo.section.tip(), Response::Recalled(Vec::new())));
         solo.act(|voter, cx| voter.offer(cx, None));
         solo.wait(0);
         let proposed = solo.sent.iter().any(|message| matches!(message, Message::Proposal(_)));
@@ -445,14 +445,14 @@ fn a_forgotten_vote_at_the_end_of_the_longest_honest_answer_is_not_overlooked() 
     let mut solo = recalled(5);
     let mut messages = vec![Message::Votes(Vec::new()); EARLY_PER_ELDER];
     messages.push(Message::Votes(solo.votes([OWN], 0, Prevote, None)));
-    solo.answer(5, solo.section.mark(), Response::Recalled(messages));
+    solo.answer(5, solo.section.tip(), Response::Recalled(messages));
     assert!(!solo.confirms());
 }
 
 #[test]
 fn a_refusal_or_a_later_generation_is_no_answer_to_a_recall() {
     let mut solo = recalled(3);
-    solo.answer(3, solo.section.mark(), Response::Refused(Refusal::Starting));
+    solo.answer(3, solo.section.tip(), Response::Refused(Refusal::Starting));
     solo.answer(4, ahead(&solo), Response::Recalled(Vec::new()));
     solo.wait(9000);
     assert!(!solo.confirms());
@@ -466,7 +466,7 @@ fn a_restarted_elder_asks_again_in_the_next_slot_if_it_may_have_been_there() {
         solo.confirms()
     };
     let one_is_ahead = |solo: &mut Solo| {
-        (0..5).for_each(|i| solo.answer(i, solo.section.mark(), Response::Recalled(Vec::new())));
+        (0..5).for_each(|i| solo.answer(i, solo.section.tip(), Response::Recalled(Vec::new())));
         solo.answer(5, ahead(solo), Response::Recalled(Vec::new()));
         assert!(solo.confirms());
     };

@@ -8,7 +8,7 @@ use crate::consensus::{Logged, Message, Proposal};
 use crate::contact::Book;
 use crate::disk::{DiskOp, Done, Record};
 use crate::elder::voter::{Voter, VoterEvent};
-use crate::history::{Batch, Change, Draft, Mark, Section, SignedVote, Vote, VoteKind};
+use crate::history::{Batch, Change, Draft, Section, SignedVote, Tip, Vote, VoteKind};
 use crate::io::{CallId, Context, DiskId, NetOp, Outbox, RequestId};
 use crate::testing::{Cast, key};
 use crate::wire::{Note, Notice, Reply, Request, Response};
@@ -110,14 +110,14 @@ impl Solo {
     }
 
     /// Delivers a message, and leaves the appends that follow from it under way.
-    pub fn deliver(&mut self, from: usize, mark: Mark, message: Message) {
+    pub fn deliver(&mut self, from: usize, tip: Tip, message: Message) {
         let from = self.key(from).public();
-        self.act(|voter, cx| voter.handle_message(cx, from, mark, message));
+        self.act(|voter, cx| voter.handle_message(cx, from, tip, message));
     }
 
     /// Delivers a message, and ends all appends.
     pub fn hear(&mut self, from: usize, message: Message) {
-        self.deliver(from, self.section.mark(), message);
+        self.deliver(from, self.section.tip(), message);
         while !self.appends.is_empty() {
             self.sync_one();
         }
@@ -180,11 +180,11 @@ impl Solo {
     }
 
     /// `elder` answers the voter's latest call to it.
-    pub fn answer(&mut self, elder: usize, mark: Mark, response: Response) {
+    pub fn answer(&mut self, elder: usize, tip: Tip, response: Response) {
         let key = self.key(elder).public();
         let (id, _) = *self.calls.iter().rfind(|(_, callee)| *callee == key).unwrap();
         assert!(self.voter.as_ref().unwrap().awaits(id));
-        self.act(|voter, cx| voter.handle_reply(cx, id, Ok(Reply { mark, response })));
+        self.act(|voter, cx| voter.handle_reply(cx, id, Ok(Reply { tip, response })));
     }
 
     /// The value of the own vote that it has sent for this step, if it has sent one.

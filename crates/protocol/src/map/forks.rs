@@ -1,4 +1,4 @@
-//! The fork alarm, and how to tell rivals that lie some generations apart.
+//! The fork alarm, and how to tell conflicting entries that lie some generations apart.
 //!
 //! Of two such entries, the later one's [ancestry](crate::history::Ancestry) names another entry in
 //! the earlier one's place. An ancestry is only the word of the elders who certified it. So the
@@ -10,22 +10,22 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Anchor;
-use crate::history::{Certified, Mark, Section};
+use crate::history::{Certified, Section, Tip};
 use crate::{Hash, Prefix};
 
 /// Two certified entries that cannot both be in one history. More than f of some term's elders
 /// have lied, which is an alarm and not a choice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rivals {
+pub struct Fork {
     /// The addresses whose history is in doubt.
     pub prefix: Prefix,
     /// The entry that was accepted first.
     pub accepted: Hash,
     /// The one that contradicts it.
-    pub rival: Arc<Certified>,
+    pub conflicting: Arc<Certified>,
 }
 
-impl Rivals {
+impl Fork {
     /// What `offered` contradicts, with its `state` or without, among the `anchors` that overlap its
     /// scope. Checks no signature.
     pub(super) fn by_ancestry<'a>(
@@ -34,15 +34,15 @@ impl Rivals {
         state: Option<&Section>,
     ) -> Vec<Self> {
         let (header, hash) = (&offered.header, offered.header.hash());
-        let place = Mark { prefix: header.scope(), generation: header.generation };
-        let disowned = |mark, entry| state?.ancestry.rival_of(mark, entry).map(|_| entry);
+        let place = Tip { prefix: header.scope(), generation: header.generation };
+        let disowned = |tip, entry| state?.ancestry.conflict_with(tip, entry).map(|_| entry);
         let contradiction = |(&prefix, anchor): (&Prefix, &Anchor)| {
             let seen = anchor.last_seen.as_ref();
-            let accepted = (seen.and_then(|seen| seen.ancestry.rival_of(place, hash)))
-                .or_else(|| disowned(Mark { prefix, generation: anchor.generation }, anchor.head))
-                .or_else(|| seen.and_then(|seen| disowned(seen.mark(), seen.head())))?;
+            let accepted = (seen.and_then(|seen| seen.ancestry.conflict_with(place, hash)))
+                .or_else(|| disowned(Tip { prefix, generation: anchor.generation }, anchor.head))
+                .or_else(|| seen.and_then(|seen| disowned(seen.tip(), seen.head())))?;
             let prefix = if prefix.contains(place.prefix) { place.prefix } else { prefix };
-            Some(Self { prefix, accepted, rival: offered.clone() })
+            Some(Self { prefix, accepted, conflicting: offered.clone() })
         };
         anchors.filter_map(contradiction).collect()
     }
