@@ -119,7 +119,7 @@ impl Unconfirmed {
 
     /// Brings the client's whole map up to date, as far as quorums answer.
     pub async fn ask(client: &Client) -> Result<Self> {
-        Ok(Self::new(&client.confirmed_survey().await?.complete()?.unconfirmed))
+        Ok(Self::new(&client.scan_and_confirm().await?.complete()?.unconfirmed))
     }
 
     pub fn warning(&self) -> Option<String> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use sectionstore_client::{Client, Survey, Ticket};
+use sectionstore_client::{Client, NetworkScan, Ticket};
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Role, Section};
 use serde::Serialize;
@@ -71,7 +71,7 @@ impl Status {
 
     /// Prints the sections that answer, and fails if there are others.
     async fn show_map(&self, client: &Client, console: Console) -> Result<()> {
-        let Survey { sections, unreached, unconfirmed } = client.confirmed_survey().await?;
+        let NetworkScan { sections, unreached, unconfirmed } = client.scan_and_confirm().await?;
         let book = client.book().await?;
         let map = client.map().await?;
         let show = |section: &Section| {
@@ -105,9 +105,10 @@ impl Status {
         );
         for section in sections {
             let Shown { prefix, generation, hash, elders, adults, newcomers, remark, .. } = section;
-            let doubt = if section.confirmed { "" } else { "  UNCONFIRMED: may be out of date" };
+            let warning = if section.confirmed { "" } else { "  UNCONFIRMED: may be out of date" };
             let sizes = format!("{:>6}  {:>6}  {:>9}", elders.len(), adults.len(), newcomers.len());
-            text += &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{doubt}{remark}\n");
+            text +=
+                &format!("/{prefix:<13}{generation:>10}  {hash:.8}  {sizes}{warning}{remark}\n");
             let roles = [("elder", elders), ("adult", &(adults - elders)), ("newcomer", newcomers)];
             for (role, members) in roles.iter().filter(|_| self.members) {
                 text.extend(members.iter().map(|address| {

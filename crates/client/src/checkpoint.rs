@@ -41,25 +41,25 @@ impl Service<'_> {
     /// Signs where the sections stand now, and announces that.
     pub async fn renew(&self) -> Result<Renewed, Error> {
         let (network, last) = (self.client.network(), self.last()?);
-        let survey = self.client.confirmed_survey().await?;
+        let scanned = self.client.scan_and_confirm().await?;
         let (mut notices, alarms) =
             (self.notices(last.as_ref()).await?, self.client.forks().await?);
         // Every party that started from the old key's checkpoints gives up its map for the new key's
         // first. Signed from a map that the thief has misled, that would carry off nearly all nodes.
         let (epoch, map) = (Some(notices.service_key(network).epoch), self.client.map().await?);
-        let is_doubtful = map.anchors().values().any(|it| it.epoch.is_some() && it.epoch < epoch);
-        if is_doubtful && !self.trusts_map {
-            return Err(Error::DoubtfulMap);
+        let is_untrusted = map.anchors().values().any(|it| it.epoch.is_some() && it.epoch < epoch);
+        if is_untrusted && !self.trusts_map {
+            return Err(Error::UntrustedMap);
         }
         let is_sound = |prefix: Prefix| {
-            !survey.unconfirmed.contains(&prefix)
+            !scanned.unconfirmed.contains(&prefix)
                 && !alarms.iter().any(|a| a.prefix.overlaps(prefix))
         };
         let (sound, unsound): (Vec<_>, Vec<_>) =
-            survey.sections.iter().partition(|section| is_sound(section.prefix()));
+            scanned.sections.iter().partition(|section| is_sound(section.prefix()));
         let fresh = BTreeMap::from_iter(sound.into_iter().map(|s| (s.prefix(), s.into())));
         let mut repeated = Vec::from_iter(unsound.iter().map(|section| section.prefix()));
-        repeated.extend(survey.unreached.keys());
+        repeated.extend(scanned.unreached.keys());
 
         // Never the network's last checkpoint, which may be a thief's.
         let previous = last.as_ref().and_then(|last| last.service().checkpoint.as_ref());
@@ -68,7 +68,7 @@ impl Service<'_> {
         let sections = checkpoint.points().len();
         let signed = notices
             .amend_service(network, &self.key, |notice| notice.checkpoint = Some(checkpoint));
-        signed.map_err(Error::Notice)?;
+        signed.map_err(Error::NoteBody)?;
         // Stored first, or after a crash it would look like someone else's.
         self.store(&notices).map_err(Error::at(self.dir))?;
         let number = notices.versions().service.number;
@@ -81,7 +81,7 @@ impl Service<'_> {
         let (network, seen) = (self.client.network(), self.client.notices().await?);
         let notices = Notices::newest(network, last.into_iter().chain([&seen]));
         if notices.service_key(network).key != self.key.public() {
-            return Err(Error::Notice(sectionstore_protocol::notice::BadNotice::WrongKey(
+            return Err(Error::NoteBody(sectionstore_protocol::notice::BadNotice::WrongKey(
                 "service",
             )));
         }

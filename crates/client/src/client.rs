@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_net::{Config, Touring, Transport};
+use sectionstore_net::{Config, Scanning, Transport};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{
     Client as Machine, OpId, Outcome, Proof, ReadError, WriteError, WriteOptions,
@@ -47,7 +47,7 @@ const TICKET_PEERS: usize = 8;
 
 /// The network as far as it answers. The two parts together tile the address space.
 #[derive(Debug)]
-pub struct Survey {
+pub struct NetworkScan {
     /// The sections that were fetched, in the order of their prefixes.
     pub sections: Vec<Section>,
     /// The other prefixes, each of which may be several sections, and why they were not.
@@ -56,7 +56,7 @@ pub struct Survey {
     pub unconfirmed: BTreeSet<Prefix>,
 }
 
-impl Survey {
+impl NetworkScan {
     /// Fails if a part of the address space was not reached.
     pub fn complete(mut self) -> Result<Self, Error> {
         self.unreached.pop_first().map_or(Ok(self), |(_, cause)| Err(cause))
@@ -71,7 +71,7 @@ pub struct Client {
     /// Whom a client without a map asks for a checkpoint, before its first operation.
     first_peers: Option<Arc<[Peer]>>,
     has_asked: Arc<OnceCell<()>>,
-    pub(crate) touring: Touring,
+    pub(crate) scanning: Scanning,
 }
 
 impl Client {
@@ -100,7 +100,7 @@ impl Client {
         let mut config =
             Config::client(network.clone(), key.unwrap_or(entropy()?.into()), &ticket.peers);
         config.notices = machine.notices().clone();
-        let touring = config.touring.clone();
+        let scanning = config.scanning.clone();
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..endpoints {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
@@ -109,7 +109,7 @@ impl Client {
         let (commands, queue) = mpsc::unbounded_channel();
         let (endpoints, proofs) = (Endpoints::new(transports), Proofs::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
-        Ok(Self { network, commands, first_peers, has_asked: Arc::default(), touring })
+        Ok(Self { network, commands, first_peers, has_asked: Arc::default(), scanning })
     }
 
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
@@ -204,35 +204,35 @@ impl Client {
     /// Every section, each fetched afresh, in the order of their prefixes. They tile the address
     /// space.
     pub async fn sections(&self) -> Result<Vec<Section>, Error> {
-        Ok(self.survey().await?.complete()?.sections)
+        Ok(self.scan_network().await?.complete()?.sections)
     }
 
     /// Fetches every section afresh, and makes do with those that can be reached. Each comes from
     /// one node, which may be behind, so all are unconfirmed.
-    pub async fn survey(&self) -> Result<Survey, Error> {
+    pub async fn scan_network(&self) -> Result<NetworkScan, Error> {
         self.survey_rest(&mut BTreeSet::new(), BTreeMap::new()).await
     }
 
-    /// A survey in which each section's elders are asked to confirm it, as for a write. A section
+    /// A scan in which each section's elders are asked to confirm it, as for a write. A section
     /// that they confirm is no older than this call, here and in whatever this client gives later.
     /// One that has no quorum costs five seconds.
-    pub async fn confirmed_survey(&self) -> Result<Survey, Error> {
-        let _tour = self.touring.begin();
+    pub async fn scan_and_confirm(&self) -> Result<NetworkScan, Error> {
+        let _scan = self.scanning.begin();
         let (mut fresh, mut failed) = Default::default();
         let (mut asked, mut confirmed) = (BTreeSet::new(), BTreeSet::new());
         // Elders may tell of splits and merges, and then there are more sections to fetch.
         for _ in 0..=Prefix::MAX_DEPTH {
-            let mut survey = self.survey_rest(&mut fresh, failed).await?;
-            survey.unconfirmed.retain(|prefix| !confirmed.contains(prefix));
-            let new = Vec::from_iter(survey.unconfirmed.difference(&asked).copied());
+            let mut scanned = self.survey_rest(&mut fresh, failed).await?;
+            scanned.unconfirmed.retain(|prefix| !confirmed.contains(prefix));
+            let new = Vec::from_iter(scanned.unconfirmed.difference(&asked).copied());
             if new.is_empty() {
-                return Ok(survey);
+                return Ok(scanned);
             }
             let turns = Semaphore::new(CONFIRMATIONS_AT_ONCE);
             let tips = try_join_all(new.iter().map(|prefix| self.confirm(*prefix, &turns))).await?;
             confirmed.extend(tips.into_iter().flatten().map(|tip| tip.prefix));
             asked.extend(new);
-            failed = survey.unreached;
+            failed = scanned.unreached;
         }
         Err(Error::Lookup(LookupError::Behind))
     }
@@ -255,7 +255,7 @@ impl Client {
         &self,
         fresh: &mut BTreeSet<Prefix>,
         mut failed: BTreeMap<Prefix, Error>,
-    ) -> Result<Survey, Error> {
+    ) -> Result<NetworkScan, Error> {
         // Each round learns of the siblings of the sections that it finds, a level further down.
         for _ in 0..=Prefix::MAX_DEPTH {
             let map = self.map().await?;
@@ -270,7 +270,7 @@ impl Client {
             failed.retain(|prefix, _| stale.remove(prefix));
             if stale.is_empty() {
                 let unconfirmed = sections.iter().map(|section| section.prefix()).collect();
-                return Ok(Survey { sections, unreached: failed, unconfirmed });
+                return Ok(NetworkScan { sections, unreached: failed, unconfirmed });
             }
             let mut found = stream::iter(stale)
                 .map(|prefix| async move { (prefix, self.locate(prefix.first()).await) })
@@ -310,8 +310,8 @@ impl Client {
     pub async fn announce(&self, notices: Notices) -> Result<usize, Error> {
         self.look(move |driver| driver.endpoints.any().learn(&notices)).await?;
         // A section that does not answer must not keep the notice from the rest.
-        let mut survey = self.survey().await?;
-        let mut peers = self.spread_of(&survey.sections).await?;
+        let mut scanned = self.scan_network().await?;
+        let mut peers = self.spread_of(&scanned.sections).await?;
         if peers.is_empty() {
             // Under a false or voided checkpoint a new client gets no map, and this may be the cure.
             peers = self.directions().await?.peers;
@@ -320,7 +320,7 @@ impl Client {
             Vec::from_iter(peers.into_iter().map(|peer| driver.endpoints.any().swap_notices(peer)))
         });
         let taken = join_all(swaps.await?).await.into_iter().filter(|taken| *taken).count();
-        let cause = survey.unreached.pop_first().map(|(_, cause)| cause);
+        let cause = scanned.unreached.pop_first().map(|(_, cause)| cause);
         if taken > 0 {
             Ok(taken)
         } else {

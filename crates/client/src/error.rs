@@ -64,7 +64,7 @@ pub enum Error {
     #[error("cannot start a client: {0}")]
     Start(String),
     #[error("{0}")]
-    Notice(BadNotice),
+    NoteBody(BadNotice),
     #[error(
         "someone else has signed a checkpoint with the service key: unless that was a second copy \
          of this command, the key is stolen, so have the root replace it"
@@ -80,7 +80,7 @@ pub enum Error {
          thief's. Give --map-dir a map that was begun before the theft, such as a copy of a \
          gateway's, and add --trust-map"
     )]
-    DoubtfulMap,
+    UntrustedMap,
     #[error("the client has been closed")]
     Closed,
     #[error("{path:?}: {cause}")]

@@ -24,7 +24,7 @@ impl Client {
     pub async fn held(&self, link: &Link) -> Result<BTreeSet<Address>, Error> {
         let chunks = self.reader().chunks(link).await?;
         let mut shares = BTreeMap::<PublicKey, (Tip, Vec<Address>)>::new();
-        for section in self.survey().await?.sections {
+        for section in self.scan_network().await?.sections {
             for chunk in chunks.range(section.prefix().range()) {
                 for (_, holder) in section.holders(chunk) {
                     shares.entry(holder).or_insert((section.tip(), Vec::new())).1.push(*chunk);

@@ -76,7 +76,7 @@ mod versions;
 mod waits;
 mod window;
 
-pub use client::{Client, Survey};
+pub use client::{Client, NetworkScan};
 pub use diff::Difference;
 pub use edit::Edit;
 pub use error::{Error, Flaw};

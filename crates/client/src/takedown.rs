@@ -77,12 +77,12 @@ impl Client {
             true => Err(Error::TakenDown(chunk)),
             false => Ok(()),
         });
-        let (mut collections, mut records, mut doubt) = (other.to_vec(), BTreeSet::new(), None);
-        let survey = self.confirmed_survey().await?;
-        for section in &survey.sections {
+        let (mut collections, mut records, mut failure) = (other.to_vec(), BTreeSet::new(), None);
+        let scanned = self.scan_and_confirm().await?;
+        for section in &scanned.sections {
             for (name, head) in &section.names {
-                if survey.unconfirmed.contains(&section.prefix()) {
-                    doubt =
+                if scanned.unconfirmed.contains(&section.prefix()) {
+                    failure =
                         Some(Error::Unconfirmed { name: name.clone(), seen: Some(head.number) });
                 }
                 records.insert(head.record);
@@ -95,14 +95,14 @@ impl Client {
                     }
                     Ok::<_, Error>(())
                 };
-                doubt = chain.await.err().or(doubt);
+                failure = chain.await.err().or(failure);
             }
         }
-        let doubt = doubt.or(survey.complete().err());
+        let failure = failure.or(scanned.complete().err());
         let mut cover = cover::compute(&reader, lines, &collections, &|_, _| {}).await?;
         // Anyone can list a version's record as a file. Without it, no earlier version could be found.
         cover.lines.iter_mut().for_each(|line| line.covered.retain(|c| !records.contains(c)));
-        cover.unread = cover.unread.or(doubt);
+        cover.unread = cover.unread.or(failure);
         Ok(cover)
     }
 

@@ -138,7 +138,7 @@ impl Monitor {
         };
         tokio::select! {
             closed = drawing => closed,
-            () = self.call_the_roll() => unreachable!("the rounds never end"),
+            () = self.poll_members() => unreachable!("the rounds never end"),
             () = self.count_members() => unreachable!("the rounds never end"),
         }
     }
@@ -170,7 +170,7 @@ impl Monitor {
         known.health = health;
     }
 
-    async fn call_the_roll(&self) {
+    async fn poll_members(&self) {
         for turn in 0.. {
             sleep(ELDERS_EVERY).await;
             if self.known().pace().is_none() {

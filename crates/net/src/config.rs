@@ -23,21 +23,21 @@ pub enum Role {
 /// Whether a client is going round the whole network. It then keeps no new connection for later, as
 /// those to all elders would take 500 MB. Clones share the answer.
 #[derive(Clone, Debug, Default)]
-pub struct Touring(Arc<AtomicUsize>);
+pub struct Scanning(Arc<AtomicUsize>);
 
-struct Tour(Touring);
+struct ScanGuard(Scanning);
 
-impl Drop for Tour {
+impl Drop for ScanGuard {
     fn drop(&mut self) {
         self.0.0.fetch_sub(1, Relaxed);
     }
 }
 
-impl Touring {
+impl Scanning {
     /// It is, until the result is dropped.
     pub fn begin(&self) -> impl Send + use<> {
         self.0.fetch_add(1, Relaxed);
-        Tour(self.clone())
+        ScanGuard(self.clone())
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -73,7 +73,7 @@ pub struct Config {
     /// After accepting this many, we pause for about a second to forget the keys that we have seen.
     pub handshakes: usize,
     /// For a client.
-    pub touring: Touring,
+    pub scanning: Scanning,
 }
 
 impl Config {
@@ -93,7 +93,7 @@ impl Config {
             download: None,
             meter: Meter::default(),
             handshakes,
-            touring: Touring::default(),
+            scanning: Scanning::default(),
         }
     }
 

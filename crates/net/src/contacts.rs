@@ -35,7 +35,7 @@ async fn fetch(network: &Network, contact: &str, local: bool) -> Result<Directio
     }
     let http = reqwest::Client::builder()
         .tls_backend_preconfigured(tls::trusting_nobody())
-        .dns_resolver(Arc::new(Resolver { local }))
+        .dns_resolver(Arc::new(DnsResolver { local }))
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         .timeout(TIMEOUT)
@@ -53,11 +53,11 @@ async fn fetch(network: &Network, contact: &str, local: bool) -> Result<Directio
     Ok(codec::decode(&body)?)
 }
 
-struct Resolver {
+struct DnsResolver {
     local: bool,
 }
 
-impl Resolve for Resolver {
+impl Resolve for DnsResolver {
     fn resolve(&self, name: Name) -> Resolving {
         let local = self.local;
         Box::pin(async move {

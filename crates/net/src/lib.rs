@@ -62,7 +62,7 @@ mod tls;
 mod transport;
 mod turns;
 
-pub use config::{Config, Role, Touring, listen_near};
+pub use config::{Config, Role, Scanning, listen_near};
 pub use meter::{Books, Meter};
 pub use progress::Reports;
 pub use quic::endpoint::BindError;

@@ -58,10 +58,10 @@ impl Disk {
     pub fn new(file: JournalFile, chunks: Chunks) -> Self {
         let (finish, finished) = mpsc::unbounded_channel();
         let (journal, ops) = blocking::channel();
-        let scribe = Scribe { file, ops, finish: finish.clone() };
+        let writer = JournalWriter { file, ops, finish: finish.clone() };
         Self {
             journal,
-            journal_thread: thread::spawn(|| scribe.run()),
+            journal_thread: thread::spawn(|| writer.run()),
             chunks: Arc::new(chunks),
             readers: Arc::new(Semaphore::new(READERS)),
             writers: Arc::new(Semaphore::new(WRITERS)),
@@ -181,13 +181,13 @@ fn report(finish: &mpsc::UnboundedSender<Finished>, finished: Finished) {
 }
 
 /// The journal's thread.
-struct Scribe {
+struct JournalWriter {
     file: JournalFile,
     ops: blocking::Receiver<(DiskId, JournalOp)>,
     finish: mpsc::UnboundedSender<Finished>,
 }
 
-impl Scribe {
+impl JournalWriter {
     fn run(mut self) {
         if let Err(error) = self.serve() {
             report(&self.finish, Err(error));

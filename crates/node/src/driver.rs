@@ -351,7 +351,7 @@ impl<T: Tap> Driver<T> {
         let stall = self.node.stall(self.now());
         if stall != self.status.borrow().stall {
             match stall {
-                Some(why @ (Stall::CatchingUp | Stall::Recalling)) => {
+                Some(why @ (Stall::CatchingUp | Stall::RecoveringVotes)) => {
                     info!("not voting yet: {why}")
                 }
                 Some(why) => warn!("the elder is held up: {why}"),

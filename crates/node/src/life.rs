@@ -28,7 +28,7 @@ use crate::{Config, memory};
 /// Time for the last transport's tasks to end, and so to free its port.
 const BETWEEN_RUNS: Duration = Duration::from_millis(500);
 
-/// A disk that fails one write may well fail the next, and each start costs the neighbours a survey.
+/// A disk that fails one write may well fail the next, and each start costs the neighbours a reconciliation.
 const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
 
 /// Why a node cannot run.

@@ -200,14 +200,14 @@ mod tests {
     }
 
     /// A month of 500 GB, in which a crowd takes what it can at the start of each hour, and the
-    /// section then needs its part of `duty`. Gives what the crowd had on each day.
-    fn month(duty: u64) -> (Allowance, Vec<u64>) {
+    /// section then needs its part of `upkeep`. Gives what the crowd had on each day.
+    fn month(upkeep: u64) -> (Allowance, Vec<u64>) {
         let (mut allowance, mut days) = (Allowance::new(Some(500 * GB), 0, HOURS), vec![0; 30]);
         for hour in 0..HOURS {
             allowance.set_hours_left(HOURS - hour);
             days[hour as usize / 24] +=
                 (0..12).map(|n| drain(&mut allowance, source(n))).sum::<u64>();
-            allowance.count(None, duty / u64::from(HOURS));
+            allowance.count(None, upkeep / u64::from(HOURS));
         }
         (allowance, days)
     }
@@ -221,11 +221,11 @@ mod tests {
     #[test]
     fn readers_get_what_the_section_leaves_and_never_make_the_node_step_aside() {
         let mut before = u64::MAX;
-        for duty in [0, 50, 150, 250].map(|gb| gb * GB) {
-            let (allowance, days) = month(duty);
+        for upkeep in [0, 50, 150, 250].map(|gb| gb * GB) {
+            let (allowance, days) = month(upkeep);
             let read = days.iter().sum();
-            assert!(allowance.level() <= Level::Low, "{} beside {duty}", allowance.used());
-            assert!(read < before && read + duty > 365 * GB, "{read} beside {duty}");
+            assert!(allowance.level() <= Level::Low, "{} beside {upkeep}", allowance.used());
+            assert!(read < before && read + upkeep > 365 * GB, "{read} beside {upkeep}");
             before = read;
         }
     }

@@ -12,7 +12,7 @@ pub enum Message {
     /// The sender has started the height for this, and a proposer with nothing better adopts it.
     Work(Draft),
     /// The sender wants a height, even an empty one, to see who still votes.
-    RollCall(Slot),
+    Heartbeat(Slot),
     /// A round's proposal. Any elder may pass it on.
     Proposal(Proposal),
     /// Votes of one slot and round: the sender's own, or those that it passes on.
@@ -24,7 +24,7 @@ impl Message {
     pub fn slot(&self) -> Option<Slot> {
         match self {
             Self::Work(draft) | Self::Proposal(Proposal { draft, .. }) => Some(draft.header.slot()),
-            Self::RollCall(slot) => Some(*slot),
+            Self::Heartbeat(slot) => Some(*slot),
             Self::Votes(votes) => Some(votes.first()?.vote.slot),
         }
     }

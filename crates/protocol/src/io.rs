@@ -9,7 +9,7 @@ use crate::chunk::BadChunk;
 use crate::contact::Book;
 use crate::disk::DiskOp;
 use crate::history::{Member, Section, Tip};
-use crate::wire::{Call, Note, Notice, Refusal, Reply, Request, Response};
+use crate::wire::{Call, Note, NoteBody, Refusal, Reply, Request, Response};
 use crate::{Address, Network, Notices, Peer, PublicKey, SecretKey, Stamp};
 
 /// A reading of the driver's monotonic clock. No safety rule depends on it.
@@ -196,9 +196,9 @@ impl Outbox {
         self.net.push_back(NetOp::Reply { id, reply });
     }
 
-    /// Sends a notice.
-    pub fn notify(&mut self, to: Peer, notice: Notice) {
-        self.net.push_back(NetOp::Notify { to, note: Note { tip: self.tip, notice } });
+    /// Sends a note.
+    pub fn notify(&mut self, to: Peer, body: NoteBody) {
+        self.net.push_back(NetOp::Notify { to, note: Note { tip: self.tip, body } });
     }
 
     /// Gives the disk work.
@@ -247,21 +247,21 @@ impl Context<'_> {
     }
 
     /// Tells a member of the node's own section.
-    pub fn notify(&mut self, to: PublicKey, notice: Notice) {
-        self.out.notify(self.book.peer(to), notice);
+    pub fn notify(&mut self, to: PublicKey, body: NoteBody) {
+        self.out.notify(self.book.peer(to), body);
     }
 
     /// Tells every sitting elder but the node itself.
-    pub fn notify_elders(&mut self, notice: &Notice) {
+    pub fn notify_elders(&mut self, body: &NoteBody) {
         let (own, section) = (self.key.public(), self.section);
         for seat in section.authority.seats.iter().filter(|seat| seat.key != own) {
-            self.notify(seat.key, notice.clone());
+            self.notify(seat.key, body.clone());
         }
     }
 
     /// Whether the section still takes new chunks under the grant of `stamp`.
     ///
-    /// Holders, go-betweens and elders must agree on this, or an elder would demote a holder for
+    /// Holders, forwarders and elders must agree on this, or an elder would demote a holder for
     /// refusing. So the notices that the section has adopted decide. Only for the moment between
     /// hearing of later ones and adopting them are their lists gone, and then the later ones do.
     pub fn check_grant(&self, stamp: &Stamp) -> Result<(), Refusal> {

@@ -107,7 +107,7 @@ impl Share {
 ///
 /// Two nodes whose addresses part at some bit share nothing if each side of that bit has `count`
 /// adults that cover the whole section, as every chunk is closer to all of one side.
-pub fn companions(
+pub fn overlapping_adults(
     owner: &Address,
     section: Prefix,
     adults: &[Place],
@@ -152,7 +152,7 @@ mod tests {
             let all = Vec::from_iter(nodes.into_iter().map(|(a, n)| (Address(a), radius(n))));
             let owner = *owner.get(&all);
             let share = Share::new(owner, Prefix::ROOT, all.clone(), 7);
-            let companions = companions(&owner.0, Prefix::ROOT, &all, 7);
+            let overlapping_adults = overlapping_adults(&owner.0, Prefix::ROOT, &all, 7);
             let mut fewer = all.clone();
             fewer.remove(gone.index(all.len()));
             let grown = Share::new(owner, Prefix::ROOT, fewer, 7);
@@ -164,7 +164,7 @@ mod tests {
                 prop_assert!(grown.covers(&chunk) == (own < 7) || grown.may_exceed(&share));
                 let keepers = all.iter().filter(|o| **o != owner && rank(**o, &all, &chunk) < 7);
                 for (other, _) in keepers.filter(|_| own < 7) {
-                    prop_assert!(companions.contains(other));
+                    prop_assert!(overlapping_adults.contains(other));
                 }
             }
         }

@@ -5,7 +5,7 @@ use sectionstore_protocol::consensus::{Message, Proposal};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::{Boot, Event, Node};
-use sectionstore_protocol::wire::{Note, Notice};
+use sectionstore_protocol::wire::{Note, NoteBody};
 use sectionstore_protocol::{Signature, Time, codec};
 use sectionstore_sim::{Input, Machine};
 
@@ -87,5 +87,5 @@ fn proposal(scene: &NodeScene, node: &Node, round: u32, change: Change) -> Optio
     let draft = section.draft(&scene.network, change.into()).ok()?;
     let signature = Signature([0; 32], [0; 32]);
     let message = Message::Proposal(Proposal { round, valid_round: None, draft, signature });
-    Some(Note { tip: section.tip(), notice: Notice::Consensus(message) })
+    Some(Note { tip: section.tip(), body: NoteBody::Consensus(message) })
 }

@@ -132,7 +132,7 @@ impl Stage {
     fn record_clients(&mut self, world: &mut World) {
         let (plain, mut checkpointed) = (world.ticket(), world.ticket());
         let (key, checkpoint) = (world.cast().service(), Some(world.checkpoint()));
-        let sign = |notice: &mut ServiceNotice| notice.checkpoint = checkpoint;
+        let sign = |service: &mut ServiceNotice| service.checkpoint = checkpoint;
         checkpointed.notices.amend_service(world.network(), key, sign).unwrap();
         let (address, chunk) = world.new_chunk(40);
         for (ticket, task) in [

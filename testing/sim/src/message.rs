@@ -6,7 +6,7 @@ use std::ops::{AddAssign, Sub};
 
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::wire::{
-    Call, Note, Notice, Priority, Reply, Request, Response, custody,
+    Call, Note, NoteBody, Priority, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{PublicKey, codec};
 
@@ -95,11 +95,11 @@ impl Envelope {
 
     /// Whether it tells an elder of a member's request.
     pub fn is_member_request(&self) -> bool {
-        self.message.note().is_some_and(|note| matches!(note.notice, Notice::MemberRequest(_)))
+        self.message.note().is_some_and(|note| matches!(note.body, NoteBody::MemberRequest(_)))
     }
 }
 
-/// What a message is about: the name of its request or notice.
+/// What a message is about: the name of its request or note.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs)]
 pub enum Kind {
@@ -109,7 +109,7 @@ pub enum Kind {
     Entries,
     Contacts,
     Join,
-    Recall,
+    OwnVotes,
     Confirm,
     Read,
     Write,
@@ -136,7 +136,7 @@ impl From<&Request> for Kind {
             Request::Contacts(_) | Request::Notices(_) => Self::Contacts,
             Request::Join(_) => Self::Join,
             Request::Publish(_) => Self::MemberRequest,
-            Request::Recall => Self::Recall,
+            Request::OwnVotes => Self::OwnVotes,
             Request::Confirm { .. } | Request::Consent => Self::Confirm,
             Request::Read { .. } => Self::Read,
             Request::Write { .. } | Request::Custody(custody::Request::Store { .. }) => Self::Write,
@@ -146,19 +146,19 @@ impl From<&Request> for Kind {
     }
 }
 
-impl From<&Notice> for Kind {
-    fn from(notice: &Notice) -> Self {
-        match notice {
-            Notice::Ahead => Self::Ahead,
-            Notice::Consensus(_) => Self::Consensus,
-            Notice::Report(_) => Self::Report,
-            Notice::Ready(_) => Self::Ready,
-            Notice::MemberRequest(_) | Notice::Leaving => Self::MemberRequest,
-            Notice::Suspect(_) => Self::Suspect,
-            Notice::Equivocation(_) => Self::Equivocation,
-            Notice::Merge => Self::Merge,
-            Notice::Decided { .. } => Self::Decided,
-            Notice::Moved(_) => Self::Moved,
+impl From<&NoteBody> for Kind {
+    fn from(body: &NoteBody) -> Self {
+        match body {
+            NoteBody::Ahead => Self::Ahead,
+            NoteBody::Consensus(_) => Self::Consensus,
+            NoteBody::Report(_) => Self::Report,
+            NoteBody::Ready(_) => Self::Ready,
+            NoteBody::MemberRequest(_) | NoteBody::Leaving => Self::MemberRequest,
+            NoteBody::Suspect(_) => Self::Suspect,
+            NoteBody::Equivocation(_) => Self::Equivocation,
+            NoteBody::Merge => Self::Merge,
+            NoteBody::Decided { .. } => Self::Decided,
+            NoteBody::Moved(_) => Self::Moved,
         }
     }
 }

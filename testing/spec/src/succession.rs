@@ -1,5 +1,5 @@
-//! Seating a new set of elders, as in the protocol's `check_ready`, `Agenda::succession` and
-//! `Laggards`.
+//! Seating a new set of elders, as in the protocol's `check_ready`, `PendingChanges::succession` and
+//! `Inactivity`.
 //!
 //! Each of the new set sits already or is new, and works, is dead or lies. Each honest old elder
 //! hears the "ready" of those that work, and of a liar only if the liar wishes. A lying old elder

@@ -17,7 +17,11 @@ pub fn describe(status: &Status, page: &mut Page) {
     page.gauge("quorum_lost", "Whether too many elders are silent", health.lacks_quorum);
     for (name, help, stall) in [
         ("elder_catching_up", "Whether it has a seat, and is behind", Stall::CatchingUp),
-        ("elder_recalling", "Whether it is asking how it voted before a restart", Stall::Recalling),
+        (
+            "elder_recalling",
+            "Whether it is asking how it voted before a restart",
+            Stall::RecoveringVotes,
+        ),
         ("elder_abstaining", "Whether it abstains until the next entry", Stall::Abstaining),
         ("elder_awaiting_disk", "Whether its votes wait for its disk", Stall::Disk),
         ("elder_awaiting_quorum", "Whether an entry is overdue", Stall::NoQuorum),

@@ -150,7 +150,7 @@ fn of_seat(status: &Status) -> Option<Problem> {
     let stall = status.stall?;
     let advice = match stall {
         // Every start passes through these. If they last, the node's silent peers are reported.
-        Stall::CatchingUp | Stall::Recalling => return None,
+        Stall::CatchingUp | Stall::RecoveringVotes => return None,
         Stall::Abstaining => "This passes. It happens when a folder is restored from a backup.",
         Stall::Disk => "Check that its disk works and has room.",
         Stall::NoQuorum => "Keep the node running. If this lasts an hour, tell the steward.",

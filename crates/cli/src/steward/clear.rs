@@ -27,7 +27,7 @@ impl Args {
         let mut steward = Steward::open(&self.folder.dir)?;
         let root = self.root.read(&self.folder.dir, &steward.network)?;
         let clear = async |client: &Client| {
-            client.survey().await?;
+            client.scan_network().await?;
             let (map, mut entries) = (client.map().await?, Vec::new());
             for fork in map.forks() {
                 let (prefix, conflicting) = (fork.prefix, fork.conflicting.header.hash());

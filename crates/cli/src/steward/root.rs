@@ -82,7 +82,7 @@ impl ReplaceKey {
         let mut steward = Steward::open_without_key(dir, fresh_key()?)?;
         let root = self.root_key.read(dir, &steward.network)?;
         let look = async |client: &Client| {
-            let sections = client.survey().await?.sections;
+            let sections = client.scan_network().await?.sections;
             let members = sections.iter().flat_map(|section| section.members.keys());
             Ok((client.notices().await?, Vec::from_iter(members.map(|address| address.0))))
         };

@@ -16,7 +16,7 @@ fn behead(network: &Network) -> Result<Vec<Node>> {
     Ok(dead)
 }
 
-/// Every run must be refused. The reason can lag by a roll call.
+/// Every run must be refused. The reason can lag by a quorum check.
 fn await_refusal(shell: &Shell, line: &str, reason: &str) -> Result<()> {
     wait_until(reason, || Ok(shell.refuses(line, "").contains(reason)))
 }

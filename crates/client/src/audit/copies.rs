@@ -64,7 +64,7 @@ pub struct Shortfall {
 }
 
 /// One member's copies, with their lengths.
-struct Shelf<'a> {
+struct Holdings<'a> {
     section: &'a Section,
     key: PublicKey,
     /// None once it has failed to answer.
@@ -79,11 +79,11 @@ pub(super) async fn count(
 ) -> Copies {
     let members =
         sections.iter().flat_map(|section| section.members.iter().map(move |m| (section, m)));
-    let mut shelves: BTreeMap<Address, Shelf> = stream::iter(members)
+    let mut all_holdings: BTreeMap<Address, Holdings> = stream::iter(members)
         .map(async |(section, (address, member))| {
             let mut chunks = list(nodes, section, member.key, scope).await;
             chunks.iter_mut().for_each(|chunks| chunks.retain(|c, _| !takedowns.is_purged(c)));
-            (*address, Shelf { section, key: member.key, chunks })
+            (*address, Holdings { section, key: member.key, chunks })
         })
         .buffer_unordered(NODES_AT_ONCE)
         .collect()
@@ -92,23 +92,23 @@ pub(super) async fn count(
     let named = scope.chunks.iter().flatten().map(|chunk| (*chunk, 0));
     let mut lengths: BTreeMap<Address, u32> = named.collect();
     lengths.retain(|chunk, _| !takedowns.is_purged(chunk));
-    lengths.extend(shelves.values().filter_map(|shelf| shelf.chunks.as_ref()).flatten());
+    lengths.extend(all_holdings.values().filter_map(|holdings| holdings.chunks.as_ref()).flatten());
     let mut unlisted = BTreeMap::<Address, Vec<_>>::new();
     for (chunk, len) in &lengths {
         for holder in keepers(sections, chunk, HOLDERS) {
-            if !shelves[&holder].has(chunk) {
+            if !all_holdings[&holder].has(chunk) {
                 unlisted.entry(holder).or_default().push((*chunk, *len));
             }
         }
     }
     let must_prove = &|chunk: &Address| scope.proved && takedowns.of(chunk).is_none();
-    stream::iter(&mut shelves)
-        .for_each_concurrent(NODES_AT_ONCE, |(address, shelf)| {
+    stream::iter(&mut all_holdings)
+        .for_each_concurrent(NODES_AT_ONCE, |(address, holdings)| {
             let unlisted = unlisted.remove(address).unwrap_or_default();
-            async { shelf.chunks = shelf.confirm(nodes, unlisted, must_prove).await }
+            async { holdings.chunks = holdings.confirm(nodes, unlisted, must_prove).await }
         })
         .await;
-    tally(params, sections, lengths.into_keys(), &shelves)
+    tally(params, sections, lengths.into_keys(), &all_holdings)
 }
 
 pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Address> {
@@ -167,22 +167,22 @@ async fn list(
     Some(listed)
 }
 
-impl Shelf<'_> {
+impl Holdings<'_> {
     fn has(&self, chunk: &Address) -> bool {
         self.chunks.as_ref().is_some_and(|chunks| chunks.contains_key(chunk))
     }
 
-    /// The copies that count: those of `doubted` that the member proves, and the listed ones,
+    /// The copies that count: those of `unproved` that the member proves, and the listed ones,
     /// of which it `must_prove` some too.
     async fn confirm(
         &mut self,
         nodes: &impl Nodes,
-        mut doubted: Vec<(Address, u32)>,
+        mut unproved: Vec<(Address, u32)>,
         must_prove: &impl Fn(&Address) -> bool,
     ) -> Option<BTreeMap<Address, u32>> {
         let mut counted = self.chunks.take()?;
-        doubted.extend(counted.extract_if(.., |chunk, _| must_prove(chunk)));
-        let mut proofs = stream::iter(doubted)
+        unproved.extend(counted.extract_if(.., |chunk, _| must_prove(chunk)));
+        let mut proofs = stream::iter(unproved)
             .map(async |(chunk, len)| Some((chunk, len, self.proves(nodes, chunk, len).await?)))
             .buffer_unordered(PROOFS_AT_ONCE);
         while let Some(answer) = proofs.next().await {
@@ -206,19 +206,21 @@ fn tally(
     params: &Params,
     sections: &[Section],
     chunks: impl Iterator<Item = Address>,
-    shelves: &BTreeMap<Address, Shelf>,
+    all_holdings: &BTreeMap<Address, Holdings>,
 ) -> Copies {
     let mut counts: BTreeMap<Address, usize> = chunks.map(|chunk| (chunk, 0)).collect();
-    for (chunk, _) in shelves.values().filter_map(|shelf| shelf.chunks.as_ref()).flatten() {
+    for (chunk, _) in
+        all_holdings.values().filter_map(|holdings| holdings.chunks.as_ref()).flatten()
+    {
         *counts.entry(*chunk).or_default() += 1;
     }
-    let silent = shelves.iter().filter(|(_, shelf)| shelf.chunks.is_none());
+    let silent = all_holdings.iter().filter(|(_, holdings)| holdings.chunks.is_none());
     let silent = silent.map(|(address, _)| *address).collect();
     let mut found = Copies { chunks: counts.len(), silent, ..Copies::default() };
     for (chunk, copies) in counts {
         let keepers = keepers(sections, &chunk, params.copies());
         let (holders, spares) = keepers.split_at(keepers.len().min(HOLDERS));
-        let lacks = |node: &&Address| !shelves[*node].has(&chunk);
+        let lacks = |node: &&Address| !all_holdings[*node].has(&chunk);
         let lacking: Vec<_> = holders.iter().filter(lacks).copied().collect();
         let missing_spares = spares.iter().filter(lacks).count();
         *found.chunks_by_copies.entry(copies).or_default() += 1;

@@ -135,7 +135,7 @@ fn genuine(network: &Network, mut last: Hash, page: Vec<Entry>) -> Vec<Entry> {
 
 /// The latest entries that the members themselves have accepted, unverified. Each head came from
 /// one member, so only this shows a member that has followed another history.
-pub(super) async fn witnessed(nodes: &impl Nodes, heads: &[Section]) -> Vec<Arc<Certified>> {
+pub(super) async fn shown(nodes: &impl Nodes, heads: &[Section]) -> Vec<Arc<Certified>> {
     let members = heads.iter().flat_map(|head| head.members.iter().map(move |m| (head, m)));
     let mut answers = stream::iter(members)
         .map(|(head, (address, member))| {

@@ -42,7 +42,7 @@ const SECTIONS_AT_ONCE: usize = 8;
 
 /// Fetches every section's entries since the last audit in `records`, and replays them.
 pub async fn histories(client: &Client, records: &Records) -> Result<Histories, Error> {
-    let _tour = client.touring.begin();
+    let _scan = client.scanning.begin();
     let heads = client.sections().await?;
     check_histories(client, client.network(), (&client.map().await?, &heads), records).await
 }
@@ -72,9 +72,9 @@ pub async fn check_histories(
     }
     let old = records.old();
     let mut writer = records.begin(network, start)?;
-    let mut witnessed = fetch::witnessed(nodes, heads).await;
-    witnessed.retain(|seen| !map.is_retired(&seen.header));
-    let mut replay = Replay::new(network, start, old, witnessed);
+    let mut shown = fetch::shown(nodes, heads).await;
+    shown.retain(|seen| !map.is_retired(&seen.header));
+    let mut replay = Replay::new(network, start, old, shown);
     let junctions = &Mutex::new(start.heads());
     let mut fetched = stream::iter(heads)
         .map(async |head| {

@@ -150,18 +150,18 @@ pub(super) struct Replay<'a> {
     /// The gaps and the entries that follow from them, each with the fault that it is for a head.
     unjudged: BTreeMap<Hash, Option<Fault>>,
     /// What members stand at, by its hash, until the replay meets it.
-    witnessed: BTreeMap<Hash, Vec<Arc<Certified>>>,
+    shown: BTreeMap<Hash, Vec<Arc<Certified>>>,
     heads: Vec<Section>,
     found: Histories,
 }
 
 impl<'a> Replay<'a> {
-    /// Nothing `witnessed` may turn out to conflict with the history.
+    /// Nothing `shown` may turn out to conflict with the history.
     pub fn new(
         network: &'a Network,
         start: &'a Bookmark,
         old: u32,
-        witnessed: Vec<Arc<Certified>>,
+        shown: Vec<Arc<Certified>>,
     ) -> Self {
         let (terms, unjudged, heads) = Default::default();
         let mut replay = Self {
@@ -176,7 +176,7 @@ impl<'a> Replay<'a> {
             junctions: start.heads(),
             terms,
             unjudged,
-            witnessed: BTreeMap::new(),
+            shown: BTreeMap::new(),
             heads,
             found: Histories {
                 resumed: start.audits > 0,
@@ -185,8 +185,8 @@ impl<'a> Replay<'a> {
                 ..Histories::default()
             },
         };
-        for seen in witnessed {
-            replay.witnessed.entry(seen.header.hash()).or_default().push(seen);
+        for seen in shown {
+            replay.shown.entry(seen.header.hash()).or_default().push(seen);
         }
         for last in start.sections.iter().filter_map(|section| section.certified.as_ref()) {
             // Both halves of a split may stand at it, and the second time it is known already.
@@ -226,7 +226,7 @@ impl<'a> Replay<'a> {
     pub fn finish(mut self) -> (Histories, Result<Bookmark, Fault>) {
         let prefixes = self.heads.iter().map(|head| head.prefix());
         let untiled = (!tiles(Prefix::ROOT, prefixes)).then_some(Fault::Untiled);
-        let conflicting = self.witnessed.values().flatten().find(|seen| self.is_fork(seen));
+        let conflicting = self.shown.values().flatten().find(|seen| self.is_fork(seen));
         self.found.fault =
             untiled.or(self.found.fault).or(conflicting.map(|seen| fork(&seen.header)));
         self.found.sections = self.heads.len();
@@ -265,7 +265,7 @@ impl<'a> Replay<'a> {
     fn place(&mut self, certified: &Certified) -> Result<(), Fault> {
         let header = &certified.header;
         let (term, generation) = (header.authority.id(), header.generation);
-        self.witnessed.remove(&header.hash());
+        self.shown.remove(&header.hash());
         let known = self.terms.get(&term).cloned();
         if certified.approval.is_none() && known.as_ref().is_some_and(|k| k.contains(&generation)) {
             return Err(fork(header));

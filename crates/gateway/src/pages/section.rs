@@ -138,7 +138,7 @@ async fn history(site: &Site, section: &Section) -> Markup {
 fn tell(network: &Network, entry: &Entry) -> Markup {
     html! {
         @match &*entry.change {
-            Change::Batch(batch) if batch.changes() == 0 => "A roll call of the elders.",
+            Change::Batch(batch) if batch.changes() == 0 => "A heartbeat: it shows which elders still vote.",
             Change::Batch(batch) => (tell_batch(network, batch)),
             Change::Handover { ready } => { "Handed over to new elders, " (ready.len()) " in all." }
             Change::Split { .. } => { "Split /" (entry.header().authority.prefix) " in two." }

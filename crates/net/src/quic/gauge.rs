@@ -183,7 +183,7 @@ impl State {
         let last = std::mem::replace(&mut self.last, look);
         let slow_link = Some(self.speed.rate.max(BURST_RATES.0)).filter(|rate| *rate < LEAST_RATE);
         if let (true, Some(link)) = (look.is_queued, slow_link) {
-            // Here the trains are the second witness, and what waits in QUIC's buffers takes seconds
+            // Here the trains are a second measurement, and what waits in QUIC's buffers takes seconds
             // to drain. So the rate falls at once, and goes on falling while the queue lasts.
             (self.rate, self.clear_looks) = (BACK_OFF * self.rate.min(link), 0);
         } else if look.is_queued && last.is_queued {

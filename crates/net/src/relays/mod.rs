@@ -27,14 +27,14 @@ pub struct Known {
     local: bool,
     latest: watch::Sender<Notices>,
     /// Shared too, or a client's endpoints would each find out in turn.
-    doubts: watch::Sender<()>,
+    check_requests: watch::Sender<()>,
 }
 
 impl Known {
     pub fn new(config: &Config) -> Self {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
-        let (latest, doubts) = Default::default();
-        let known = Self { network, key: config.key.public(), local, latest, doubts };
+        let (latest, check_requests) = Default::default();
+        let known = Self { network, key: config.key.public(), local, latest, check_requests };
         known.learn(&config.notices);
         known
     }
@@ -73,13 +73,13 @@ impl Known {
     }
 
     /// Something is silent, and a relay may be why.
-    pub fn doubt(&self) {
-        self.doubts.send_replace(());
+    pub fn request_check(&self) {
+        self.check_requests.send_replace(());
     }
 
-    /// Wakes at each such doubt.
-    pub fn doubts(&self) -> watch::Receiver<()> {
-        self.doubts.subscribe()
+    /// Wakes at each such request.
+    pub fn check_requests(&self) -> watch::Receiver<()> {
+        self.check_requests.subscribe()
     }
 
     /// Names the network too, as a relay serves only its own.

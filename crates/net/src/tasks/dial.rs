@@ -61,7 +61,7 @@ pub async fn watch(
             if line.heard() != heard {
                 return;
             }
-            hub.relays.doubt();
+            hub.relays.request_check();
         }
         // While a connection is open, iroh sends a new dial only along its path.
         let moved = !reach.sockets.is_empty()
@@ -112,7 +112,7 @@ async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
                 return pending().await;
             }
             sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
-            hub.relays.doubt();
+            hub.relays.request_check();
             alpn::connect(&hub.config, &endpoint, at(hub.lookout.everywhere()), settings.clone())
                 .await
         };

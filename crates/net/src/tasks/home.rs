@@ -39,7 +39,7 @@ pub async fn keep(hub: Arc<Hub>) {
 
 async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant) -> SocketAddrV4 {
     let (lookout, mut changes) = (&hub.lookout, hub.relays.changes());
-    let (mut doubts, mut named) = (hub.relays.doubts(), hub.relays.list());
+    let (mut check_requests, mut named) = (hub.relays.check_requests(), hub.relays.list());
     let mut home = Home { socket: None, since: Instant::now() };
     lookout.settle(endpoint, &mut home, None).await;
     loop {
@@ -50,12 +50,12 @@ async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant
         // Nothing is checked while all is well.
         loop {
             let idle = if home.socket.is_some() { REHOME_AFTER } else { Duration::MAX };
-            let doubted = async {
+            let requested = async {
                 sleep(CHECK_AT_MOST_EVERY).await;
-                timeout(idle, doubts.changed()).await.is_ok()
+                timeout(idle, check_requests.changed()).await.is_ok()
             };
-            let is_doubted = tokio::select! {
-                is_doubted = doubted => is_doubted,
+            let is_requested = tokio::select! {
+                is_requested = requested => is_requested,
                 _ = changes.changed() => {
                     if named == hub.relays.list() {
                         continue;
@@ -73,7 +73,7 @@ async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant
                 lookout.settle(endpoint, &mut home, last).await;
                 break;
             }
-            if is_doubted {
+            if is_requested {
                 break;
             }
         }

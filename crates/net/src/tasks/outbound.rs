@@ -71,7 +71,7 @@ async fn call_peer(
     let glances = is_glance(&call.request);
     let (call, priority, len) = (&call, call.request.priority(), codec::encoded_len(&call));
     let link = hub.peers.link(to.key);
-    link.is_worth_keeping.fetch_or(!glances && !hub.config.touring.is_on(), Relaxed);
+    link.is_worth_keeping.fetch_or(!glances && !hub.config.scanning.is_on(), Relaxed);
     let mut turns = Vec::new();
     if priority != Priority::Agreement {
         if len > SMALL_BYTES {

@@ -25,8 +25,8 @@ const CLIENT_LINGER: Duration = Duration::from_secs(300);
 /// Either does not wait if it has only asked the way, or how the node is. That goes round all of the network, and
 /// this ends the connection before its first keep-alive.
 const GLANCE_LINGER: Duration = Duration::from_secs(4);
-/// On a [tour](crate::Touring), which makes a thousand connections a second.
-const TOUR_LINGER: Duration = Duration::from_secs(1);
+/// During a [scan of the network](crate::Scanning), which makes a thousand connections a second.
+const SCAN_LINGER: Duration = Duration::from_secs(1);
 /// Closing is left to the side that dialled. This is for one that never does.
 const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
 
@@ -69,7 +69,7 @@ async fn serve(hub: Arc<Hub>, link: Arc<Link>, line: Arc<Line>) {
         _ if !dialled => ACCEPTED_LINGER,
         (true, Role::Node) => NODE_LINGER,
         (true, Role::Client) => CLIENT_LINGER,
-        (false, _) if hub.config.touring.is_on() => TOUR_LINGER,
+        (false, _) if hub.config.scanning.is_on() => SCAN_LINGER,
         (false, _) => GLANCE_LINGER,
     };
     let unused = async {

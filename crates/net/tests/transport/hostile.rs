@@ -7,7 +7,9 @@ use sectionstore_net::{Config, Incoming};
 use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallError, NetOp};
 use sectionstore_protocol::release::PROTOCOL;
-use sectionstore_protocol::wire::{self, Call, Note, Notice, Priority, Refusal, Request, Response};
+use sectionstore_protocol::wire::{
+    self, Call, Note, NoteBody, Priority, Refusal, Request, Response,
+};
 use sectionstore_protocol::{Address, Peer, codec};
 
 use crate::party::*;
@@ -164,8 +166,8 @@ async fn strangers_who_hold_all_their_room_crowd_out_neither_member_nor_stranger
     }
     until(|| node.transport.stats().refused > 300).await;
 
-    let notice = Notice::Suspect(vec![Address([1; 32]); 10_000]);
-    member.transport.execute(NetOp::Notify { to: peer.clone(), note: Note { notice, ..note() } });
+    let body = NoteBody::Suspect(vec![Address([1; 32]); 10_000]);
+    member.transport.execute(NetOp::Notify { to: peer.clone(), note: Note { body, ..note() } });
     assert!(matches!(node.next().await, Incoming::Note(..)));
     let mut stranger = Party::node(2).await;
     let calls = async {

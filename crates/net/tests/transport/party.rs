@@ -10,7 +10,7 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::history::Tip;
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, RequestId};
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::wire::{Call, Note, Notice, Reply, Request, Response};
+use sectionstore_protocol::wire::{Call, Note, NoteBody, Reply, Request, Response};
 use sectionstore_protocol::{Address, Hash, Params, Peer, Reach};
 use tokio::time::{sleep, timeout};
 
@@ -44,7 +44,7 @@ pub fn bytes(len: usize) -> Bytes {
 }
 
 pub fn note() -> Note {
-    Note { tip: Tip::default(), notice: Notice::Ahead }
+    Note { tip: Tip::default(), body: NoteBody::Ahead }
 }
 
 pub async fn until(mut condition: impl FnMut() -> bool) {

@@ -74,14 +74,14 @@ impl Rounds {
     }
 
     fn round_of(&mut self, line: &Line, address: &Address) -> Option<(&Address, &mut Running)> {
-        let prefix = line.navigator.map().anchor(address).0;
+        let prefix = line.resolver.map().anchor(address).0;
         self.rounds.range_mut(prefix.range()).next()
     }
 
     /// Queues each waiter behind its section's round, or begins one.
     fn enrol(&mut self, line: &mut Line, mut waiters: Vec<Waiter>) {
         while let Some(&Waiter { address, .. }) = waiters.first() {
-            let (prefix, anchor) = line.navigator.map().anchor(&address);
+            let (prefix, anchor) = line.resolver.map().anchor(&address);
             let together: Vec<_> = waiters.extract_if(.., |w| prefix.covers(&w.address)).collect();
             if let Some((_, running)) = self.round_of(line, &address) {
                 running.queue.extend(together);

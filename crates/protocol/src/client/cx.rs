@@ -15,7 +15,7 @@ use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
 use crate::history::{Member, Role, Section, Tip};
 use crate::io::{CallId, CallResult, Outbox, back_off};
-use crate::lookup::{LookupError, Navigator, StableContacts};
+use crate::lookup::{LookupError, Resolver, StableContacts};
 use crate::map::Map;
 use crate::wire::Request;
 use crate::{Address, Hash, Network, Prefix, PublicKey, Time};
@@ -45,7 +45,7 @@ pub(super) struct Shared {
     pub now: Time,
     pub network: Network,
     pub out: Outbox,
-    pub navigator: Navigator,
+    pub resolver: Resolver,
     pub contacts: StableContacts,
     pub rounds: Rounds,
     pub speeds: Speeds,
@@ -63,12 +63,12 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(now: Time, network: Network, navigator: Navigator, mut nonces: Nonces) -> Self {
+    pub fn new(now: Time, network: Network, resolver: Resolver, mut nonces: Nonces) -> Self {
         Self {
             now,
             network,
             out: Outbox::default(),
-            navigator,
+            resolver,
             contacts: StableContacts::default(),
             rounds: Rounds::default(),
             speeds: Speeds::default(),
@@ -86,8 +86,8 @@ impl Shared {
 
     /// Takes the result of a call that is no operation's own.
     pub fn handle_reply(&mut self, id: CallId, result: CallResult) {
-        if self.navigator.awaits(id) {
-            self.navigator.handle_reply(self.now, &mut self.out, id, result);
+        if self.resolver.awaits(id) {
+            self.resolver.handle_reply(self.now, &mut self.out, id, result);
         } else if !self.stragglers.finish(id) {
             let (rounds, mut line) = self.rounds();
             rounds.handle_reply(&mut line, id, result);
@@ -95,14 +95,14 @@ impl Shared {
     }
 
     pub fn handle_timeout(&mut self) {
-        self.navigator.handle_timeout(self.now, &mut self.out, Duration::ZERO);
+        self.resolver.handle_timeout(self.now, &mut self.out, Duration::ZERO);
         let (rounds, mut line) = self.rounds();
         rounds.handle_timeout(&mut line);
     }
 
     /// The next result of a lookup or a round that an operation waits for.
     pub fn poll_input(&mut self) -> Option<(OpId, Input)> {
-        while let Some((address, result)) = self.navigator.poll_done() {
+        while let Some((address, result)) = self.resolver.poll_done() {
             if result.is_err_and(LookupError::is_unreachable) {
                 self.contacts.suspect_lost();
             }
@@ -132,8 +132,8 @@ impl Shared {
     }
 
     fn rounds(&mut self) -> (&mut Rounds, Line<'_>) {
-        let Self { now, network, out, navigator, rounds, .. } = self;
-        (rounds, Line { now: *now, network, out, navigator })
+        let Self { now, network, out, resolver, rounds, .. } = self;
+        (rounds, Line { now: *now, network, out, resolver })
     }
 }
 
@@ -166,7 +166,7 @@ pub(super) struct Cx<'a> {
 
 impl Cx<'_> {
     pub fn map(&self) -> &Map {
-        self.shared.navigator.map()
+        self.shared.resolver.map()
     }
 
     /// The holders of the operation's chunk, and then the spares.
@@ -219,7 +219,7 @@ impl Cx<'_> {
 
     fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {
         let known = self.map().tip(&self.op.address);
-        let peer = self.shared.navigator.book().peer(to);
+        let peer = self.shared.resolver.book().peer(to);
         let id = self.shared.out.call(peer, known, request, timeout);
         let load = self.shared.speeds.begin(self.shared.now, to, id, len);
         self.op.calls.insert(id, Sent { to, at: self.shared.now, load });
@@ -229,7 +229,7 @@ impl Cx<'_> {
 
     /// Whether all that `key` sends goes through a relay. That is slow, stalls, and costs the relay's owner.
     pub fn is_relayed(&self, key: &PublicKey) -> bool {
-        self.shared.navigator.book().get(key).is_some_and(|contact| contact.peer.reach.is_relayed())
+        self.shared.resolver.book().get(key).is_some_and(|contact| contact.peer.reach.is_relayed())
     }
 
     /// Ends a call whose result is no longer wanted.
@@ -294,11 +294,11 @@ impl Cx<'_> {
 
     /// Believes no tip beyond "later than the map", so an inflated one costs a few questions.
     fn look_up(&mut self) {
-        let Shared { now, out, navigator, .. } = &mut *self.shared;
-        let (address, known) = (self.op.address, navigator.map().tip(&self.op.address));
+        let Shared { now, out, resolver, .. } = &mut *self.shared;
+        let (address, known) = (self.op.address, resolver.map().tip(&self.op.address));
         let ahead = self.op.ahead.filter(|(_, tip)| tip.is_ahead_of(known));
         let at_least = known.generation.saturating_add(ahead.is_some().into());
-        let first = ahead.map(|(key, _)| navigator.book().peer(key));
-        navigator.refresh(*now, out, address, at_least, first.into_iter().collect());
+        let first = ahead.map(|(key, _)| resolver.book().peer(key));
+        resolver.refresh(*now, out, address, at_least, first.into_iter().collect());
     }
 }

@@ -1,6 +1,6 @@
 //! Where one write stands with one holder.
 //!
-//! There are two ways to a holder: directly, and through another member, the *go-between*. On each
+//! There are two ways to a holder: directly, and through another member, the *forwarder*. On each
 //! the write asks without the bytes, is invited to send them, and sends them. The two run side by
 //! side, so a direct call that is merely slow is never given up for the other.
 
@@ -18,7 +18,7 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(250), Duration::from
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Way {
     Direct,
-    /// Through this go-between.
+    /// Through this forwarder.
     Via(PublicKey),
 }
 
@@ -40,11 +40,11 @@ pub(super) struct Holder {
     pub direct: Stage,
     pub forwarded: Stage,
     /// Whom `forwarded` goes through.
-    pub go_between: Option<PublicKey>,
+    pub forwarder: Option<PublicKey>,
     /// Its verified receipt.
     pub signature: Option<Signature>,
     /// Whether waiting is unlikely to get a receipt from it directly.
-    pub needs_go_between: bool,
+    pub needs_forwarder: bool,
     /// Whether it has said that it lacks room, and has given no receipt since.
     pub was_full: bool,
     /// Whether it has said itself that the grant is revoked.
@@ -75,7 +75,7 @@ impl Holder {
 
     pub fn signed(&mut self, way: Way, signature: Signature) {
         (self.signature, self.was_full) = (Some(signature), false);
-        self.needs_go_between = way != Way::Direct;
+        self.needs_forwarder = way != Way::Direct;
         *self.stage(way) = Stage::Idle;
     }
 
@@ -94,12 +94,12 @@ impl Holder {
         }
         match response {
             Some(Response::Refused(Full) | Response::Lacks { makes_room: false, .. }) => {
-                (self.was_full, self.needs_go_between) = (true, true);
+                (self.was_full, self.needs_forwarder) = (true, true);
             }
             // These pass by themselves, and going round them would only add to an overload.
             Some(Response::Refused(Busy | Starting | NotResponsible) | Response::Lacks { .. })
             | None => {}
-            Some(_) => self.needs_go_between = true,
+            Some(_) => self.needs_forwarder = true,
         }
     }
 

@@ -42,7 +42,7 @@ use crate::chunk::Chunk;
 use crate::contact::Book;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, Progress, earliest};
-use crate::lookup::{Directions, Navigator};
+use crate::lookup::{Directions, Resolver};
 use crate::map::{Map, tiles};
 use crate::names::StampedVersion;
 use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
@@ -86,12 +86,12 @@ impl Client {
         let (mut map, book) = saved
             .map_or_else(|| (Map::new(&network), Book::default()), |saved| (saved.map, saved.book));
         map.handle_notices(&notices);
-        map.review(None);
+        map.recheck(None);
         let mut nonces = Nonces::new(seed);
         let peers = ticket.peers.clone();
-        let navigator = Navigator::new(network.clone(), map, book, peers, nonces.rng());
+        let resolver = Resolver::new(network.clone(), map, book, peers, nonces.rng());
         Self {
-            shared: Shared::new(now, network, navigator, nonces),
+            shared: Shared::new(now, network, resolver, nonces),
             notices,
             ops: BTreeMap::new(),
             timers: BTreeSet::new(),
@@ -173,9 +173,9 @@ impl Client {
     pub fn handle_notices(&mut self, now: Time, notices: &Notices) {
         self.shared.now = now;
         if self.notices.merge(&self.shared.network, notices) {
-            let map = self.shared.navigator.map_mut();
+            let map = self.shared.resolver.map_mut();
             map.handle_notices(&self.notices);
-            map.review(None);
+            map.recheck(None);
         }
     }
 
@@ -188,20 +188,20 @@ impl Client {
     pub fn handle_directions(&mut self, now: Time, answer: Directions) {
         let Directions { notices, peers } = Directions::new(&answer.notices, answer.peers);
         self.handle_notices(now, &notices);
-        self.shared.navigator.take_leads(now, &mut self.shared.out, &peers);
+        self.shared.resolver.take_leads(now, &mut self.shared.out, &peers);
         self.settle();
     }
 
     /// What this client would answer as a stable contact: adults of the sections that it has seen.
     pub fn directions(&mut self) -> Directions {
-        let Shared { navigator, nonces, .. } = &mut self.shared;
-        let near = navigator.starting_points(&Address(nonces.draw().0));
+        let Shared { resolver, nonces, .. } = &mut self.shared;
+        let near = resolver.starting_points(&Address(nonces.draw().0));
         Directions::new(&self.notices, near)
     }
 
     fn ask_contacts(&mut self) {
         let asked = self.shared.contacts.ask(self.shared.now, &self.notices);
-        self.shared.navigator.expect_leads(asked);
+        self.shared.resolver.expect_leads(asked);
     }
 
     /// The newest notices that the client has seen.
@@ -234,7 +234,7 @@ impl Client {
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
             self.timers.first().map(|(due, _)| *due),
-            self.shared.navigator.poll_timeout(),
+            self.shared.resolver.poll_timeout(),
             self.shared.rounds.poll_timeout(),
             self.shared.contacts.poll_timeout(&self.notices),
         ])
@@ -260,12 +260,12 @@ impl Client {
 
     /// All that has been verified.
     pub fn map(&self) -> &Map {
-        self.shared.navigator.map()
+        self.shared.resolver.map()
     }
 
     /// How to reach the members in the map.
     pub fn book(&self) -> &Book {
-        self.shared.navigator.book()
+        self.shared.resolver.book()
     }
 
     /// What to give the next run.
@@ -280,7 +280,7 @@ impl Client {
 
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
-        let (stats, received) = (self.shared.stats, self.shared.navigator.received());
+        let (stats, received) = (self.shared.stats, self.shared.resolver.received());
         let proof_bytes = stats.proof_bytes + received.bytes;
         Stats { corrections: received.corrections, proof_bytes, ..stats }
     }
@@ -322,6 +322,6 @@ impl Client {
             self.step(op, input);
         }
         // Only nodes keep steps, to prove their sections with.
-        self.shared.navigator.map_mut().take_steps();
+        self.shared.resolver.map_mut().take_steps();
     }
 }

@@ -47,7 +47,7 @@ const FORMER_HOLDERS: usize = 4;
 
 /// Shared work that a pass asks for at most once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Errand {
+enum Refresh {
     #[default]
     Unasked,
     Pending,
@@ -79,7 +79,7 @@ struct Pass {
     is_stale: bool,
     /// Whether one has been too busy to say if it has the chunk.
     was_busy: bool,
-    refresh: Errand,
+    refresh: Refresh,
 }
 
 #[derive(Debug, Default)]
@@ -149,7 +149,7 @@ impl Read {
                 None => true,
             },
             Input::Refreshed(result) => {
-                self.pass.refresh = Errand::Done;
+                self.pass.refresh = Refresh::Done;
                 self.pass.is_stale = result.is_err();
                 self.is_idle(cx)
             }
@@ -255,7 +255,7 @@ impl Read {
         if self.lacking.len() < SUSPICIOUS {
             next.truncate(1);
         }
-        let is_fresh = !self.pass.was_busy && self.pass.refresh == Errand::Done;
+        let is_fresh = !self.pass.was_busy && self.pass.refresh == Refresh::Done;
         if next.is_empty() && (is_fresh || !self.pass.failed.is_empty()) {
             next = self.outward(cx, &section);
         }
@@ -270,7 +270,7 @@ impl Read {
 
     fn can_ask(&self, cx: &Cx, key: &PublicKey) -> bool {
         let useless = !cx.op.calls.is_empty() && cx.shared.speeds.is_stalled(cx.shared.now, key);
-        !self.pass.asked.contains(key) && !useless && cx.shared.navigator.book().get(key).is_some()
+        !self.pass.asked.contains(key) && !useless && cx.shared.resolver.book().get(key).is_some()
     }
 
     /// The copies that are still to be asked, the most promising first.
@@ -298,7 +298,7 @@ impl Read {
     /// returns has its disk.
     fn outward(&self, cx: &Cx, section: &Section) -> Vec<PublicKey> {
         let (keepers, mut members) = cx.members_in_order(section);
-        if self.pass.refresh != Errand::Done || !self.has_failed(cx) {
+        if self.pass.refresh != Refresh::Done || !self.has_failed(cx) {
             let near = members.len().min(keepers + self.stood_in_for + BEYOND);
             // One that is older than all but one of those ahead of it was a holder before they came.
             let mut oldest = [Generation::MAX; 3];
@@ -318,8 +318,8 @@ impl Read {
     }
 
     fn refresh(&mut self, cx: &mut Cx) {
-        if self.pass.refresh == Errand::Unasked {
-            self.pass.refresh = Errand::Pending;
+        if self.pass.refresh == Refresh::Unasked {
+            self.pass.refresh = Refresh::Pending;
             cx.refresh();
         }
     }
@@ -330,7 +330,7 @@ impl Read {
             return false;
         }
         self.refresh(cx);
-        let over = self.pass.refresh == Errand::Done;
+        let over = self.pass.refresh == Refresh::Done;
         if over {
             let pause = cx.backoff(self.passes);
             cx.wake_after(pause);

@@ -19,7 +19,7 @@ use std::time::Duration;
 use super::proof::Confirmed;
 use crate::history::{Generation, SeatIndex, Section, Tip};
 use crate::io::{CallId, CallResult, Outbox};
-use crate::lookup::Navigator;
+use crate::lookup::Resolver;
 use crate::wire::{Confirmation, Forwarded, Reply, Request, Response};
 use crate::{Address, Hash, Network, PublicKey, Signature, Time};
 
@@ -36,7 +36,7 @@ pub(super) struct Line<'a> {
     pub now: Time,
     pub network: &'a Network,
     pub out: &'a mut Outbox,
-    pub navigator: &'a mut Navigator,
+    pub resolver: &'a mut Resolver,
 }
 
 /// A generation, and the verified signatures on it.
@@ -122,7 +122,7 @@ impl Round {
             None => (ask.elder, request.into()),
             Some(via) => (via, Request::Forward { to: ask.elder, request }),
         };
-        let (peer, known) = (line.navigator.book().peer(callee), self.latest.section.tip());
+        let (peer, known) = (line.resolver.book().peer(callee), self.latest.section.tip());
         let id = line.out.call(peer, known, request, timeout);
         self.calls.insert(id, ask);
         id
@@ -172,7 +172,7 @@ impl Round {
 
     /// Moves on to the map's section if that is later, and says whether it was.
     pub fn follow(&mut self, line: &mut Line) -> bool {
-        let known = line.navigator.map().section(&self.address);
+        let known = line.resolver.map().section(&self.address);
         let Some(section) = known.filter(|s| s.generation > self.latest.section.generation) else {
             return false;
         };
@@ -230,7 +230,7 @@ impl Round {
     fn look_up(&self, line: &mut Line) {
         let (ahead, known) = (self.elders_ahead(), self.latest.section.generation);
         let at_least = known.saturating_add((!ahead.is_empty()).into());
-        let first = ahead.last().map(|elder| line.navigator.book().peer(*elder));
-        line.navigator.refresh(line.now, line.out, self.address, at_least, Vec::from_iter(first));
+        let first = ahead.last().map(|elder| line.resolver.book().peer(*elder));
+        line.resolver.refresh(line.now, line.out, self.address, at_least, Vec::from_iter(first));
     }
 }

@@ -161,7 +161,7 @@ impl Stripes {
         let mut sources = Vec::from_iter(near.map(|(rank, member)| (member.key, place(rank))));
         let (now, speeds) = (cx.shared.now, &cx.shared.speeds);
         sources.retain(|(key, _)| {
-            let is_known = cx.shared.navigator.book().get(key).is_some();
+            let is_known = cx.shared.resolver.book().get(key).is_some();
             is_known && !self.dropped.contains(key) && !speeds.is_banned(now, key)
         });
         cx.shared.rng.shuffle(&mut sources);

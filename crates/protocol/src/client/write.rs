@@ -10,7 +10,7 @@
 //!   leaves nothing behind. Holders with plenty of room are seldom asked: see [`super::credit`].
 //! - **A write that has taken [`STALE`] asks the holders once more** after the confirmation, without
 //!   the bytes, as their copies may have been destroyed while it waited.
-//! - **Holders that are out of reach or refuse are tried through a go-between**, if the write cannot
+//! - **Holders that are out of reach or refuse are tried through a forwarder**, if the write cannot
 //!   do without them.
 //!
 //! Every input ends in the same question, "what is still missing in the section as now known?", so
@@ -155,10 +155,10 @@ impl Write {
     fn ask_again(&mut self, cx: &mut Cx, proof: Proof) {
         (self.proved, self.progressed) = (Some(proof), cx.age());
         self.receipt.nonce = cx.shared.nonces.draw();
-        // If it took a go-between the first time, those that gave no receipt are still shut out.
-        if self.holders.values().any(|holder| holder.needs_go_between) {
+        // If it took a forwarder the first time, those that gave no receipt are still shut out.
+        if self.holders.values().any(|holder| holder.needs_forwarder) {
             let unsigned = self.holders.values_mut().filter(|holder| holder.signature.is_none());
-            unsigned.for_each(|holder| holder.needs_go_between = true);
+            unsigned.for_each(|holder| holder.needs_forwarder = true);
         }
         self.holders.values_mut().for_each(Holder::start_over);
         (self.tries, self.retry_at) = (0, cx.shared.now);
@@ -280,7 +280,7 @@ impl Write {
         let shut_out = self.shut_out(cx, &keys);
         for key in &shut_out {
             if self.holders[key].forwarded == Stage::Idle
-                && let Some(via) = self.go_between(cx, &section, &keys, &shut_out)
+                && let Some(via) = self.forwarder(cx, &section, &keys, &shut_out)
             {
                 self.call(cx, *key, Way::Via(via), Stage::Asked);
             }
@@ -319,7 +319,7 @@ impl Write {
 
     /// Sends a holder the bytes on each way by which it has invited them.
     fn send(&mut self, cx: &mut Cx, key: PublicKey, is_shut_out: bool) {
-        let Holder { direct, forwarded, go_between, signature: None, .. } = self.holders[&key]
+        let Holder { direct, forwarded, forwarder, signature: None, .. } = self.holders[&key]
         else {
             return;
         };
@@ -327,7 +327,7 @@ impl Write {
             self.call(cx, key, Way::Direct, Stage::Sending);
         }
         // One that has since invited them directly may be counted on for that alone.
-        if let Some(via) = go_between.filter(|_| forwarded == Stage::Invited)
+        if let Some(via) = forwarder.filter(|_| forwarded == Stage::Invited)
             && (is_shut_out || !matches!(direct, Stage::Invited | Stage::Sending))
         {
             self.call(cx, key, Way::Via(via), Stage::Sending);
@@ -340,13 +340,13 @@ impl Write {
         let is_overdue = cx.age() >= 2 * self.progressed + OVERDUE
             && (self.count(keys, |holder| holder.signature.is_some()) > 0
                 || self.count(keys, Holder::is_sending) == 0
-                || self.count(keys, |holder| holder.go_between.is_some()) > 0);
+                || self.count(keys, |holder| holder.forwarder.is_some()) > 0);
         let is_shut_out = |key: &PublicKey| {
             let holder = &self.holders[key];
             let is_silent = cx.age() >= SLOW
                 && !matches!(holder.direct, Stage::Invited | Stage::Sending)
                 && !cx.shared.credits.is_in_reach(cx.shared.now, key);
-            holder.signature.is_none() && (holder.needs_go_between || is_silent || is_overdue)
+            holder.signature.is_none() && (holder.needs_forwarder || is_silent || is_overdue)
         };
         let shut_out: Vec<_> = keys.iter().copied().filter(is_shut_out).collect();
         if shut_out.len() > HOLDERS - RECEIPTS { shut_out } else { Vec::new() }
@@ -354,7 +354,7 @@ impl Write {
 
     /// Draws a holder that has answered, or an elder. The first is known to be in reach. The second
     /// is for holders that refuse all but elders: one that refuses those too is demoted.
-    fn go_between(
+    fn forwarder(
         &self,
         cx: &mut Cx,
         section: &Section,
@@ -387,7 +387,7 @@ impl Write {
             }
             Way::Direct => cx.call(key, request.into(), timeout),
             Way::Via(via) => {
-                holder.go_between = Some(via);
+                holder.forwarder = Some(via);
                 cx.call(via, Request::Forward { to: key, request }, 2 * timeout)
             }
         };

@@ -11,7 +11,7 @@ use super::neighbours::Neighbours;
 use super::peers::Peers;
 use super::proofs::{Attempt, MOST_ASKED, Proofs};
 use super::room::Watermark;
-use super::shelf::Shelf;
+use super::storage::Storage;
 use crate::chunk::footprint;
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context, back_off};
@@ -67,14 +67,14 @@ impl Evictor {
     pub fn drive(
         &mut self,
         cx: &mut Context,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         place: Option<&Neighbours>,
         (peers, nonces): (&mut Peers, &mut Nonces),
     ) -> Option<Time> {
         let is_idle = |this: &Self| this.todo.is_empty() && this.proofs.open().is_empty();
-        let is_due = shelf.is_overfull() || shelf.catalog.holds_beyond(cx.section.prefix());
+        let is_due = storage.is_overfull() || storage.catalog.holds_beyond(cx.section.prefix());
         if is_due && is_idle(self) && self.rests_until <= cx.now {
-            self.todo = farthest_last(cx, shelf, place, nonces);
+            self.todo = farthest_last(cx, storage, place, nonces);
             self.rests_until = cx.now + back_off(REST, self.fruitless);
             (self.failures, self.fruitless) = (0, self.fruitless.saturating_add(1));
         }
@@ -82,7 +82,7 @@ impl Evictor {
             && let Some((rank, chunk)) = self.todo.last().copied()
         {
             let freeing = self.proofs.open().values().map(|attempt| footprint(attempt.len)).sum();
-            if cx.section.prefix().covers(&chunk) && shelf.excess() <= freeing {
+            if cx.section.prefix().covers(&chunk) && storage.excess() <= freeing {
                 self.todo.retain(|_| freeing > 0);
                 break;
             }
@@ -90,8 +90,8 @@ impl Evictor {
             if std::mem::replace(&mut self.rank, rank) != rank {
                 self.failures = 0;
             }
-            let len = shelf.catalog.copy(&chunk).map(|known| &known.len);
-            if let Some(&len) = len.or(shelf.set_aside().get(&chunk))
+            let len = storage.catalog.copy(&chunk).map(|known| &known.len);
+            if let Some(&len) = len.or(storage.set_aside().get(&chunk))
                 && self.failures < MAX_FAILURES
                 && !self.is_deleting(&chunk)
                 && let Some((tip, mut candidates)) = peers.ahead(cx, &chunk, MOST_ASKED)
@@ -109,7 +109,7 @@ impl Evictor {
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         asking: (&mut Peers, &mut Nonces),
         reply: (CallId, CallResult),
     ) {
@@ -121,11 +121,11 @@ impl Evictor {
         let is_current =
             attempt.tip == cx.section.tip() || !cx.section.prefix().covers(&attempt.chunk);
         if attempt.has_succeeded() && is_current {
-            shelf.discard(cx, attempt.chunk);
+            storage.discard(cx, attempt.chunk);
             (self.failures, self.fruitless, self.deleted) = (0, 0, self.deleted + 1);
         } else if is_current {
             // Its holders may lack it.
-            shelf.catalog.set_confirmed(&attempt.chunk, 0);
+            storage.catalog.set_confirmed(&attempt.chunk, 0);
             self.failures += 1;
         }
     }
@@ -135,20 +135,20 @@ impl Evictor {
 /// a holder's copy needs their room; and not if a smaller radius is about to make room.
 fn farthest_last(
     cx: &Context,
-    shelf: &Shelf,
+    storage: &Storage,
     place: Option<&Neighbours>,
     nonces: &mut Nonces,
 ) -> Vec<(Rank, Address)> {
     let own = (cx.address, place.map_or(Radius::UNLIMITED, Neighbours::aim));
     let everything = Share::new(own, cx.section.prefix(), cx.section.places(), usize::MAX);
-    let room = shelf.room();
+    let room = storage.room();
     let spares_go =
-        (room.load.wanted > room.at(Watermark::EvictTo) || room.free() == 0 || shelf.is_stuck())
+        (room.load.wanted > room.at(Watermark::EvictTo) || room.free() == 0 || storage.is_stuck())
             && place.is_none_or(|place| place.aim() >= place.radius());
     let kept = if spares_go { HOLDERS } else { usize::MAX };
     let wants = place.map(Neighbours::wants);
-    let held = shelf.catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
-    let damaged = shelf.set_aside().keys().map(|chunk| (chunk, Known::default()));
+    let held = storage.catalog.under(Prefix::ROOT, None).filter(|(_, known)| known.held);
+    let damaged = storage.set_aside().keys().map(|chunk| (chunk, Known::default()));
     let copies = held.map(|(chunk, known)| (chunk, *known)).chain(damaged);
     let mut chunks = Vec::from_iter(copies.filter_map(|(chunk, known)| {
         let wanted = wants.as_ref().and_then(|wants| wants(chunk, &known));

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::catalog::Known;
 use super::peers::Peers;
 use super::proofs::MOST_ASKED;
-use super::shelf::{Purpose, Shelf, Work};
+use super::storage::{Purpose, Storage, Work};
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::history::{Section, Tip};
@@ -68,19 +68,19 @@ pub struct Handoff {
 
 impl Handoff {
     /// Takes one off a chunk's confirmations for each of its holders that has changed.
-    pub fn handle_section(&mut self, cx: &Context, shelf: &mut Shelf) {
+    pub fn handle_section(&mut self, cx: &Context, storage: &mut Storage) {
         let Some(before) = self.section.replace(cx.section.clone()) else {
             self.round.0 = cx.now + ROUND.0;
             return self.hurry(cx.now + REST.0);
         };
         if before.prefix() != cx.section.prefix() {
-            shelf.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
+            storage.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
         }
         for (one, other) in [(&before, cx.section), (cx.section, &before)] {
             for (address, member) in one.adults().filter(|(a, m)| other.members.get(a) != Some(m)) {
                 let held =
                     Share::new((*address, member.radius), one.prefix(), one.places(), HOLDERS);
-                shelf.catalog.unconfirm(held.prefix(), |chunk| held.covers(chunk).into());
+                storage.catalog.unconfirm(held.prefix(), |chunk| held.covers(chunk).into());
                 self.hurry(cx.now + REST.0);
             }
         }
@@ -91,10 +91,10 @@ impl Handoff {
 
     /// The node is leaving. Nobody will ask later, so it asks about every chunk again, and wants four
     /// to say yes: three may lie within the first promise, and its copy may be the only true one.
-    pub fn leave(&mut self, now: Time, shelf: &mut Shelf) {
+    pub fn leave(&mut self, now: Time, storage: &mut Storage) {
         self.is_leaving = true;
         self.batch.values_mut().for_each(|answers| answers.needed = RECEIPTS as u8);
-        shelf.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
+        storage.catalog.unconfirm(Prefix::ROOT, |_| u8::MAX);
         self.hurry(now);
     }
 
@@ -107,16 +107,16 @@ impl Handoff {
         self.calls.contains_key(&id) || self.sending.contains_key(&id)
     }
 
-    /// Does what is due, and says when to come back. `duty` has the chunks that are no extra copies.
+    /// Does what is due, and says when to come back. `assigned_share` has the chunks that are no extra copies.
     pub fn drive(
         &mut self,
         cx: &mut Context,
-        shelf: &mut Shelf,
-        duty: Option<&Share>,
+        storage: &mut Storage,
+        assigned_share: Option<&Share>,
         (peers, nonces): (&mut Peers, &mut Nonces),
     ) -> Option<Time> {
         if self.round.0 <= cx.now {
-            self.advance_round(cx.now, shelf);
+            self.advance_round(cx.now, storage);
         }
         if self.cursor.is_none() && self.next_pass.take_if(|at| *at <= cx.now).is_some() {
             (self.cursor, self.is_finished) = (Some(None), true);
@@ -124,7 +124,7 @@ impl Handoff {
         while self.calls.is_empty() && self.loading.len() + self.sending.len() < AT_ONCE {
             if let Some((chunk, answers)) = self.batch.pop_first() {
                 if answers.have >= answers.needed {
-                    shelf.catalog.set_confirmed(&chunk, answers.needed);
+                    storage.catalog.set_confirmed(&chunk, answers.needed);
                     continue;
                 }
                 self.is_finished = false;
@@ -134,10 +134,10 @@ impl Handoff {
                 if let Some(to) = nonces.rng().choice(willing)
                     && self.loading.insert(chunk, to).is_none()
                 {
-                    shelf.submit(cx, chunk, Work::Check, Purpose::HandOver);
+                    storage.submit(cx, chunk, Work::Check, Purpose::HandOver);
                 }
             } else if let Some(after) = self.cursor {
-                self.ask(cx, shelf, duty, peers, after);
+                self.ask(cx, storage, assigned_share, peers, after);
             } else {
                 break;
             }
@@ -146,11 +146,12 @@ impl Handoff {
         Some(pass.map_or(self.round.0, |at| at.min(self.round.0)))
     }
 
-    fn advance_round(&mut self, now: Time, shelf: &mut Shelf) {
-        let count = shelf.catalog.usage().0.div_ceil(ROUND.1) as usize;
-        let held = shelf.catalog.under(Prefix::ROOT, self.round.1).filter(|(_, known)| known.held);
+    fn advance_round(&mut self, now: Time, storage: &mut Storage) {
+        let count = storage.catalog.usage().0.div_ceil(ROUND.1) as usize;
+        let held =
+            storage.catalog.under(Prefix::ROOT, self.round.1).filter(|(_, known)| known.held);
         let chunks = Vec::from_iter(held.take(count).map(|(chunk, _)| *chunk));
-        chunks.iter().for_each(|chunk| shelf.catalog.set_confirmed(chunk, 0));
+        chunks.iter().for_each(|chunk| storage.catalog.set_confirmed(chunk, 0));
         self.round = (now + ROUND.0, chunks.last().copied());
         self.hurry(now);
     }
@@ -159,12 +160,12 @@ impl Handoff {
     fn ask(
         &mut self,
         cx: &mut Context,
-        shelf: &Shelf,
-        duty: Option<&Share>,
+        storage: &Storage,
+        assigned_share: Option<&Share>,
         peers: &mut Peers,
         after: Option<Address>,
     ) {
-        let due = shelf.catalog.under(Prefix::ROOT, after).filter(is_unconfirmed(duty));
+        let due = storage.catalog.under(Prefix::ROOT, after).filter(is_unconfirmed(assigned_share));
         let chunks = Vec::from_iter(due.take(PAGE).map(|(chunk, _)| *chunk));
         self.cursor = chunks.last().map(|last| Some(*last));
         if self.cursor.is_none() {
@@ -231,8 +232,10 @@ impl Handoff {
 }
 
 /// Picks the extra copies that no holder is known to have.
-pub fn is_unconfirmed(duty: Option<&Share>) -> impl Fn(&(&Address, &Known)) -> bool {
+pub fn is_unconfirmed(assigned_share: Option<&Share>) -> impl Fn(&(&Address, &Known)) -> bool {
     move |(chunk, known)| {
-        known.held && known.confirmed == 0 && duty.is_none_or(|duty| !duty.covers(chunk))
+        known.held
+            && known.confirmed == 0
+            && assigned_share.is_none_or(|assigned_share| !assigned_share.covers(chunk))
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::shelf::{Purpose, Shelf, Work};
+use super::storage::{Purpose, Storage, Work};
 use crate::Address;
 use crate::disk::{DiskOp, DiskResult, Done};
 use crate::io::{Context, DiskId, Origin, RequestId};
@@ -36,7 +36,13 @@ impl Inventory {
         self.open.contains_key(&id)
     }
 
-    pub fn finish(&mut self, cx: &mut Context, shelf: &mut Shelf, id: DiskId, result: DiskResult) {
+    pub fn finish(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        id: DiskId,
+        result: DiskResult,
+    ) {
         let Some((request, _, chunks)) = self.open.remove(&id) else { return };
         let Ok(Done::Lengths(lengths)) = result else {
             return cx.out.reply(request, wire::Response::Refused(Refusal::DiskFailed));
@@ -44,14 +50,14 @@ impl Inventory {
         let (mut held, mut suspect) = (Vec::new(), None);
         for (chunk, found) in chunks.into_iter().zip(lengths) {
             // A file that is not in the catalog may not be durable yet, or may be on its way out.
-            let listed = shelf.catalog.copy(&chunk).map(|known| known.len);
+            let listed = storage.catalog.copy(&chunk).map(|known| known.len);
             held.push(listed.is_some() && listed == found);
             suspect = suspect.or((listed.is_some() && listed != found).then_some(chunk));
         }
         cx.out.reply(request, Response::Held(held).into());
         // One bad copy is enough to start the scrub, which finds the rest.
         if let Some(chunk) = suspect {
-            shelf.submit(cx, chunk, Work::Check, Purpose::Nobody);
+            storage.submit(cx, chunk, Work::Check, Purpose::Nobody);
         }
     }
 }

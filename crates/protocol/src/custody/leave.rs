@@ -20,7 +20,7 @@ use super::handoff::is_unconfirmed;
 use super::neighbours::{Neighbour, Neighbours};
 use super::peers::Peers;
 use super::proofs::{Attempt, MOST_ASKED, Proofs};
-use super::shelf::{Shelf, Work};
+use super::storage::{Storage, Work};
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
 use crate::network::{HOLDERS, RECEIPTS};
@@ -67,7 +67,7 @@ impl Leave {
         self.owed.as_ref().map(|owed| owed.len() as u64).filter(|n| self.is_closed || *n > 0)
     }
 
-    /// Whether it is time for another round of surveys.
+    /// Whether it is time for another round of reconciliations.
     pub fn take_due(&mut self, now: Time) -> bool {
         let due = self.owed() != Some(0) && self.ask_at <= now;
         if due {
@@ -80,21 +80,21 @@ impl Leave {
     pub fn drive(
         &mut self,
         cx: &mut Context,
-        shelf: &Shelf,
+        storage: &Storage,
         neighbours: &Neighbours,
         (peers, nonces): (&mut Peers, &mut Nonces),
     ) -> Option<Time> {
-        let storing = || shelf.jobs().any(|job| matches!(job.work, Work::Store(_)));
+        let storing = || storage.jobs().any(|job| matches!(job.work, Work::Store(_)));
         if self.owed.as_ref().is_some_and(BTreeSet::is_empty) && !self.is_closed {
             (self.is_closed, self.owed) = (true, None);
         }
         if self.owed.is_none() && !(self.is_closed && storing()) {
-            let owed = self.unsafe_chunks(&shelf.catalog, neighbours);
+            let owed = self.unsafe_chunks(&storage.catalog, neighbours);
             self.todo = Vec::from_iter(owed.iter().copied());
             self.is_closed |= owed.is_empty();
             self.owed = Some(owed).filter(|owed| !owed.is_empty() || !storing());
         } else if self.attempt_at.take_if(|at| *at <= cx.now).is_some() && self.todo.is_empty() {
-            let still = self.unsafe_chunks(&shelf.catalog, neighbours);
+            let still = self.unsafe_chunks(&storage.catalog, neighbours);
             self.owed.iter_mut().for_each(|owed| owed.retain(|chunk| still.contains(chunk)));
             self.todo.extend(self.owed.iter().flatten());
         }
@@ -103,7 +103,7 @@ impl Leave {
         {
             let is_due =
                 !self.safe.contains_key(&chunk) && !self.proofs.open().contains_key(&chunk);
-            let known = shelf.catalog.copy(&chunk).filter(|_| is_due);
+            let known = storage.catalog.copy(&chunk).filter(|_| is_due);
             if let Some(attempt) = known.and_then(|known| attempt(cx, neighbours, (&chunk, known)))
             {
                 self.proofs.pursue(cx, (peers, nonces), attempt);
@@ -113,7 +113,7 @@ impl Leave {
     }
 
     fn unsafe_chunks(&self, catalog: &Catalog, neighbours: &Neighbours) -> BTreeSet<Address> {
-        let unconfirmed = is_unconfirmed(Some(neighbours.duty()));
+        let unconfirmed = is_unconfirmed(Some(neighbours.assigned_share()));
         let is_owed = |copy @ (chunk, known): &(&Address, &Known)| {
             let is_kept = known.held && neighbours.is_keeper(chunk);
             is_kept && !self.safe.contains_key(chunk) || unconfirmed(copy)
@@ -129,10 +129,11 @@ impl Leave {
         adult: &Address,
     ) -> Option<Address> {
         let flag = neighbours.get(adult).filter(|n| n.is_sound() && n.full)?.flag;
-        let duty = neighbours.duty_of(cx, *adult);
+        let assigned_share = neighbours.assigned_share_of(cx, *adult);
         let lacks = |chunk| catalog.get(chunk).is_some_and(|known| known.claims & flag == 0);
         let mut owed = self.owed.iter().flatten().filter(|chunk| neighbours.is_keeper(chunk));
-        owed.find(|chunk| lacks(chunk) && duty.rank(chunk).is_some_and(|at| at < HOLDERS)).copied()
+        owed.find(|chunk| lacks(chunk) && assigned_share.rank(chunk).is_some_and(|at| at < HOLDERS))
+            .copied()
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
@@ -169,7 +170,7 @@ fn attempt(
     let needed = if is_root { staying.len().clamp(1, RECEIPTS) } else { RECEIPTS };
     staying.retain(|(adult, _)| !is(adult, |n| n.failing));
     staying.truncate(MOST_ASKED);
-    // The surveys have shown who is worth asking.
+    // The reconciliations have shown who is worth asking.
     let claims = |(adult, _): &(Address, PublicKey)| {
         is(adult, Neighbour::answers) && known.claims & neighbours.flag(adult) != 0
     };

@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | fetches | a chunk if fewer *usable* adults are ahead of it than there are keepers. An adult is not usable if it is unreachable, is leaving, fails challenges, or is full and lacks the chunk. Another copy is always safe, so this needs no quorum. | `neighbours`, `repair` |
 //! | keeps | every copy for as long as there is room. The *extra* ones serve readers, and the next storm. | `room` |
-//! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `shelf` |
+//! | deletes | only to make room, and only once five adults ahead of it have proved their copies. Or at once, what the root has [purged](crate::notice::Takedowns). | `evict`, `storage` |
 //! | hands over | an extra copy that the holders lack. | `handoff` |
 //! | resizes | its radius, so that its share fits its disk. | `repair::resize` |
 //! | leaves | once four of the next holders have proved each chunk of its share. | `leave` |
@@ -19,7 +19,7 @@
 //!
 //! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
 //! how an elder finds that an adult will not store. `catalog` knows which chunks the node has or has
-//! heard of, and `shelf` owns it and the work on the disk. `peers` and `proofs` ask other adults on
+//! heard of, and `storage` owns it and the work on the disk. `peers` and `proofs` ask other adults on
 //! behalf of the rules above. This file hands each event to its part, and the messages are in
 //! [`wire::custody`].
 
@@ -35,7 +35,7 @@ mod refusers;
 mod repair;
 mod room;
 mod serve;
-mod shelf;
+mod storage;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -48,7 +48,7 @@ use peers::Peers;
 use refusers::Refusers;
 use repair::{Repair, Report};
 use serve::Server;
-use shelf::{Ask, Purpose, Question, Shelf, Work};
+use storage::{Ask, Purpose, Question, Storage, Work};
 
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
@@ -78,7 +78,7 @@ pub struct Limits {
 pub struct Custody {
     limits: Limits,
     nonces: Nonces,
-    shelf: Shelf,
+    storage: Storage,
     server: Server,
     inventory: Inventory,
     /// While the node is a member.
@@ -101,7 +101,7 @@ impl Custody {
         Self {
             limits,
             nonces,
-            shelf: Shelf::new(limits.capacity, chunks),
+            storage: Storage::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
             inventory: Inventory::default(),
             repair: None,
@@ -118,8 +118,8 @@ impl Custody {
 
     /// Takes over the copies that were set aside before this start, each with its length.
     pub fn with_set_aside(mut self, copies: Vec<(Address, u32)>) -> Self {
-        self.shelf.take_over_set_aside(copies);
-        self.wake = self.shelf.poll_timeout();
+        self.storage.take_over_set_aside(copies);
+        self.wake = self.storage.poll_timeout();
         self
     }
 
@@ -132,18 +132,18 @@ impl Custody {
         if cx.member().is_none() {
             self.repair = None;
         } else {
-            let Self { shelf, limits, nonces, .. } = self;
+            let Self { storage, limits, nonces, .. } = self;
             let repair = self.repair.get_or_insert_with(|| {
                 let rate = limits.upload.into_iter().chain(limits.download).min();
-                Repair::new(cx, shelf, rate, Nonces::new(nonces.draw().0)).into()
+                Repair::new(cx, storage, rate, Nonces::new(nonces.draw().0)).into()
             });
             if self.leave.is_some() {
                 repair.neighbours.leave();
             }
-            repair.handle_section(cx, shelf);
+            repair.handle_section(cx, storage);
         }
         self.refusers.handle_section(cx);
-        self.handoff.handle_section(cx, &mut self.shelf);
+        self.handoff.handle_section(cx, &mut self.storage);
         self.evictor.restart();
         self.has_section = true;
         self.drive(cx);
@@ -151,8 +151,8 @@ impl Custody {
 
     /// The node has started, or has other notices.
     pub fn handle_notices(&mut self, cx: &mut Context) {
-        if self.shelf.follow_notices(cx) {
-            self.repair.iter_mut().for_each(|repair| repair.stir(cx.now));
+        if self.storage.follow_notices(cx) {
+            self.repair.iter_mut().for_each(|repair| repair.set_dirty(cx.now));
             self.drive(cx);
         }
     }
@@ -205,8 +205,8 @@ impl Custody {
             }
         };
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);
-        self.server.ask(cx, &mut self.shelf, place, Question { id, from, address, asks });
-        if self.shelf.is_full() {
+        self.server.ask(cx, &mut self.storage, place, Question { id, from, address, asks });
+        if self.storage.is_full() {
             self.drive(cx);
         }
     }
@@ -219,7 +219,7 @@ impl Custody {
         request: wire::Request,
     ) -> Result<Response, Refusal> {
         let wire::Request::Custody(request) = request else { return Err(Refusal::Nonsense) };
-        let (catalog, full) = (&self.shelf.catalog, self.shelf.is_full());
+        let (catalog, full) = (&self.storage.catalog, self.storage.is_full());
         self.repair.iter_mut().for_each(|repair| repair.heard_from(&from));
         match request {
             Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
@@ -230,9 +230,9 @@ impl Custody {
             Request::ListShare { share, prefix, after } if share.is_modest() => {
                 return Ok(catalog.list(prefix, after, |chunk| share.covers(chunk)));
             }
-            Request::Compare { share, prefix, salt, doubts } if share.is_modest() => {
+            Request::Compare { share, prefix, salt, suspicions } if share.is_modest() => {
                 if let Some(repair) = &mut self.repair {
-                    repair.handle_doubts(cx, from, doubts);
+                    repair.handle_suspicions(cx, from, suspicions);
                 }
                 let digest = |part| catalog.digest(&salt, part, |a, k| k.held && share.covers(a));
                 let parts = catalog::parts(prefix).into_iter().map(digest).collect();
@@ -241,7 +241,7 @@ impl Custody {
             Request::Offer { chunks } => {
                 let repair = self.repair.as_mut().ok_or(Refusal::NotResponsible)?;
                 let chunks = chunks.into_iter().take(PAGE);
-                repair.handle_offer(cx.now, &mut self.shelf, &from, chunks);
+                repair.handle_offer(cx.now, &mut self.storage, &from, chunks);
             }
             Request::Complain { .. } if !cx.section.knows(&from) => return Err(Refusal::Stranger),
             Request::Complain { .. } if !cx.is_seated() => return Err(Refusal::NotResponsible),
@@ -263,22 +263,22 @@ impl Custody {
 
     /// A call has ended.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
-        let Self { shelf, peers, nonces, .. } = self;
+        let Self { storage, peers, nonces, .. } = self;
         if self.refusers.awaits(id) {
             self.refusers.handle_reply(cx, id, result);
         } else if self.evictor.awaits(id) {
-            self.evictor.handle_reply(cx, shelf, (peers, nonces), (id, result));
+            self.evictor.handle_reply(cx, storage, (peers, nonces), (id, result));
         } else if self.handoff.awaits(id) {
             self.handoff.handle_reply(cx, peers, id, result);
         } else if let Some(leave) = self.leave.as_mut().filter(|leave| leave.awaits(id)) {
             leave.handle_reply(cx, (peers, nonces), (id, result));
         } else if let Some(repair) = &mut self.repair {
-            let refusal = match repair.handle_reply(cx, shelf, id, result) {
+            let refusal = match repair.handle_reply(cx, storage, id, result) {
                 Some(Report::Refuses { holder, chunk }) => Some((holder, chunk)),
-                Some(Report::Surveyed(holder)) => self.leave.as_ref().and_then(|leave| {
+                Some(Report::Reconciled(holder)) => self.leave.as_ref().and_then(|leave| {
                     Some((
                         holder,
-                        leave.held_up_by(cx, (&shelf.catalog, &repair.neighbours), &holder)?,
+                        leave.held_up_by(cx, (&storage.catalog, &repair.neighbours), &holder)?,
                     ))
                 }),
                 None => None,
@@ -290,8 +290,8 @@ impl Custody {
 
     /// Stores a verified chunk that nobody else may have, if it fits, and hands it to its holders.
     pub fn keep(&mut self, cx: &mut Context, address: Address, chunk: Chunk) {
-        if !self.shelf.expects(&address) && self.shelf.fits(&address, &chunk) {
-            self.shelf.submit(cx, address, Work::Store(chunk), Purpose::Nobody);
+        if !self.storage.expects(&address) && self.storage.fits(&address, &chunk) {
+            self.storage.submit(cx, address, Work::Store(chunk), Purpose::Nobody);
             self.drive(cx);
         }
     }
@@ -315,24 +315,24 @@ impl Custody {
 
     /// Whether this work on the disk is custody's.
     pub fn awaits_disk(&self, id: DiskId) -> bool {
-        self.shelf.awaits(id) || self.inventory.awaits(id)
+        self.storage.awaits(id) || self.inventory.awaits(id)
     }
 
     /// Work on the disk has ended.
     pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
         if self.inventory.awaits(id) {
-            return self.inventory.finish(cx, &mut self.shelf, id, result);
+            return self.inventory.finish(cx, &mut self.storage, id, result);
         }
-        let damaged = self.shelf.damaged;
-        let Some((job, result)) = self.shelf.finish(cx, id, result) else { return };
+        let damaged = self.storage.damaged;
+        let Some((job, result)) = self.storage.finish(cx, id, result) else { return };
         if let (Purpose::Fetch, Work::Store(chunk), Ok(_)) = (&job.purpose, &job.work, &result) {
             self.totals.fetched_chunks += 1;
             self.totals.fetched_bytes += chunk.bytes.len() as u64;
         }
         if let Some(repair) = &mut self.repair {
             repair.handle_disk(cx, &job, &result);
-            if self.shelf.damaged > damaged {
-                repair.found_damage(cx.now, &self.shelf);
+            if self.storage.damaged > damaged {
+                repair.found_damage(cx.now, &self.storage);
             }
         }
         match (&job.purpose, result) {
@@ -344,9 +344,11 @@ impl Custody {
                 ) =>
             {
                 let place = self.repair.as_ref().map(|repair| &repair.neighbours);
-                self.server.ask(cx, &mut self.shelf, place, question.clone());
+                self.server.ask(cx, &mut self.storage, place, question.clone());
             }
-            (Purpose::Answer(question), result) => serve::answer(cx, &self.shelf, question, result),
+            (Purpose::Answer(question), result) => {
+                serve::answer(cx, &self.storage, question, result)
+            }
             (Purpose::HandOver, Ok(Done::Chunk(chunk))) => {
                 self.handoff.loaded(cx, &self.peers, job.address, Some(chunk));
             }
@@ -380,8 +382,9 @@ impl Custody {
 
     /// The node has another limit on its disk.
     pub fn set_capacity(&mut self, cx: &mut Context, capacity: Option<u64>) {
-        let [before, after] = [self.shelf.room().capacity, capacity].map(|c| c.unwrap_or(u64::MAX));
-        self.shelf.set_capacity(capacity);
+        let [before, after] =
+            [self.storage.room().capacity, capacity].map(|c| c.unwrap_or(u64::MAX));
+        self.storage.set_capacity(capacity);
         // A fifth more is a reason to grow at once. Free space that comes and goes is none.
         let may_grow = after > before.saturating_add(before / 5);
         self.repair.iter_mut().for_each(|repair| repair.handle_capacity(cx.now, may_grow));
@@ -414,7 +417,7 @@ impl Custody {
     pub fn leave(&mut self, cx: &mut Context) {
         if self.leave.is_none() {
             self.leave = Some(Box::default());
-            self.handoff.leave(cx.now, &mut self.shelf);
+            self.handoff.leave(cx.now, &mut self.storage);
         }
         self.repair.iter_mut().for_each(|repair| repair.neighbours.leave());
         self.drive(cx);
@@ -423,12 +426,12 @@ impl Custody {
     /// Whether a leaving node's chunks are safe with others.
     pub fn may_leave(&self) -> bool {
         self.leave.as_ref().is_some_and(|leave| leave.owed() == Some(0))
-            || self.repair.is_none() && self.shelf.catalog.usage().0 == 0
+            || self.repair.is_none() && self.storage.catalog.usage().0 == 0
     }
 
     /// How many chunks a leaving node is waiting for others to prove.
     pub fn owed(&self) -> u64 {
-        self.leave.as_ref().and_then(|leave| leave.owed()).unwrap_or(self.shelf.catalog.usage().0)
+        self.leave.as_ref().and_then(|leave| leave.owed()).unwrap_or(self.storage.catalog.usage().0)
     }
 
     /// Whether the node is about to leave, and takes no more chunks.
@@ -443,11 +446,11 @@ impl Custody {
 
     /// The counters.
     pub fn stats(&self) -> Stats {
-        let (chunks, bytes) = (self.shelf.catalog.usage().0, self.shelf.used());
-        let set_aside = self.shelf.set_aside().len() as u64;
+        let (chunks, bytes) = (self.storage.catalog.usage().0, self.storage.used());
+        let set_aside = self.storage.set_aside().len() as u64;
         let lack = self.repair.as_ref().map(|repair| repair.shortfall()).unwrap_or_default();
-        let (wanted, short, damaged) = (lack.wanted, lack.short, self.shelf.damaged);
-        let (room, deleted) = (self.shelf.room(), self.evictor.deleted);
+        let (wanted, short, damaged) = (lack.wanted, lack.short, self.storage.damaged);
+        let (room, deleted) = (self.storage.room(), self.evictor.deleted);
         let (capacity, needed) = (room.capacity, room.load.needed);
         let stock =
             Stats { release: crate::Release::OWN, chunks, bytes, capacity, needed, ..self.totals };
@@ -456,10 +459,10 @@ impl Custody {
 
     /// Lets each part do what is due.
     fn drive(&mut self, cx: &mut Context) {
-        self.refusers.send_due(cx, &self.shelf.catalog.takedowns, &mut self.nonces);
-        self.shelf.salvage_due(cx);
+        self.refusers.send_due(cx, &self.storage.catalog.takedowns, &mut self.nonces);
+        self.storage.salvage_due(cx);
         let is_open = !self.is_closed();
-        let Self { shelf, peers, nonces, .. } = self;
+        let Self { storage, peers, nonces, .. } = self;
         let (mut repair_at, mut leave_at, mut evict_at, mut handoff_at) = Default::default();
         if let Some(repair) = &mut self.repair {
             if self.leave.as_mut().is_some_and(|leave| leave.take_due(cx.now)) {
@@ -468,18 +471,19 @@ impl Custody {
             }
             // A leaver fetches only while it is somebody's holder, and may be one for long.
             let fetches = self.leave.is_none() || repair.neighbours.is_adult() && is_open;
-            repair_at = repair.drive(cx, shelf, fetches);
+            repair_at = repair.drive(cx, storage, fetches);
         }
         let place = self.repair.as_ref().map(|repair| &repair.neighbours);
         if let Some((leave, place)) = self.leave.as_mut().zip(place) {
-            leave_at = leave.drive(cx, shelf, place, (peers, nonces));
+            leave_at = leave.drive(cx, storage, place, (peers, nonces));
         }
         if self.has_section {
-            evict_at = self.evictor.drive(cx, shelf, place, (peers, nonces));
-            let duty = place.filter(|place| place.is_adult()).map(|place| place.duty());
-            handoff_at = self.handoff.drive(cx, shelf, duty, (peers, nonces));
+            evict_at = self.evictor.drive(cx, storage, place, (peers, nonces));
+            let assigned_share =
+                place.filter(|place| place.is_adult()).map(|place| place.assigned_share());
+            handoff_at = self.handoff.drive(cx, storage, assigned_share, (peers, nonces));
         }
-        let (refusers_at, salvage_at) = (self.refusers.poll_timeout(), shelf.poll_timeout());
+        let (refusers_at, salvage_at) = (self.refusers.poll_timeout(), storage.poll_timeout());
         self.wake = earliest([repair_at, leave_at, evict_at, handoff_at, refusers_at, salvage_at]);
     }
 }

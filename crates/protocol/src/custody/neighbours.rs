@@ -7,19 +7,19 @@ use std::time::Duration;
 use super::catalog::{Catalog, Flags, Known};
 use crate::history::{Generation, Role};
 use crate::io::{CallId, Context};
-use crate::share::{Place, Share, companions};
+use crate::share::{Place, Share, overlapping_adults};
 use crate::wire::Request;
-use crate::wire::custody::Doubt;
+use crate::wire::custody::Suspicion;
 use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
 
-/// How long an adult that is no neighbour is kept in view after someone has doubted it.
-pub const DOUBT_LASTS: Duration = Duration::from_secs(90);
-/// The most neighbours. The rest of the table's 128 places are for those that others doubt.
+/// How long an adult that is no neighbour is kept in view after someone has suspected it.
+pub const SUSPICION_LASTS: Duration = Duration::from_secs(90);
+/// The most neighbours. The rest of the table's 128 places are for those that others suspect.
 const MAX_CLOSE: usize = 112;
 /// How long a leaver that is out of view is taken to be leaving still. A restart makes it stay.
 const LEAVE_LASTS: Duration = Duration::from_secs(600);
-/// The most doubts in one message.
-pub const MAX_DOUBTS: usize = 16;
+/// The most suspicions in one message.
+pub const MAX_SUSPICIONS: usize = 16;
 
 /// An adult that this node keeps in view.
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ pub struct Neighbour {
     /// Whether it has been caught with a claim that it could not prove, and has proved none since.
     pub failing: bool,
     /// Until when it stays failing for having sent wrong bytes.
-    pub disgraced_until: Time,
+    pub penalised_until: Time,
     /// A claim that it has not proved when asked, while it keeps it up.
     pub unproved: Option<Address>,
     /// Its own word, as is `leaving`.
@@ -45,7 +45,7 @@ pub struct Neighbour {
     pub leaving: bool,
     /// When it last passed a challenge, or came into view.
     pub proved_at: Time,
-    doubted_at: Option<Time>,
+    suspected_at: Option<Time>,
 }
 
 impl Neighbour {
@@ -84,16 +84,16 @@ pub struct Neighbours {
     /// The radius that suits its disk.
     aim: Radius,
     /// Its share by the signed state alone.
-    duty: Share,
+    assigned_share: Share,
     /// Its share among the adults that take copies, in the larger of its radius and its aim.
     share: Share,
     leaving: bool,
-    /// Whether a neighbour's state has changed since the last review.
-    stirred: bool,
+    /// Whether a neighbour's state has changed since the last refresh.
+    dirty: bool,
 }
 
 impl Neighbours {
-    /// The place of a node that knows nobody yet, until [`Self::review`].
+    /// The place of a node that knows nobody yet, until [`Self::refresh`].
     pub fn new(cx: &Context) -> Self {
         let (copies, radius) = (cx.network.params().copies(), Radius::UNLIMITED);
         let nowhere = Prefix::of(&cx.address, Prefix::MAX_DEPTH);
@@ -106,10 +106,10 @@ impl Neighbours {
             adult_since: None,
             radius,
             aim: radius,
-            duty: nothing.clone(),
+            assigned_share: nothing.clone(),
             share: nothing,
             leaving: false,
-            stirred: true,
+            dirty: true,
         }
     }
 
@@ -154,16 +154,16 @@ impl Neighbours {
         let state = |n: &Neighbour| (n.answers(), n.is_sound(), n.full);
         let before = state(neighbour);
         change(neighbour);
-        self.stirred |= before != state(neighbour);
+        self.dirty |= before != state(neighbour);
     }
 
-    /// Takes a doubted adult into view, if it still is an adult and there is room.
-    pub fn doubt(&mut self, cx: &Context, address: Address) -> bool {
-        self.admit(cx, address).map(|doubted| doubted.doubted_at = Some(cx.now)).is_some()
+    /// Takes a suspected adult into view, if it still is an adult and there is room.
+    pub fn suspect(&mut self, cx: &Context, address: Address) -> bool {
+        self.admit(cx, address).map(|suspected| suspected.suspected_at = Some(cx.now)).is_some()
     }
 
     pub fn leave(&mut self) {
-        self.stirred |= !std::mem::replace(&mut self.leaving, true);
+        self.dirty |= !std::mem::replace(&mut self.leaving, true);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -171,11 +171,11 @@ impl Neighbours {
     }
 
     /// What to tell the others, who may have to stand in.
-    pub fn doubts(&self) -> Vec<Doubt> {
+    pub fn suspicions(&self) -> Vec<Suspicion> {
         let unusable = self.iter().filter(|(_, neighbour)| !neighbour.takes_copies());
-        let own = self.leaving.then_some(Doubt { member: self.own, chunk: None });
-        let others = unusable.map(|(address, n)| Doubt { member: *address, chunk: n.unproved });
-        own.into_iter().chain(others).take(MAX_DOUBTS).collect()
+        let own = self.leaving.then_some(Suspicion { member: self.own, chunk: None });
+        let others = unusable.map(|(address, n)| Suspicion { member: *address, chunk: n.unproved });
+        own.into_iter().chain(others).take(MAX_SUSPICIONS).collect()
     }
 
     pub fn is_adult(&self) -> bool {
@@ -184,7 +184,7 @@ impl Neighbours {
 
     /// Whether the node is a holder or spare of `chunk`, or will be once it is promoted.
     pub fn is_keeper(&self, chunk: &Address) -> bool {
-        self.duty.covers(chunk)
+        self.assigned_share.covers(chunk)
     }
 
     pub fn radius(&self) -> Radius {
@@ -202,7 +202,7 @@ impl Neighbours {
 
     pub fn set_aim(&mut self, aim: Radius) {
         let least = if self.is_adult() { self.radius } else { aim.min(self.aim) };
-        self.stirred |= aim.max(least) != self.aim.max(least);
+        self.dirty |= aim.max(least) != self.aim.max(least);
         self.aim = aim;
     }
 
@@ -212,12 +212,12 @@ impl Neighbours {
     }
 
     /// The node's share by the signed state alone.
-    pub fn duty(&self) -> &Share {
-        &self.duty
+    pub fn assigned_share(&self) -> &Share {
+        &self.assigned_share
     }
 
     /// The same for another adult.
-    pub fn duty_of(&self, cx: &Context, other: Address) -> Share {
+    pub fn assigned_share_of(&self, cx: &Context, other: Address) -> Share {
         let radius = cx.section.members.get(&other).map(|member| member.radius).unwrap_or_default();
         Share::new((other, radius), cx.section.prefix(), cx.section.places(), self.copies)
     }
@@ -244,15 +244,15 @@ impl Neighbours {
         self.is_adult() && !self.leaving
     }
 
-    /// Whether [`Self::review`] is due, apart from changes of the section.
-    pub fn is_stirred(&self) -> bool {
-        self.stirred
+    /// Whether [`Self::refresh`] is due, apart from changes of the section.
+    pub fn is_dirty(&self) -> bool {
+        self.dirty
     }
 
     /// Works the node's place out afresh, `with_newcomers` if they are expected to be adults soon.
     /// Says whether there is reason to ask all neighbours.
-    pub fn review(&mut self, cx: &Context, catalog: &mut Catalog, with_newcomers: bool) -> bool {
-        let stirred = std::mem::take(&mut self.stirred);
+    pub fn refresh(&mut self, cx: &Context, catalog: &mut Catalog, with_newcomers: bool) -> bool {
+        let dirty = std::mem::take(&mut self.dirty);
         let replaced = |address: &Address, neighbour: &Neighbour| {
             !cx.section.is_adult(address) || !cx.section.is_member(address, &neighbour.peer.key)
         };
@@ -269,7 +269,7 @@ impl Neighbours {
         }
         self.choose(cx, catalog);
         catalog.forget(|chunk, _| !self.share.covers(chunk));
-        grown || stirred
+        grown || dirty
     }
 
     /// Finds the shares, and says whether the node may want more than before.
@@ -287,7 +287,7 @@ impl Neighbours {
         let others = members.map(|(address, member)| (*address, member.radius));
         let usable = others.filter(|(other, _)| !self.stands_in() || self.is_usable(other));
         let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, self.copies);
-        self.duty = Share::new((self.own, self.radius), prefix, places(), self.copies);
+        self.assigned_share = Share::new((self.own, self.radius), prefix, places(), self.copies);
         let before = std::mem::replace(&mut self.share, share);
         // Nobody has offered it what was written while it fetched for its promotion or its growth.
         has_changed || self.share.may_exceed(&before)
@@ -299,7 +299,7 @@ impl Neighbours {
         let (mut takers, idle): (Vec<_>, Vec<_>) =
             cx.section.places().partition(|(adult, _)| self.is_usable(adult));
         takers.retain(|(adult, _)| *adult != self.own || !self.leaving);
-        let mut close = companions(&self.own, cx.section.prefix(), &takers, self.copies);
+        let mut close = overlapping_adults(&self.own, cx.section.prefix(), &takers, self.copies);
         // Those that take no copies stay in view, so that their recovery is noticed.
         close.extend(idle.into_iter().map(|(adult, _)| adult));
         close.sort_unstable_by_key(|adult| (self.is_leaver(adult), adult.distance(&self.own)));
@@ -311,8 +311,8 @@ impl Neighbours {
         let leavers = self.table.iter().filter(|(_, n)| n.leaving);
         self.unseen_leavers.extend(leavers.map(|(address, _)| (*address, cx.now)));
         self.dismiss(catalog, |address, n| {
-            let doubted = n.doubted_at.is_some_and(|at| cx.now - at < DOUBT_LASTS);
-            !(close.contains(address) || !is_crowded && (doubted || owed & n.flag != 0))
+            let suspected = n.suspected_at.is_some_and(|at| cx.now - at < SUSPICION_LASTS);
+            !(close.contains(address) || !is_crowded && (suspected || owed & n.flag != 0))
         });
         for address in &close {
             self.admit(cx, *address);
@@ -332,12 +332,12 @@ impl Neighbours {
                 heard: false,
                 silent_since: None,
                 failing: false,
-                disgraced_until: cx.now,
+                penalised_until: cx.now,
                 unproved: None,
                 full: false,
                 leaving: self.unseen_leavers.remove(&address).is_some(),
                 proved_at: cx.now,
-                doubted_at: None,
+                suspected_at: None,
             };
             self.table.insert(address, neighbour);
         }

@@ -48,7 +48,7 @@ impl Load {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Room {
+pub struct DiskBudget {
     /// None is no limit.
     pub capacity: Option<u64>,
     /// As it was last measured, with all that has been stored since.
@@ -57,7 +57,7 @@ pub struct Room {
     pub used: u64,
 }
 
-impl Room {
+impl DiskBudget {
     pub fn at(&self, watermark: Watermark) -> u64 {
         self.capacity.map_or(u64::MAX, |all| (u128::from(all) * watermark as u128 / 100) as u64)
     }
@@ -108,8 +108,12 @@ impl Room {
 mod tests {
     use super::*;
 
-    fn room(needed: u64, used: u64, cannot_shrink: bool) -> Room {
-        Room { capacity: Some(1000), load: Load { needed, wanted: needed, cannot_shrink }, used }
+    fn room(needed: u64, used: u64, cannot_shrink: bool) -> DiskBudget {
+        DiskBudget {
+            capacity: Some(1000),
+            load: Load { needed, wanted: needed, cannot_shrink },
+            used,
+        }
     }
 
     #[test]

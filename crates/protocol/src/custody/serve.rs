@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::neighbours::Neighbours;
 use super::room::Watermark;
-use super::shelf::{Ask, Job, Purpose, Question, Shelf, Work};
+use super::storage::{Ask, Job, Purpose, Question, Storage, Work};
 use crate::Time;
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
@@ -54,13 +54,13 @@ impl Server {
     pub fn ask(
         &mut self,
         cx: &mut Context,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         place: Option<&Neighbours>,
         question: Question,
     ) {
-        match self.work_for(cx, shelf, place, &question) {
-            Ok(Some(work)) => shelf.submit(cx, question.address, work, Purpose::Answer(question)),
-            Ok(None) => cx.out.reply(question.id, absent(cx, shelf, &question.asks)),
+        match self.work_for(cx, storage, place, &question) {
+            Ok(Some(work)) => storage.submit(cx, question.address, work, Purpose::Answer(question)),
+            Ok(None) => cx.out.reply(question.id, absent(cx, storage, &question.asks)),
             Err(refusal) => cx.out.reply(question.id, Response::Refused(refusal)),
         }
     }
@@ -69,12 +69,12 @@ impl Server {
     fn work_for(
         &mut self,
         cx: &Context,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         place: Option<&Neighbours>,
         Question { from, address, asks, .. }: &Question,
     ) -> Result<Option<Work>, Refusal> {
         let writes = matches!(asks, Ask::Receipt { .. } | Ask::Keep(_));
-        match shelf.catalog.takedowns.of(address) {
+        match storage.catalog.takedowns.of(address) {
             Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
             // Proofs and fetches give bytes too. Members need all three, to challenge and to repair.
             // The reader hears only "not here", as it could not take one node's word for the reason.
@@ -84,20 +84,21 @@ impl Server {
         if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
-            let share = if matches!(asks, Ask::Keep(_)) { place.share() } else { place.duty() };
+            let share =
+                if matches!(asks, Ask::Keep(_)) { place.share() } else { place.assigned_share() };
             ensure(share.covers(address), Refusal::NotResponsible)?;
         }
-        let expected = shelf.expects(address);
+        let expected = storage.expects(address);
         if !writes && !expected {
             // A reader must look one place farther for each node that others stand in for.
-            let is_replaced = shelf.is_full() || place.is_some_and(Neighbours::is_leaving);
+            let is_replaced = storage.is_full() || place.is_some_and(Neighbours::is_leaving);
             ensure(!is_replaced || !matches!(asks, Ask::Read(_)), Refusal::TakesNoCopies)?;
             return Ok(None);
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
         let brings =
             !expected || matches!(asks, Ask::Receipt { chunk: Some(_), .. } | Ask::Keep(_));
-        ensure(has_time(cx, shelf, from, brings), Refusal::Busy)?;
+        ensure(has_time(cx, storage, from, brings), Refusal::Busy)?;
         Ok(Some(match asks {
             Ask::Read(None) => Work::Load,
             Ask::Read(Some(range)) if !range.is_empty() => Work::Cut(range.clone()),
@@ -111,13 +112,13 @@ impl Server {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 cx.check_grant(&chunk.stamp)?;
                 // A sound copy keeps its stamp, as all that bears a stolen grant's may be purged.
-                if shelf.catalog.holds(address) {
+                if storage.catalog.holds(address) {
                     return Ok(Some(Work::Check));
-                } else if !shelf.has_file(address) {
-                    let admitted = shelf.room().admit(footprint(chunk.bytes.len() as u32));
-                    if admitted == Err(Refusal::Busy) && !shelf.fits(address, chunk) {
-                        ensure(can_make_room(cx, shelf), Refusal::Full)?;
-                        shelf.turned_away();
+                } else if !storage.has_file(address) {
+                    let admitted = storage.room().admit(footprint(chunk.bytes.len() as u32));
+                    if admitted == Err(Refusal::Busy) && !storage.fits(address, chunk) {
+                        ensure(can_make_room(cx, storage), Refusal::Full)?;
+                        storage.turned_away();
                     }
                     admitted?;
                 }
@@ -131,14 +132,14 @@ impl Server {
                 if !cx.section.knows(&from.key) {
                     cx.check_grant(&chunk.stamp)?;
                 }
-                if !shelf.fits(address, chunk) {
-                    shelf.turned_away();
+                if !storage.fits(address, chunk) {
+                    storage.turned_away();
                     return Err(Refusal::Full);
                 }
                 Work::Store(Chunk::clone(chunk))
             }
             Ask::Copy(need) => {
-                let len = shelf.catalog.get(address).map_or(0, |known| known.len);
+                let len = storage.catalog.get(address).map_or(0, |known| known.len);
                 let promises = if cx.section.knows(&from.key) {
                     &mut self.members
                 } else {
@@ -172,7 +173,7 @@ impl Promises {
 }
 
 /// Answers a question from what the disk has done for it.
-pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: DiskResult) {
+pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: DiskResult) {
     let response = match (&question.asks, result) {
         (Ask::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
         (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
@@ -182,9 +183,9 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
         (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
             cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
         ),
-        (Ask::Keep(_), Ok(_)) => custody::Response::Noted { full: shelf.is_full() }.into(),
-        (Ask::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, shelf, free),
-        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, shelf, asks),
+        (Ask::Keep(_), Ok(_)) => custody::Response::Noted { full: storage.is_full() }.into(),
+        (Ask::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
+        (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, asks),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
@@ -192,10 +193,10 @@ pub fn answer(cx: &mut Context, shelf: &Shelf, question: &Question, result: Disk
     cx.out.reply(question.id, response);
 }
 
-fn absent(cx: &Context, shelf: &Shelf, asks: &Ask) -> Response {
+fn absent(cx: &Context, storage: &Storage, asks: &Ask) -> Response {
     match asks {
         Ask::Read(_) => Response::Absent,
-        Ask::Receipt { .. } => lacks(cx, shelf, u64::MAX),
+        Ask::Receipt { .. } => lacks(cx, storage, u64::MAX),
         Ask::Proof(_) | Ask::Copy(_) | Ask::Keep(_) | Ask::Stamp => {
             custody::Response::Missing.into()
         }
@@ -204,17 +205,20 @@ fn absent(cx: &Context, shelf: &Shelf, asks: &Ask) -> Response {
 
 /// Invites only what would be stored at once. If the node invited a chunk and then turned it away,
 /// the other holders would have stored it already, and repair would bring it here all the same.
-fn lacks(cx: &Context, shelf: &Shelf, disk_free: u64) -> Response {
-    let (room, params) = (shelf.room(), cx.network.params());
+fn lacks(cx: &Context, storage: &Storage, disk_free: u64) -> Response {
+    let (room, params) = (storage.room(), cx.network.params());
     let now = room.for_publishers_now();
     let soon = room.for_publishers(footprint(params.chunk_bytes() as u32)).min(disk_free);
-    Response::Lacks { room: now.min(disk_free), makes_room: soon > now && can_make_room(cx, shelf) }
+    Response::Lacks {
+        room: now.min(disk_free),
+        makes_room: soon > now && can_make_room(cx, storage),
+    }
 }
 
 /// Where all are short of room, too few others may have the copies that should go. The sign of that
 /// is a disk that deleting has not kept below the room for a holder's copies.
-fn can_make_room(cx: &Context, shelf: &Shelf) -> bool {
-    let is_behind = shelf.is_full() || shelf.used() > shelf.room().at(Watermark::HoldersOnly);
+fn can_make_room(cx: &Context, storage: &Storage) -> bool {
+    let is_behind = storage.is_full() || storage.used() > storage.room().at(Watermark::HoldersOnly);
     !(is_behind && cx.section.is_tight(cx.network.params()))
 }
 
@@ -223,12 +227,12 @@ fn may_read_withdrawn(cx: &Context, from: &Origin) -> bool {
     cx.section.knows(&from.key) || from.key == cx.notices.steward_key(cx.network).key
 }
 
-fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> bool {
+fn has_time(cx: &Context, storage: &Storage, from: &Origin, brings_chunk: bool) -> bool {
     let storing =
         |job: &Job| if let Work::Store(chunk) = &job.work { chunk.bytes.len() } else { 0 };
-    let swamped = shelf.jobs().count() >= MAX_JOBS
-        || brings_chunk && shelf.jobs().map(storing).sum::<usize>() >= MAX_STORING_BYTES;
-    let askers = shelf.jobs().filter_map(|job| match &job.purpose {
+    let swamped = storage.jobs().count() >= MAX_JOBS
+        || brings_chunk && storage.jobs().map(storing).sum::<usize>() >= MAX_STORING_BYTES;
+    let askers = storage.jobs().filter_map(|job| match &job.purpose {
         Purpose::Answer(question) => Some(question.from),
         _ => None,
     });
@@ -237,7 +241,7 @@ fn has_time(cx: &Context, shelf: &Shelf, from: &Origin, brings_chunk: bool) -> b
     } else if cx.section.knows(&from.key) {
         askers.filter(|asker| asker.key == from.key).count() < JOBS_FOR_A_MEMBER
     } else {
-        shelf.jobs().count() < 2 * MAX_JOBS
+        storage.jobs().count() < 2 * MAX_JOBS
             && askers.filter(|asker| asker.source() == from.source()).count() < JOBS_FOR_A_SOURCE
     }
 }
@@ -263,8 +267,8 @@ mod tests {
         let cx = &Context { now, network, key, address, section, book, notices, out };
         let makes_room = |extra_copies: u8| {
             let chunks = (0..extra_copies).map(|n| (Address([n; 32]), 1024)).collect();
-            let shelf = Shelf::new(Some(100 * footprint(1024)), chunks);
-            matches!(lacks(cx, &shelf, u64::MAX), Response::Lacks { makes_room: true, .. })
+            let storage = Storage::new(Some(100 * footprint(1024)), chunks);
+            matches!(lacks(cx, &storage, u64::MAX), Response::Lacks { makes_room: true, .. })
         };
         assert!(makes_room(96) && !makes_room(100));
     }

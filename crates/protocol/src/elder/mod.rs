@@ -1,17 +1,17 @@
 //! What an elder does: it observes, gathers what should be in the next entry, and votes.
 //!
-//! - `agenda` holds the requests and evidence, and makes changes of them.
-//! - `envoy` deals with the other side of a merge.
-//! - `laggards` knows who holds the section up, and `leavers` how many adults stay.
+//! - `pending_changes` holds the requests and evidence, and makes changes of them.
+//! - `merge_coordinator` deals with the other side of a merge.
+//! - `inactivity` knows who holds the section up, and `leavers` how many adults stay.
 //! - `revocations` has notices adopted, and revoked members removed.
 //! - `throttle` makes those who come and go wait.
 //! - `upgrades` says when the rules of the next protocol may start.
 //! - `voter` decides one entry after another, and confirms generations.
 
-mod agenda;
-mod envoy;
-mod laggards;
+mod inactivity;
 mod leavers;
+mod merge_coordinator;
+mod pending_changes;
 mod revocations;
 mod throttle;
 mod upgrades;
@@ -20,10 +20,10 @@ mod voter;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use agenda::Agenda;
-use envoy::Envoy;
-use laggards::Laggards;
+use inactivity::Inactivity;
 use leavers::Leavers;
+use merge_coordinator::MergeCoordinator;
+use pending_changes::PendingChanges;
 pub use revocations::REVOKE_EVERY;
 use revocations::Revocations;
 use serde::{Deserialize, Serialize};
@@ -37,14 +37,14 @@ use crate::history::{Change, Draft, Entry, Invalid, Join, Observation, Report, S
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::liveness::Liveness;
 use crate::map::Map;
-use crate::wire::{Note, Notice, Refusal, Request, Response};
+use crate::wire::{Note, NoteBody, Refusal, Request, Response};
 use crate::{Address, Contact, PublicKey, Time, Zone};
 
 /// How often an elder reviews what it finds, and says it again.
 const TICK: Duration = Duration::from_secs(1);
 
 /// What the node's other parts have observed.
-pub struct Senses<'a> {
+pub struct Inputs<'a> {
     pub liveness: &'a Liveness,
     pub map: &'a Map,
     pub custody: &'a Custody,
@@ -71,7 +71,8 @@ pub enum Stall {
     #[error("it is catching up with its section")]
     CatchingUp,
     #[error("it has restarted, and waits for a quorum of elders to say how it has voted")]
-    Recalling,
+    #[serde(rename = "recalling")]
+    RecoveringVotes,
     #[error(
         "it abstains until the next entry, as it may have cast votes that it does not remember"
     )]
@@ -85,12 +86,12 @@ pub enum Stall {
 /// A node's duties while its key has a seat.
 pub struct Elder {
     voter: Voter,
-    agenda: Agenda,
-    envoy: Envoy,
+    pending_changes: PendingChanges,
+    merge_coordinator: MergeCoordinator,
     leavers: Leavers,
     revocations: Revocations,
     throttles: Throttles,
-    laggards: Laggards,
+    inactivity: Inactivity,
     /// Statements for the next slot from members that got there first: one of each kind.
     early: BTreeMap<(PublicKey, bool), Note>,
     /// What this elder has reported in this slot.
@@ -99,35 +100,35 @@ pub struct Elder {
     fresh: bool,
     next_tick: Time,
     lookups: Vec<(Address, Option<PublicKey>)>,
-    /// Whether the observations or the agenda may have changed since the last [`Elder::poll`].
-    stirred: bool,
+    /// Whether the observations or the pending changes may have changed since the last [`Elder::poll`].
+    dirty: bool,
 }
 
 impl Elder {
     pub fn new(cx: &mut Context, log: Vec<Logged>, restarted: bool) -> Self {
         Self {
             voter: Voter::new(cx, log, restarted),
-            agenda: Agenda::new(cx.network, cx.section),
-            envoy: Envoy::default(),
+            pending_changes: PendingChanges::new(cx.network, cx.section),
+            merge_coordinator: MergeCoordinator::default(),
             leavers: Leavers::default(),
             revocations: Revocations::default(),
             throttles: Throttles::new(cx.now, cx.section),
-            laggards: Laggards::default(),
+            inactivity: Inactivity::default(),
             early: BTreeMap::new(),
             observations: BTreeSet::new(),
             fresh: true,
             next_tick: cx.now + TICK,
             lookups: Vec::new(),
-            stirred: true,
+            dirty: true,
         }
     }
 
     /// The seat has ended. Evidence against liars goes to the new elders.
     pub fn retire(mut self, cx: &mut Context) {
-        self.agenda.handle_section(cx.network, cx.section);
+        self.pending_changes.handle_section(cx.network, cx.section);
         while let Some(event) = self.voter.poll_event() {
             if let VoterEvent::Equivocation(evidence) = event {
-                cx.notify_elders(&Notice::Equivocation(evidence));
+                cx.notify_elders(&NoteBody::Equivocation(evidence));
             }
         }
         self.pass_on_bans(cx);
@@ -138,27 +139,27 @@ impl Elder {
         let section = cx.section;
         self.throttles.handle_section(cx.now, section, before);
         self.revocations.handle_section(cx, before);
-        self.laggards.handle_section(section, before);
+        self.inactivity.handle_section(section, before);
         if (section.prefix(), section.prepared_merge) != (before.prefix(), before.prepared_merge) {
-            self.envoy.hurry();
+            self.merge_coordinator.hurry();
         }
         if section.prefix().depth() < before.prefix().depth() {
             self.leavers.handle_merge(cx.now);
         }
-        self.agenda.handle_section(cx.network, section);
-        self.agenda.drop_revoked(cx);
+        self.pending_changes.handle_section(cx.network, section);
+        self.pending_changes.drop_revoked(cx);
         self.voter.handle_section(cx);
         self.pass_on_bans(cx);
         self.observations.clear();
-        (self.fresh, self.next_tick, self.stirred) = (true, cx.now + TICK, true);
+        (self.fresh, self.next_tick, self.dirty) = (true, cx.now + TICK, true);
         for ((from, _), note) in std::mem::take(&mut self.early) {
             self.handle_note(cx, from, note, liveness);
         }
     }
 
     fn pass_on_bans(&self, cx: &mut Context) {
-        for evidence in self.agenda.bans() {
-            cx.notify_elders(&Notice::Equivocation(Box::new(*evidence)));
+        for evidence in self.pending_changes.bans() {
+            cx.notify_elders(&NoteBody::Equivocation(Box::new(*evidence)));
         }
     }
 
@@ -174,10 +175,10 @@ impl Elder {
 
     /// The contact that came with the pending join of `address`.
     pub fn applicant(&self, address: &Address) -> Option<&Contact> {
-        self.agenda.contact(address)
+        self.pending_changes.contact(address)
     }
 
-    /// Takes [`Request::Join`], [`Request::Publish`], [`Request::Recall`] and [`Request::Confirm`].
+    /// Takes [`Request::Join`], [`Request::Publish`], [`Request::OwnVotes`] and [`Request::Confirm`].
     pub fn handle_request(
         &mut self,
         cx: &mut Context,
@@ -201,8 +202,8 @@ impl Elder {
                 Err(Refusal::Purged)
             }
             Request::Publish(stamped) => {
-                let taken = self.agenda.add_version(cx.network, cx.section, *stamped);
-                taken.map(|is_new| self.stirred |= is_new).map_err(Refusal::Invalid)
+                let taken = self.pending_changes.add_version(cx.network, cx.section, *stamped);
+                taken.map(|is_new| self.dirty |= is_new).map_err(Refusal::Invalid)
             }
             request => return self.voter.handle_request(cx, id, from.key, request),
         };
@@ -231,8 +232,8 @@ impl Elder {
         } else if !self.throttles.admissions.allows(cx.now, &address) {
             return Err(Refusal::TooSoon);
         }
-        self.stirred = true;
-        self.agenda.add_join(cx.network, address, join, contact)
+        self.dirty = true;
+        self.pending_changes.add_join(cx.network, address, join, contact)
     }
 
     pub fn handle_note(
@@ -242,25 +243,25 @@ impl Elder {
         note: Note,
         liveness: &mut Liveness,
     ) {
-        match note.notice {
-            Notice::Consensus(message) => self.voter.handle_message(cx, from, note.tip, message),
-            Notice::Merge => self.envoy.handle_ask(cx.section, note.tip.prefix, from),
+        match note.body {
+            NoteBody::Consensus(message) => self.voter.handle_message(cx, from, note.tip, message),
+            NoteBody::Merge => self.merge_coordinator.handle_ask(cx.section, note.tip.prefix, from),
             _ if !cx.section.knows(&from) => {}
-            Notice::Suspect(addresses) => {
+            NoteBody::Suspect(addresses) => {
                 let at_most = cx.section.members.len();
                 let from_elder = cx.section.authority.has(&from);
                 let look = if from_elder { Liveness::check } else { Liveness::take_up };
                 addresses.into_iter().take(at_most).for_each(|a| look(liveness, cx, a));
             }
-            Notice::Leaving => self.leavers.hear(cx.now, from),
-            Notice::Report(_) | Notice::Ready(_) if note.tip != cx.section.tip() => {
+            NoteBody::Leaving => self.leavers.hear(cx.now, from),
+            NoteBody::Report(_) | NoteBody::Ready(_) if note.tip != cx.section.tip() => {
                 if note.tip.generation > cx.section.generation {
-                    self.early.insert((from, matches!(note.notice, Notice::Ready(_))), note);
+                    self.early.insert((from, matches!(note.body, NoteBody::Ready(_))), note);
                 }
             }
-            // A notice has no answer. What is turned down here is late or a lie, and an honest
+            // A note has no answer. What is turned down here is late or a lie, and an honest
             // sender repeats itself for as long as it matters.
-            notice => self.stirred |= self.take_up(cx, from, (note.tip, notice), liveness).is_ok(),
+            body => self.dirty |= self.take_up(cx, from, (note.tip, body), liveness).is_ok(),
         }
     }
 
@@ -268,14 +269,14 @@ impl Elder {
         &mut self,
         cx: &mut Context,
         from: PublicKey,
-        (tip, notice): (Tip, Notice),
+        (tip, body): (Tip, NoteBody),
         liveness: &mut Liveness,
     ) -> Result<(), Invalid> {
         let (network, section) = (cx.network, cx.section);
-        match notice {
-            Notice::Report(report) => {
+        match body {
+            NoteBody::Report(report) => {
                 let observations = report.observations.clone();
-                self.agenda.add_report(network, section, &from, report)?;
+                self.pending_changes.add_report(network, section, &from, report)?;
                 for observation in observations {
                     if let Observation::Unreachable(address) = observation {
                         liveness.check(cx, address);
@@ -283,18 +284,20 @@ impl Elder {
                 }
                 Ok(())
             }
-            Notice::Ready(said) => self.agenda.add_ready(network, said),
-            Notice::MemberRequest(member_request)
+            NoteBody::Ready(said) => self.pending_changes.add_ready(network, said),
+            NoteBody::MemberRequest(member_request)
                 if self.throttles.allow(cx.now, section, &member_request) =>
             {
-                self.agenda.add_member_request(
+                self.pending_changes.add_member_request(
                     network,
                     section,
                     member_request,
                     tip == section.tip(),
                 )
             }
-            Notice::Equivocation(evidence) => self.agenda.add_ban(network, section, *evidence),
+            NoteBody::Equivocation(evidence) => {
+                self.pending_changes.add_ban(network, section, *evidence)
+            }
             _ => Err(Invalid::NotDue),
         }
     }
@@ -302,25 +305,25 @@ impl Elder {
     /// A lookup that this elder may have asked for has succeeded.
     pub fn handle_located(&mut self, cx: &mut Context, address: Address, found: &Section) {
         if cx.section.prefix().sibling().is_some_and(|sibling| sibling.first() == address) {
-            self.envoy.handle_sibling(cx, found);
+            self.merge_coordinator.handle_sibling(cx, found);
         }
-        self.stirred = true;
+        self.dirty = true;
     }
 
     /// The failure detector has changed its mind.
     pub fn handle_suspects(&mut self, liveness: &Liveness) {
         self.voter.set_absent(liveness.suspects().map(|(_, key)| key).collect());
-        self.stirred = true;
+        self.dirty = true;
     }
 
     pub fn awaits(&self, id: CallId) -> bool {
-        self.voter.awaits(id) || self.envoy.awaits(id)
+        self.voter.awaits(id) || self.merge_coordinator.awaits(id)
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
-        if self.envoy.awaits(id) {
-            self.envoy.handle_reply(id, &result);
-            self.stirred = true;
+        if self.merge_coordinator.awaits(id) {
+            self.merge_coordinator.handle_reply(id, &result);
+            self.dirty = true;
         } else {
             self.voter.handle_reply(cx, id, result);
         }
@@ -338,7 +341,7 @@ impl Elder {
         earliest([
             Some(self.next_tick),
             self.voter.poll_timeout(),
-            self.envoy.poll_timeout(section),
+            self.merge_coordinator.poll_timeout(section),
         ])
     }
 
@@ -346,12 +349,12 @@ impl Elder {
         if cx.now.reached(self.voter.poll_timeout()) {
             self.voter.handle_timeout(cx);
         }
-        if cx.now.reached(self.envoy.poll_timeout(cx.section)) {
-            self.lookups = self.envoy.take_lookups(cx.now, cx.section);
+        if cx.now.reached(self.merge_coordinator.poll_timeout(cx.section)) {
+            self.lookups = self.merge_coordinator.take_lookups(cx.now, cx.section);
         }
         if self.next_tick <= cx.now {
-            (self.fresh, self.next_tick, self.stirred) = (false, cx.now.next_round(TICK), true);
-            self.laggards.count(cx, &self.agenda, self.voter.silent(), liveness);
+            (self.fresh, self.next_tick, self.dirty) = (false, cx.now.next_round(TICK), true);
+            self.inactivity.count(cx, &self.pending_changes, self.voter.silent(), liveness);
             if !self.observations.is_empty() {
                 self.report(cx);
             }
@@ -359,20 +362,20 @@ impl Elder {
     }
 
     /// Reports and proposes whatever has become due, and says what the node must do next.
-    pub fn poll(&mut self, cx: &mut Context, senses: &Senses) -> Option<Need> {
+    pub fn poll(&mut self, cx: &mut Context, inputs: &Inputs) -> Option<Need> {
         loop {
-            if std::mem::take(&mut self.stirred) {
-                let observations = self.find(cx, senses);
+            if std::mem::take(&mut self.dirty) {
+                let observations = self.find(cx, inputs);
                 if observations != self.observations {
                     self.observations = observations;
                     self.report(cx);
                 }
-                if self.next_change(cx, senses).is_some() {
+                if self.next_change(cx, inputs).is_some() {
                     self.voter.wake(cx);
                 }
             }
             if self.voter.wants_change() {
-                let change = self.next_change(cx, senses);
+                let change = self.next_change(cx, inputs);
                 self.voter.offer(cx, change);
             }
             match self.voter.poll_event() {
@@ -381,30 +384,31 @@ impl Elder {
                 Some(VoterEvent::Failed(error)) => return Some(Need::Failed(error)),
                 Some(VoterEvent::Equivocation(evidence)) => {
                     // The voter may already be banned, or belong to the other child of a split.
-                    self.stirred |= self.agenda.add_ban(cx.network, cx.section, *evidence).is_ok();
-                    cx.notify_elders(&Notice::Equivocation(evidence));
+                    self.dirty |=
+                        self.pending_changes.add_ban(cx.network, cx.section, *evidence).is_ok();
+                    cx.notify_elders(&NoteBody::Equivocation(evidence));
                 }
                 None => {
                     let (side, asker) = self.lookups.pop()?;
                     return Some(Need::Locate(
                         side,
-                        self.envoy.witness(senses.map, &side).or(asker),
+                        self.merge_coordinator.informant(inputs.map, &side).or(asker),
                     ));
                 }
             }
         }
     }
 
-    fn find(&self, cx: &Context, senses: &Senses) -> BTreeSet<Observation> {
+    fn find(&self, cx: &Context, inputs: &Inputs) -> BTreeSet<Observation> {
         let section = cx.section;
         let is_member = |(address, key): &(Address, PublicKey)| section.is_member(address, key);
-        let unreachable = senses.liveness.unreachable().filter(is_member);
+        let unreachable = inputs.liveness.unreachable().filter(is_member);
         let protocol_of = |key: &PublicKey| Some(cx.book.get(key)?.release.protocol);
-        (self.envoy.observations(section, senses.map))
+        (self.merge_coordinator.observations(section, inputs.map))
             .chain(self.leavers.observation(cx))
             .chain(unreachable.map(|(address, _)| Observation::Unreachable(address)))
-            .chain(self.laggards.observations(section, &self.agenda, senses.liveness))
-            .chain(senses.custody.refusers().map(Observation::Refuses))
+            .chain(self.inactivity.observations(section, &self.pending_changes, inputs.liveness))
+            .chain(inputs.custody.refusers().map(Observation::Refuses))
             .chain(upgrades::observations(section, cx.notices.root().least_protocol, protocol_of))
             .chain(self.revocations.observations(cx))
             .take(Report::MAX_OBSERVATIONS)
@@ -412,26 +416,28 @@ impl Elder {
     }
 
     fn report(&mut self, cx: &mut Context) {
-        let report = Report::new(cx.network, cx.key, self.agenda.slot(), self.observations.clone());
-        cx.notify_elders(&Notice::Report(report.clone()));
-        let added = self.agenda.add_report(cx.network, cx.section, &cx.key.public(), report);
+        let report =
+            Report::new(cx.network, cx.key, self.pending_changes.slot(), self.observations.clone());
+        cx.notify_elders(&NoteBody::Report(report.clone()));
+        let added =
+            self.pending_changes.add_report(cx.network, cx.section, &cx.key.public(), report);
         added.expect("an elder's own report is sound");
     }
 
     /// A succession goes first. While its evidence is on the way, all else waits for a tick: that
     /// is good for one slot only, so steady churn could otherwise outrun it.
-    fn next_change(&self, cx: &Context, senses: &Senses) -> Option<Change> {
-        let (network, section, map) = (cx.network, cx.section, senses.map);
+    fn next_change(&self, cx: &Context, inputs: &Inputs) -> Option<Change> {
+        let (network, section, map) = (cx.network, cx.section, inputs.map);
         let may_split = self.leavers.allow_split(cx);
-        self.agenda.succession(section, &self.laggards, may_split).or_else(|| {
-            if self.fresh && self.agenda.awaits_succession() {
+        self.pending_changes.succession(section, &self.inactivity, may_split).or_else(|| {
+            if self.fresh && self.pending_changes.awaits_succession() {
                 return None;
             }
             let sibling = section.prefix().sibling().and_then(|side| map.section(&side.first()));
-            let merge = self.agenda.merge(network, section, sibling);
+            let merge = self.pending_changes.merge(network, section, sibling);
             let is_early =
-                |batch: &Change| self.fresh && is_partial(batch, section, senses.liveness);
-            merge.or_else(|| self.agenda.batch(cx).filter(|batch| !is_early(batch)))
+                |batch: &Change| self.fresh && is_partial(batch, section, inputs.liveness);
+            merge.or_else(|| self.pending_changes.batch(cx).filter(|batch| !is_early(batch)))
         })
     }
 }

@@ -23,7 +23,7 @@ use local_health::LocalHealth;
 
 use crate::history::Authority;
 use crate::io::{CallId, Context};
-use crate::wire::{Notice, Request};
+use crate::wire::{NoteBody, Request};
 use crate::{Address, PublicKey, Time};
 
 /// How many answering successors are watched, on the ring of members and on that of elders.
@@ -128,7 +128,7 @@ impl Liveness {
         self.assign(cx);
     }
 
-    /// Probes a member that somebody doubts, until it answers.
+    /// Probes a member that somebody suspects, until it answers.
     pub fn check(&mut self, cx: &Context, address: Address) {
         let Some(key) = cx.section.key_of(&address) else { return };
         if key != cx.key.public() && !self.answers(cx.now, &key) {
@@ -280,8 +280,8 @@ impl Liveness {
         }
         match (to_report.is_empty(), is_elder) {
             (true, _) => {}
-            (false, true) => cx.notify_elders(&Notice::Suspect(to_report)),
-            (false, false) => self.tell_some_elders(cx, &Notice::Suspect(to_report)),
+            (false, true) => cx.notify_elders(&NoteBody::Suspect(to_report)),
+            (false, false) => self.tell_some_elders(cx, &NoteBody::Suspect(to_report)),
         }
         if missed_any {
             self.judge(cx);
@@ -290,12 +290,12 @@ impl Liveness {
         self.reschedule();
     }
 
-    fn tell_some_elders(&mut self, cx: &mut Context, notice: &Notice) {
+    fn tell_some_elders(&mut self, cx: &mut Context, body: &NoteBody) {
         let seats = &cx.section.authority.seats;
         for _ in 0..ELDERS_TOLD.min(seats.len()) {
             self.elders_told += 1;
             let turn = usize::from(cx.address.0[31]) + self.elders_told;
-            cx.notify(seats[turn % seats.len()].key, notice.clone());
+            cx.notify(seats[turn % seats.len()].key, body.clone());
         }
     }
 

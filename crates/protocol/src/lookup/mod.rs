@@ -1,20 +1,20 @@
 //! Finding a section, and having it proved.
 //!
-//! A `navigator` keeps a [map](crate::map) current, by a `walk` from a `start` towards an address.
-//! The nodes on the way answer from their routing `table`, and the last one proves from its `lineage`.
+//! A `resolver` keeps a [map](crate::map) current, by a `walk` from a `start` towards an address.
+//! The nodes on the way answer from their routing `table`, and the last one proves from its `proof_chain`.
 //! If no proof reaches back to the map, the `fallback` is the checkpoint.
 
 mod contacts;
 mod fallback;
-mod lineage;
-mod navigator;
+mod proof_chain;
+mod resolver;
 mod start;
 mod table;
 pub(crate) mod walk;
 
 pub use contacts::Directions;
 pub(crate) use contacts::StableContacts;
-pub use lineage::Lineage;
-pub use navigator::LookupError;
-pub(crate) use navigator::Navigator;
+pub use proof_chain::ProofChain;
+pub use resolver::LookupError;
+pub(crate) use resolver::Resolver;
 pub(crate) use table::RoutingTable;

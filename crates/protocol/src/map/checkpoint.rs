@@ -90,18 +90,18 @@ impl Map {
         map
     }
 
-    /// Whether the anchor of `address` rests on a replaced key, and [`Self::review`] would replace it.
-    pub(crate) fn is_in_doubt(&self, address: &Address) -> bool {
+    /// Whether the anchor of `address` rests on a replaced key, and [`Self::recheck`] would replace it.
+    pub(crate) fn rests_on_replaced_key(&self, address: &Address) -> bool {
         let (prefix, anchor) = self.anchor(address);
-        self.is_unreviewed(anchor) && !self.has_passed(prefix.first())
+        self.needs_recheck(anchor) && !self.has_passed(prefix.first())
     }
 
     /// Replaces each anchor that rests on a replaced key and has not passed through the checkpoint,
     /// whichever of the two is later. The anchor of `except` stays as it is, for now.
-    pub(crate) fn review(&mut self, except: Option<&Address>) {
+    pub(crate) fn recheck(&mut self, except: Option<&Address>) {
         let Some((epoch, checkpoint)) = self.told.checkpoint.clone() else { return };
-        let unreviewed = self.anchors.iter().filter(|(_, anchor)| self.is_unreviewed(anchor));
-        let verdicts = Vec::from_iter(unreviewed.map(|(at, _)| (*at, self.has_passed(at.first()))));
+        let to_recheck = self.anchors.iter().filter(|(_, anchor)| self.needs_recheck(anchor));
+        let verdicts = Vec::from_iter(to_recheck.map(|(at, _)| (*at, self.has_passed(at.first()))));
         for (prefix, has_passed) in verdicts {
             let region = checkpoint.region(prefix);
             if has_passed {
@@ -178,7 +178,7 @@ impl Map {
         self.overlapping(prefix).any(|(_, anchor)| anchor.generation >= generation + LONG_AGO)
     }
 
-    fn is_unreviewed(&self, anchor: &Anchor) -> bool {
+    fn needs_recheck(&self, anchor: &Anchor) -> bool {
         let epochs = anchor.epoch.zip(self.told.checkpoint.as_ref());
         epochs.is_some_and(|(own, (newest, _))| own < *newest)
     }

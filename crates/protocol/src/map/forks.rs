@@ -17,7 +17,7 @@ use crate::{Hash, Prefix};
 /// have lied, which is an alarm and not a choice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fork {
-    /// The addresses whose history is in doubt.
+    /// The addresses whose history has forked.
     pub prefix: Prefix,
     /// The entry that was accepted first.
     pub accepted: Hash,

@@ -9,9 +9,9 @@ use crate::contact::Book;
 use crate::disk::{Identity, Journal, Record};
 use crate::history::{Certified, Entry, Generation, Invalid, Seat, Section, Slot};
 use crate::io::{Context, Outbox};
-use crate::lookup::{Lineage, Navigator, RoutingTable};
+use crate::lookup::{ProofChain, Resolver, RoutingTable};
 use crate::map::{Correction, Map};
-use crate::wire::Notice;
+use crate::wire::NoteBody;
 use crate::{Address, Contact, Network, Notices, PublicKey, Release, Time};
 
 /// Members of its other half that a node asks first, if it expects news and knows nobody outside.
@@ -25,13 +25,13 @@ pub struct Chain {
     pub identity: Identity,
     pub address: Address,
     pub section: Section,
-    pub navigator: Navigator,
+    pub resolver: Resolver,
     pub notices: Notices,
     pub out: Outbox,
     /// How many steps of each proof to keep, at least.
     pub keep_steps: usize,
-    lineage: Lineage,
-    /// How many terms the lineage must have before it is next trimmed.
+    proof_chain: ProofChain,
+    /// How many terms the proof chain must have before it is next trimmed.
     trim_at: usize,
     release: Release,
 }
@@ -44,14 +44,14 @@ impl Chain {
         journal: &Journal,
         rng: fastrand::Rng,
     ) -> Self {
-        let (mut lineage, mut book) = (Lineage::default(), Book::default());
+        let (mut proof_chain, mut book) = (ProofChain::default(), Book::default());
         let mut map = journal.base.clone().unwrap_or_else(|| Map::new(&network));
-        journal.old_steps.iter().for_each(|step| lineage.insert(step));
+        journal.old_steps.iter().for_each(|step| proof_chain.insert(step));
         // The base has forgotten old terms, and may be ahead of the head. What it therefore refuses,
         // the node's first lookup makes up for.
         for step in &journal.steps {
             map.adopt_step(step).ok();
-            lineage.insert(step);
+            proof_chain.insert(step);
         }
         let section = journal.head.clone().unwrap_or_else(|| Section::genesis(&network));
         map.adopt(&section).ok();
@@ -61,7 +61,7 @@ impl Chain {
         }
         let stored = journal.routes.iter().map(|node| &node.peer);
         let fallback = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
-        let navigator = Navigator::new(network.clone(), map, book, fallback, rng);
+        let resolver = Resolver::new(network.clone(), map, book, fallback, rng);
         // The journal's may have pieces that only the section's notices name.
         let mut notices = journal.notices.clone();
         notices.merge(&network, &identity.invite.ticket.notices);
@@ -70,14 +70,14 @@ impl Chain {
         out.tip = section.tip();
         Self {
             address: identity.invite.invitation().address(&network),
-            navigator: navigator.owned_by(identity.key.public()),
+            resolver: resolver.owned_by(identity.key.public()),
             notices,
             network,
             identity,
             section,
             out,
             keep_steps: (KEEP_ENTRIES / ENTRIES_PER_STEP) as usize,
-            lineage,
+            proof_chain,
             trim_at: 0,
             release,
         }
@@ -88,11 +88,11 @@ impl Chain {
     }
 
     pub fn cx_and_map(&mut self, now: Time) -> (Context<'_>, &Map) {
-        let Self { network, identity, address, section, navigator, notices, out, .. } = self;
-        let (key, book) = (&identity.key, navigator.book());
+        let Self { network, identity, address, section, resolver, notices, out, .. } = self;
+        let (key, book) = (&identity.key, resolver.book());
         (
             Context { now, network, key, address: *address, section, book, notices, out },
-            navigator.map(),
+            resolver.map(),
         )
     }
 
@@ -117,7 +117,7 @@ impl Chain {
     /// Puts the outcome of the next entry on the map.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Invalid> {
         let sections = self.section.advance(&self.network, entry)?;
-        let map = self.navigator.map_mut();
+        let map = self.resolver.map_mut();
         // The map refuses only what conflicts with what it has, and keeps that as an alarm.
         sections.iter().try_for_each(|section| map.adopt(section)).map_err(|_| Invalid::Stale)
     }
@@ -127,7 +127,7 @@ impl Chain {
         let section = entry.refounded()?;
         let near = section.prefix().parent().unwrap_or(section.prefix()).covers(&self.address);
         (near && entry.verify(&self.network).is_ok()).then_some(())?;
-        self.navigator.map_mut().adopt(&section).ok()
+        self.resolver.map_mut().adopt(&section).ok()
     }
 
     /// Shows the map an entry that is not the next, in case it conflicts with one that it has.
@@ -135,26 +135,29 @@ impl Chain {
         let steps = vec![entry.certified.clone()];
         let correction = Correction { steps, section: None, contacts: Vec::new() };
         // The map keeps a conflicting entry as an alarm, and any other fault in an old entry is of no concern.
-        self.navigator.map_mut().correct(&self.network, &correction).ok();
+        self.resolver.map_mut().correct(&self.network, &correction).ok();
     }
 
     /// The records of the steps that the map has accepted since the last call, if worth keeping.
     /// If steps are dropped, or the map has moved without one, they replace all that was stored.
     pub fn take_steps(&mut self) -> Vec<Record> {
-        let mut steps = self.navigator.map_mut().take_steps();
-        steps.retain(|step| Lineage::concerns(step, &self.address));
-        steps.iter().for_each(|step| self.lineage.insert(step));
-        let terms = self.lineage.terms();
-        if terms >= self.trim_at && self.navigator.map().checkpoint().is_some() {
-            self.lineage.trim(self.navigator.map(), self.keep_steps);
-            self.trim_at = self.lineage.terms() + 1 + self.keep_steps / 8;
+        let mut steps = self.resolver.map_mut().take_steps();
+        steps.retain(|step| ProofChain::concerns(step, &self.address));
+        steps.iter().for_each(|step| self.proof_chain.insert(step));
+        let terms = self.proof_chain.terms();
+        if terms >= self.trim_at && self.resolver.map().checkpoint().is_some() {
+            self.proof_chain.trim(self.resolver.map(), self.keep_steps);
+            self.trim_at = self.proof_chain.terms() + 1 + self.keep_steps / 8;
         }
-        let has_dropped = self.lineage.terms() < terms;
-        if !self.navigator.map_mut().take_moved() && !has_dropped {
+        let has_dropped = self.proof_chain.terms() < terms;
+        if !self.resolver.map_mut().take_moved() && !has_dropped {
             return steps.into_iter().map(Record::Step).collect();
         }
-        let base = Record::Base(self.navigator.map().outline(&self.address).into());
-        [base].into_iter().chain(self.lineage.steps().into_iter().map(Record::OldStep)).collect()
+        let base = Record::Base(self.resolver.map().outline(&self.address).into());
+        [base]
+            .into_iter()
+            .chain(self.proof_chain.steps().into_iter().map(Record::OldStep))
+            .collect()
     }
 
     /// Adds the steps among `entries`, which are ancestors of the section. A node that has joined
@@ -162,10 +165,10 @@ impl Chain {
     pub fn keep_old_steps(&mut self, entries: &[Entry]) -> Vec<Record> {
         let mut steps = Vec::from_iter(entries.iter().map(|entry| entry.certified.clone()));
         steps.retain(|step| {
-            let is_new = step.header.outcomes.iter().any(|o| !self.lineage.has(&o.authority));
-            step.header.is_step() && is_new && Lineage::concerns(step, &self.address)
+            let is_new = step.header.outcomes.iter().any(|o| !self.proof_chain.has(&o.authority));
+            step.header.is_step() && is_new && ProofChain::concerns(step, &self.address)
         });
-        steps.iter().for_each(|step| self.lineage.insert(step));
+        steps.iter().for_each(|step| self.proof_chain.insert(step));
         steps.into_iter().map(Record::OldStep).collect()
     }
 
@@ -173,34 +176,34 @@ impl Chain {
     pub fn follow_notices(&mut self) {
         // The founder's map is no blank at the genesis: it is that section.
         if !self.is_member() || self.section.generation > 0 {
-            self.navigator.map_mut().handle_notices(&self.notices);
+            self.resolver.map_mut().handle_notices(&self.notices);
         }
-        self.review(false);
+        self.recheck(false);
         self.trim_at = 0;
     }
 
     /// Whether the section may be a false one, from the checkpoint of a key that has been replaced.
-    pub fn is_in_doubt(&self) -> bool {
-        self.navigator.map().is_in_doubt(&self.address)
+    pub fn rests_on_replaced_key(&self) -> bool {
+        self.resolver.map().rests_on_replaced_key(&self.address)
     }
 
     /// Replaces what rests on such a checkpoint and is not borne out by the new key's. The node's own
     /// section may only be a little behind that, so it is spared until the node `has_looked`.
-    pub fn review(&mut self, has_looked: bool) {
-        let map = self.navigator.map_mut();
+    pub fn recheck(&mut self, has_looked: bool) {
+        let map = self.resolver.map_mut();
         let point = map.checkpoint().map(|checkpoint| checkpoint.point(&self.address).1.authority);
         let own = map.anchor(&self.address).1.authority;
-        if map.is_in_doubt(&self.address)
-            && self.lineage.proof(&own).any(|s| Some(s.header.authority.id()) == point)
+        if map.rests_on_replaced_key(&self.address)
+            && self.proof_chain.proof(&own).any(|s| Some(s.header.authority.id()) == point)
         {
             map.vouch(&self.address);
         }
-        map.review((!has_looked && self.section.generation > 0).then_some(&self.address));
+        map.recheck((!has_looked && self.section.generation > 0).then_some(&self.address));
     }
 
     /// Moves to the map's section if that is a later one, and gives the one before.
     pub fn advance(&mut self) -> Option<Section> {
-        let latest = self.navigator.map().section(&self.address)?;
+        let latest = self.resolver.map().section(&self.address)?;
         if latest.generation <= self.section.generation {
             return None;
         }
@@ -210,7 +213,7 @@ impl Chain {
 
     /// Whether a proof has shown a later generation without its state.
     pub fn is_superseded(&self) -> bool {
-        self.navigator.map().anchor(&self.address).1.generation > self.section.generation
+        self.resolver.map().anchor(&self.address).1.generation > self.section.generation
     }
 
     /// Where the section's next entry will come from: itself, or if it is sealed its merge target.
@@ -229,22 +232,22 @@ impl Chain {
         at_least: Generation,
         claimant: Option<PublicKey>,
     ) {
-        let Self { section, navigator, out, .. } = self;
-        let mut ask_first = Vec::from_iter(claimant.map(|key| navigator.book().peer(key)));
+        let Self { section, resolver, out, .. } = self;
+        let mut ask_first = Vec::from_iter(claimant.map(|key| resolver.book().peer(key)));
         // News that no member claims to have is best sought from outside.
         let outside = section.prefix().sibling().filter(|_| at_least > 0 && claimant.is_none());
         let abroad = Some(address).filter(|address| !section.prefix().covers(address));
         if let Some(towards) = abroad.or(outside.map(|sibling| sibling.first())) {
-            let nodes = routes.closest(section, navigator.book(), &towards);
+            let nodes = routes.closest(section, resolver.book(), &towards);
             ask_first.extend(nodes.into_iter().map(|node| node.peer));
         }
         // The root has no outside. A lookup would begin in the node's own half, and could end there
         // every time, at nodes that were away with it.
         if at_least > 0 && ask_first.is_empty() {
-            ask_first = navigator.starting_points(&address.flip(section.prefix().depth()));
+            ask_first = resolver.starting_points(&address.flip(section.prefix().depth()));
             ask_first.truncate(OTHER_HALF);
         }
-        navigator.refresh(now, out, address, at_least, ask_first);
+        resolver.refresh(now, out, address, at_least, ask_first);
     }
 
     /// Asks a `caller` from another section the way, if the routing table has lost a part of the network.
@@ -252,25 +255,25 @@ impl Chain {
         if !self.section.knows(&caller)
             && let Some(address) = routes.lost(now)
         {
-            let caller = vec![self.navigator.book().peer(caller)];
-            self.navigator.refresh(now, &mut self.out, address, 0, caller);
+            let caller = vec![self.resolver.book().peer(caller)];
+            self.resolver.refresh(now, &mut self.out, address, 0, caller);
         }
     }
 
     pub fn correction(&self, since: Generation) -> Correction {
-        let contacts = || contacts_of(&self.section, self.navigator.book());
-        self.lineage.correction(&self.section, since, contacts)
+        let contacts = || contacts_of(&self.section, self.resolver.book());
+        self.proof_chain.correction(&self.section, since, contacts)
     }
 
     /// The step that filled `slot`, if the node has followed it.
     pub fn step_in(&self, slot: Slot) -> Option<&Arc<Certified>> {
-        self.lineage.step_in(slot)
+        self.proof_chain.step_in(slot)
     }
 
     /// Keeps those of `contacts` that are members' and newer, and says whether there were any.
     pub fn learn(&mut self, contacts: Vec<Contact>) -> bool {
         let mut keys = self.section.keys();
-        let book = self.navigator.book_mut();
+        let book = self.resolver.book_mut();
         let news = contacts.into_iter().filter(|contact| keys.remove(&contact.peer.key));
         news.map(|contact| book.learn(&self.network, contact)).fold(false, |any, new| any | new)
     }
@@ -279,10 +282,10 @@ impl Chain {
     /// those whom it concerns. Each hears from the closest elder that decided it, which keeps
     /// connections few and lasting. Whoever is missed hears from the tips on its next probes.
     pub fn announce(&mut self, entry: &Entry, contacts: &[Contact]) {
-        let Self { section: before, navigator, out, .. } = self;
+        let Self { section: before, resolver, out, .. } = self;
         let outcomes = entry.header().outcomes.iter();
         let after: Vec<_> =
-            outcomes.filter_map(|o| navigator.map().section(&o.prefix.first())).collect();
+            outcomes.filter_map(|o| resolver.map().section(&o.prefix.first())).collect();
         let stays = |seat: &&Seat| after.iter().any(|section| section.is_present(seat));
         let mut heralds: Vec<_> = before.authority.seats.iter().filter(stays).collect();
         if heralds.is_empty() {
@@ -299,10 +302,10 @@ impl Chain {
                 .is_some_and(|s| s.key == own)
             {
                 let fresh = contacts.iter().find(|contact| contact.peer.key == key);
-                let peer = fresh.map_or_else(|| navigator.book().peer(key), |c| c.peer.clone());
+                let peer = fresh.map_or_else(|| resolver.book().peer(key), |c| c.peer.clone());
                 out.notify(
                     peer,
-                    Notice::Decided { entry: entry.clone(), contacts: contacts.to_vec() },
+                    NoteBody::Decided { entry: entry.clone(), contacts: contacts.to_vec() },
                 );
             }
         }

@@ -9,7 +9,7 @@ use crate::contact::Book;
 use crate::disk::{DiskOp, Record};
 use crate::history::Section;
 use crate::io::{CallId, Context};
-use crate::wire::{Notice, Request};
+use crate::wire::{NoteBody, Request};
 use crate::{Contact, Hash, Network, PublicKey, Reach, Release, SecretKey, Time};
 
 /// Bounds what a member that lies about its digest can cost.
@@ -84,7 +84,7 @@ impl Directory {
         }
         if std::mem::take(&mut self.moved) && cx.section.knows(&self.own.peer.key) {
             for key in cx.section.keys().into_iter().filter(|key| *key != self.own.peer.key) {
-                cx.notify(key, Notice::Moved(self.own.clone()));
+                cx.notify(key, NoteBody::Moved(self.own.clone()));
             }
         }
     }

@@ -32,10 +32,10 @@ const SHARES: usize = 4;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(8);
 /// A source may have so many requests passed on at once, and then one in this time. Through all members
 /// of a section together that takes about 20 MB an hour from one holder.
-const RATION: (u32, Duration) = (1024, Duration::from_secs(8));
+const QUOTA: (u32, Duration) = (1024, Duration::from_secs(8));
 /// What a chunk that gets stored earns back: its own requests, and those to confirm it.
 const EARNED_BY_A_CHUNK: u32 = 32;
-/// Further sources share one ration.
+/// Further sources share one quota.
 const MAX_SOURCES: usize = 1024;
 
 const NO_ANSWER: Response = Response::Refused(Refusal::NoAnswer);
@@ -72,26 +72,26 @@ pub(super) struct Forwarder {
     /// Oldest first.
     open: Vec<Open>,
     complained: BTreeMap<PublicKey, Time>,
-    rations: Rations,
+    quotas: Quotas,
 }
 
-/// When each source's ration will be whole again: the generic cell rate algorithm.
+/// When each source's quota will be whole again: the generic cell rate algorithm.
 #[derive(Debug, Default)]
-struct Rations(BTreeMap<Source, Time>);
+struct Quotas(BTreeMap<Source, Time>);
 
-impl Rations {
+impl Quotas {
     fn take(&mut self, now: Time, source: Source) -> Result<(), Refusal> {
         let whole_at = self.of(now, source);
-        if *whole_at - now >= RATION.1 * RATION.0 {
+        if *whole_at - now >= QUOTA.1 * QUOTA.0 {
             return Err(Refusal::Busy);
         }
-        *whole_at = now.max(*whole_at) + RATION.1;
+        *whole_at = now.max(*whole_at) + QUOTA.1;
         Ok(())
     }
 
     fn earn(&mut self, now: Time, source: Source) {
         let whole_at = self.of(now, source);
-        whole_at.0 = whole_at.0.saturating_sub(RATION.1 * EARNED_BY_A_CHUNK);
+        whole_at.0 = whole_at.0.saturating_sub(QUOTA.1 * EARNED_BY_A_CHUNK);
     }
 
     fn of(&mut self, now: Time, source: Source) -> &mut Time {
@@ -115,7 +115,7 @@ impl Forwarder {
     ) {
         let mut new = Open { id, from, to, request, call: None, is_invited: false };
         let admitted = self.admit(cx, &new);
-        if let Err(refusal) = admitted.and_then(|()| self.rations.take(cx.now, from.source())) {
+        if let Err(refusal) = admitted.and_then(|()| self.quotas.take(cx.now, from.source())) {
             return cx.out.reply(id, Response::Refused(refusal));
         }
         if !(new.is_write_to(&to) && self.open.iter().any(|open| open.is_write_to(&to))) {
@@ -181,7 +181,7 @@ impl Forwarder {
         if !is_answer(cx, &to, &request, &reply.response) {
             reply.response = NO_ANSWER;
         } else if is_invited && matches!(reply.response, Response::Receipt(_)) {
-            self.rations.earn(cx.now, from.source());
+            self.quotas.earn(cx.now, from.source());
         }
         let is_willing = match reply.response {
             Response::Lacks { room, .. } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::custody::Custody;
 use crate::history::{Intent, MemberRequest, Ready};
 use crate::io::Context;
-use crate::wire::Notice;
+use crate::wire::NoteBody;
 use crate::{Hash, Time};
 
 /// Notices get lost, so each is repeated while it matters.
@@ -35,7 +35,7 @@ impl Member {
         (self.pause, self.next) = (Duration::ZERO, Some(cx.now));
     }
 
-    /// Whether this run of the node saw its term begin, and so cannot have votes to recall.
+    /// Whether this run of the node saw its term begin, and so cannot have votes to recover.
     pub fn saw_term_begin(&self, cx: &Context) -> bool {
         let authority = &cx.section.authority;
         self.readied_after == Some(authority.origin) && authority.since == cx.section.generation
@@ -59,17 +59,17 @@ impl Member {
     }
 
     /// What to tell all the elders now. A node is ready for a seat only if it `knows_rules`.
-    pub fn statements(&mut self, cx: &Context, knows_rules: bool) -> Vec<Notice> {
-        let mut notices = Vec::from_iter(self.handing_over.then_some(Notice::Leaving));
+    pub fn statements(&mut self, cx: &Context, knows_rules: bool) -> Vec<NoteBody> {
+        let mut notices = Vec::from_iter(self.handing_over.then_some(NoteBody::Leaving));
         if let (Some(intent), Some(member)) = (self.intent, cx.member()) {
             let member_request =
                 MemberRequest::new(cx.network, cx.key, cx.address, member.since, intent);
-            notices.push(Notice::MemberRequest(member_request));
+            notices.push(NoteBody::MemberRequest(member_request));
         }
         if self.candidate && knows_rules && self.intent != Some(Intent::Leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
-            notices.push(Notice::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));
+            notices.push(NoteBody::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));
         }
         self.pause = (self.pause + REPEAT_EVERY / 4).clamp(REPEAT_EVERY, REPEAT_AT_LEAST_EVERY);
         self.next = (!notices.is_empty()).then_some(cx.now + self.pause);

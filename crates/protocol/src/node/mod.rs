@@ -12,9 +12,9 @@
 //! | `directory` | how to reach the members |
 //! | `phase` | whether it is starting, joining, a member or parting |
 //! | `applicant`, `member` | what the node asks of the elders |
-//! | `farewell` | when an elder that has left may stop |
+//! | `elder_exit` | when an elder that has left may stop |
 //! | `notices` | what is heard from outside the history, and from the stable contacts |
-//! | `vigil` | whether to consent to a re-founding |
+//! | `quorum_watch` | whether to consent to a re-founding |
 //! | `RoutingTable` | a few nodes of other sections |
 //! | `Liveness` | who answers |
 //! | [`Custody`] | the chunks |
@@ -24,16 +24,16 @@ mod applicant;
 mod archive;
 mod chain;
 mod directory;
-mod farewell;
+mod elder_exit;
 mod follower;
 mod forward;
 mod member;
 mod notices;
 mod outside;
 mod phase;
+mod quorum_watch;
 mod serve;
 mod settle;
-mod vigil;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -46,8 +46,8 @@ use follower::Follower;
 use forward::Forwarder;
 pub use outside::{Boot, Event, Health, Standing};
 use phase::Phase;
-pub use vigil::REFOUND_AFTER;
-use vigil::Vigil;
+use quorum_watch::QuorumWatch;
+pub use quorum_watch::REFOUND_AFTER;
 
 use crate::crypto::Nonces;
 use crate::custody::Custody;
@@ -78,7 +78,7 @@ pub struct Node {
     liveness: Liveness,
     custody: Custody,
     forwarder: Forwarder,
-    vigil: Vigil,
+    quorum_watch: QuorumWatch,
     next_sibling_look: Time,
     leaving: bool,
     rng: fastrand::Rng,
@@ -103,7 +103,7 @@ impl Node {
             directory: Directory::new(
                 &chain.network,
                 &chain.identity.key,
-                chain.navigator.book(),
+                chain.resolver.book(),
                 reach,
                 release,
             ),
@@ -113,7 +113,7 @@ impl Node {
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
                 .with_set_aside(set_aside),
             forwarder: Forwarder::default(),
-            vigil: Vigil::new(now),
+            quorum_watch: QuorumWatch::new(now),
             next_sibling_look: now + FOLLOW_SIBLING_EVERY,
             leaving: false,
             rng: nonces.rng(),
@@ -138,7 +138,7 @@ impl Node {
 
     /// Sets another time than [`REFOUND_AFTER`]. With zero it consents even if the elders answer.
     pub fn refound_after(&mut self, patience: Duration) {
-        self.vigil.patience = patience;
+        self.quorum_watch.patience = patience;
     }
 
     /// Sets another number than [`KEEP_ENTRIES`].
@@ -156,7 +156,7 @@ impl Node {
                 if let (Response::Pong { contacts, .. }, true) = (response, tip == chain.out.tip) {
                     self.directory.compare(&mut chain.cx(now), member, contacts);
                 }
-                self.notice_tip(now, member, tip);
+                self.handle_tip(now, member, tip);
             }
         } else if self.custody.awaits(id) {
             self.custody.handle_reply(&mut chain.cx(now), id, result);
@@ -165,8 +165,8 @@ impl Node {
             if let Some((holder, chunk)) = self.forwarder.handle_reply(cx, id, result) {
                 self.custody.handle_refusal(cx, holder, chunk);
             }
-        } else if chain.navigator.awaits(id) {
-            chain.navigator.handle_reply(now, &mut chain.out, id, result);
+        } else if chain.resolver.awaits(id) {
+            chain.resolver.handle_reply(now, &mut chain.out, id, result);
         } else if self.routes.awaits(id) {
             self.routes.handle_reply(&mut chain.cx(now), id, result);
         } else if self.archive.awaits(id) {
@@ -183,23 +183,23 @@ impl Node {
             {
                 self.take_entry(now, from, split, Vec::new());
             }
-        } else if self.vigil.awaits(id) {
-            self.vigil.handle_reply(&chain.address, id, &result);
+        } else if self.quorum_watch.awaits(id) {
+            self.quorum_watch.handle_reply(&chain.address, id, &result);
         } else if self.directory.awaits(id) {
             if let Ok(Reply { response: Response::Contacts(contacts), .. }) = result {
                 self.learn(now, contacts);
             }
-        } else if let Phase::Parting(farewell) = &mut self.phase
-            && farewell.awaits(id)
+        } else if let Phase::Parting(elder_exit) = &mut self.phase
+            && elder_exit.awaits(id)
         {
-            farewell.handle_reply(id, &result);
+            elder_exit.handle_reply(id, &result);
         } else if let Phase::Joining(applicant) = &mut self.phase
             && let Some(elder) = applicant.asked(id)
         {
             let Ok(Reply { tip, response }) = result else { return };
             let refusal = applicant.handle_response(response);
             self.events.extend(refusal.map(Event::JoinRefused));
-            self.notice_tip(now, elder, tip);
+            self.handle_tip(now, elder, tip);
         }
         self.settle(now);
     }
@@ -226,8 +226,8 @@ impl Node {
         if now.reached(self.custody.poll_timeout()) {
             self.custody.handle_timeout(&mut chain.cx(now));
         }
-        if now.reached(chain.navigator.poll_timeout()) {
-            chain.navigator.handle_timeout(now, &mut chain.out, self.liveness.lag(now));
+        if now.reached(chain.resolver.poll_timeout()) {
+            chain.resolver.handle_timeout(now, &mut chain.out, self.liveness.lag(now));
         }
         if now.reached(self.routes.poll_timeout()) {
             self.routes.handle_timeout(&mut chain.cx(now), self.liveness.lag(now));
@@ -235,8 +235,8 @@ impl Node {
         if now.reached(self.archive.poll_timeout()) {
             self.archive.handle_timeout(&mut chain.cx(now));
         }
-        if now.reached(self.vigil.poll_timeout())
-            && let Some((address, at_least)) = self.vigil.handle_timeout(&mut chain.cx(now))
+        if now.reached(self.quorum_watch.poll_timeout())
+            && let Some((address, at_least)) = self.quorum_watch.handle_timeout(&mut chain.cx(now))
         {
             chain.locate(now, &self.routes, address, at_least, None);
         }
@@ -277,15 +277,15 @@ impl Node {
                 applicant.ask(cx, self.directory.own());
             }
             Phase::Member(member) => {
-                for notice in member.statements(cx, knows_rules) {
-                    cx.notify_elders(&notice);
+                for body in member.statements(cx, knows_rules) {
+                    cx.notify_elders(&body);
                     if let Some(elder) = &mut self.elder {
-                        let note = Note { tip: cx.section.tip(), notice };
+                        let note = Note { tip: cx.section.tip(), body };
                         elder.handle_note(cx, cx.key.public(), note, &mut self.liveness);
                     }
                 }
             }
-            Phase::Parting(farewell) => farewell.ask(cx),
+            Phase::Parting(elder_exit) => elder_exit.ask(cx),
             Phase::Out => {}
         }
     }
@@ -332,12 +332,12 @@ impl Node {
         earliest([
             self.liveness.poll_timeout(),
             self.custody.poll_timeout(),
-            self.chain.navigator.poll_timeout(),
+            self.chain.resolver.poll_timeout(),
             self.routes.poll_timeout(),
             self.contacts.poll_timeout(&self.chain.notices),
             self.archive.poll_timeout(),
             self.follower.poll_timeout(),
-            self.vigil.poll_timeout(),
+            self.quorum_watch.poll_timeout(),
             self.elder.as_ref().and_then(|elder| elder.poll_timeout(&self.chain.section)),
             self.phase.poll_timeout(),
         ])
@@ -377,7 +377,7 @@ impl Node {
         (self.leaving && !self.custody.may_leave()).then(|| self.custody.owed())
     }
 
-    fn notice_tip(&mut self, now: Time, from: PublicKey, tip: Tip) {
+    fn handle_tip(&mut self, now: Time, from: PublicKey, tip: Tip) {
         if tip.is_ahead_of(self.chain.section.tip()) {
             self.follower.behind(now, from);
             if !tip.prefix.covers(&self.chain.address) {
@@ -393,8 +393,8 @@ impl Node {
     }
 
     fn publish_contacts(&mut self, now: Time) {
-        let Chain { network, identity, navigator, .. } = &mut self.chain;
-        self.directory.assert_own(network, &identity.key, navigator.book_mut());
+        let Chain { network, identity, resolver, .. } = &mut self.chain;
+        self.directory.assert_own(network, &identity.key, resolver.book_mut());
         self.directory.publish(&mut self.chain.cx(now));
     }
 }

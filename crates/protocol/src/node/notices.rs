@@ -44,12 +44,12 @@ impl Node {
     pub fn handle_directions(&mut self, now: Time, answer: Directions) {
         let Directions { notices, peers } = Directions::new(&answer.notices, answer.peers);
         let target = self.chain.successor();
-        let Chain { navigator, out, section, .. } = &mut self.chain;
-        navigator.take_leads(now, out, &peers);
+        let Chain { resolver, out, section, .. } = &mut self.chain;
+        resolver.take_leads(now, out, &peers);
         // Nodes that were away together answer each other, and would never notice that the section
         // has moved on. So the node asks for news, and asks those who were not away.
         if !peers.is_empty() {
-            navigator.refresh(now, out, target, section.generation + 1, peers);
+            resolver.refresh(now, out, target, section.generation + 1, peers);
         }
         self.take_notices(now, &notices);
         self.settle(now);
@@ -57,11 +57,11 @@ impl Node {
 
     /// What this node would answer as a stable contact: itself, and some adults that answer it.
     pub fn directions(&self) -> Directions {
-        let Chain { section, navigator, notices, .. } = &self.chain;
+        let Chain { section, resolver, notices, .. } = &self.chain;
         let own = self.chain.key();
         let answers = |key: &_| *key != own && self.liveness.suspects().all(|(_, k)| k != *key);
         let others = section.adults().map(|(_, member)| member.key).filter(answers);
-        let known = [own].into_iter().chain(others).filter_map(|key| navigator.book().get(&key));
+        let known = [own].into_iter().chain(others).filter_map(|key| resolver.book().get(&key));
         Directions::new(notices, known.map(|contact| contact.peer.clone()))
     }
 
@@ -71,6 +71,6 @@ impl Node {
             self.contacts.suspect_lost();
         }
         let asked = self.contacts.ask(now, &self.chain.notices);
-        self.chain.navigator.expect_leads(asked);
+        self.chain.resolver.expect_leads(asked);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::applicant::Applicant;
 use super::chain::Chain;
-use super::farewell::Farewell;
+use super::elder_exit::ElderExit;
 use super::member::Member;
 use super::outside::Standing;
 use crate::Time;
@@ -26,7 +26,7 @@ pub enum Phase {
     Joining(Box<Applicant>),
     Member(Member),
     /// It has left, but its successors may still need the entry that ended its seat.
-    Parting(Farewell),
+    Parting(ElderExit),
     /// It has left, or is banned.
     Out,
 }
@@ -38,7 +38,7 @@ impl Phase {
 
     /// For a node that wants to go, and is no member.
     pub fn after_leaving(now: Time, chain: &Chain) -> Self {
-        Farewell::owed(now, &chain.section, &chain.key()).map_or(Self::Out, Self::Parting)
+        ElderExit::owed(now, &chain.section, &chain.key()).map_or(Self::Out, Self::Parting)
     }
 
     /// The phase in the section that has followed `before`. A node `may_go` if it is leaving and has
@@ -49,7 +49,9 @@ impl Phase {
             (Self::Member(member), true) => Self::Member(member),
             (_, true) => Self::Member(Member::default()),
             (_, false) if section.banned.contains(address) => Self::Out,
-            (Self::Parting(farewell), false) if farewell.lingers(now) => Self::Parting(farewell),
+            (Self::Parting(elder_exit), false) if elder_exit.lingers(now) => {
+                Self::Parting(elder_exit)
+            }
             (_, false) if may_go => Self::after_leaving(now, chain),
             (Self::Joining(mut applicant), false) => {
                 applicant.handle_section(now, section.authority != before.authority);
@@ -69,7 +71,7 @@ impl Phase {
             Self::Starting { patience, .. } => *patience,
             Self::Joining(applicant) => Some(applicant.poll_timeout()),
             Self::Member(member) => member.poll_timeout(),
-            Self::Parting(farewell) => Some(farewell.poll_timeout()),
+            Self::Parting(elder_exit) => Some(elder_exit.poll_timeout()),
             Self::Out => None,
         }
     }

@@ -4,13 +4,13 @@ use super::Node;
 use super::directory::contacts_of;
 use crate::history::{Intent, MemberRequest};
 use crate::io::{Origin, RequestId};
-use crate::wire::{Call, Note, Notice, Refusal, Request, Response};
+use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response};
 use crate::{PublicKey, Time};
 
 impl Node {
     /// Takes a request, which gets exactly one reply, now or later.
     pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
-        self.notice_tip(now, from.key, call.known);
+        self.handle_tip(now, from.key, call.known);
         if let Some(response) = self.serve(now, id, from, call.request) {
             self.chain.out.reply(id, response);
         }
@@ -27,7 +27,7 @@ impl Node {
     ) -> Option<Response> {
         let Self { chain, routes, .. } = self;
         let closest =
-            |to| Response::Nodes(routes.closest(&chain.section, chain.navigator.book(), to));
+            |to| Response::Nodes(routes.closest(&chain.section, chain.resolver.book(), to));
         Some(match request {
             Request::Ping => Response::Pong {
                 contacts: self.directory.digest(),
@@ -59,7 +59,7 @@ impl Node {
                 Response::Refused(Refusal::Stranger)
             }
             Request::Contacts(theirs) => {
-                let mut ours = contacts_of(&chain.section, chain.navigator.book());
+                let mut ours = contacts_of(&chain.section, chain.resolver.book());
                 ours.retain(|contact| !theirs.contains(contact));
                 self.learn(now, theirs);
                 Response::Contacts(ours)
@@ -81,46 +81,47 @@ impl Node {
             Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
             Request::Consent => {
                 let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
-                self.vigil.stance(&mut chain.cx(now), &invite, own)
+                self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own)
             }
             Request::Refound { entry, contacts } => {
                 self.take_refounding(now, &entry, contacts);
                 Response::Noted
             }
-            Request::Join(_) | Request::Publish(_) | Request::Recall | Request::Confirm { .. } => {
-                match &mut self.elder {
-                    None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
-                    None => Response::Refused(Refusal::NotResponsible),
-                    Some(elder) => {
-                        elder.handle_request(&mut chain.cx(now), id, from, request);
-                        return None;
-                    }
+            Request::Join(_)
+            | Request::Publish(_)
+            | Request::OwnVotes
+            | Request::Confirm { .. } => match &mut self.elder {
+                None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
+                None => Response::Refused(Refusal::NotResponsible),
+                Some(elder) => {
+                    elder.handle_request(&mut chain.cx(now), id, from, request);
+                    return None;
                 }
-            }
+            },
         })
     }
 
     /// Takes a one-way message.
     pub fn handle_note(&mut self, now: Time, from: PublicKey, note: Note) {
         let (tip, own) = (note.tip, self.chain.section.tip());
-        match note.notice {
-            Notice::Ahead => {}
-            Notice::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
+        match note.body {
+            NoteBody::Ahead => {}
+            NoteBody::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
             // The leaver may have the last copy of what is missing here. It will ask again.
-            Notice::MemberRequest(MemberRequest { intent: Intent::Leave, .. })
+            NoteBody::MemberRequest(MemberRequest { intent: Intent::Leave, .. })
                 if self.archive.is_filling() => {}
-            Notice::Moved(contact) => self.learn(now, vec![contact]),
+            NoteBody::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.
-                if own.is_ahead_of(tip) && !matches!(note.notice, Notice::Merge) {
-                    self.chain.cx(now).notify(from, Notice::Ahead);
+                if own.is_ahead_of(tip) && !matches!(note.body, NoteBody::Merge) {
+                    self.chain.cx(now).notify(from, NoteBody::Ahead);
                 }
                 if let Some(elder) = &mut self.elder {
                     elder.handle_note(&mut self.chain.cx(now), from, note, &mut self.liveness);
                 }
             }
         }
-        self.notice_tip(now, from, tip);
+        self.handle_tip(now, from, tip);
         self.settle(now);
     }
 }

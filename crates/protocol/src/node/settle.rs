@@ -6,11 +6,11 @@ use super::outside::Event;
 use super::phase::Phase;
 use crate::consensus::Logged;
 use crate::disk::{DiskOp, Record};
-use crate::elder::{Elder, Need, Senses};
+use crate::elder::{Elder, Inputs, Need};
 use crate::history::{Change, Draft, Entry, Section};
 use crate::lookup::LookupError;
 use crate::names::StampedVersion;
-use crate::wire::Notice;
+use crate::wire::NoteBody;
 use crate::{Address, Contact, Network, PublicKey, Time};
 
 impl Node {
@@ -18,7 +18,7 @@ impl Node {
     pub(super) fn settle(&mut self, now: Time) {
         loop {
             self.follow_map(now, None, Vec::new());
-            if let Some((address, result)) = self.chain.navigator.poll_done() {
+            if let Some((address, result)) = self.chain.resolver.poll_done() {
                 if result.is_err_and(LookupError::is_unreachable) {
                     self.contacts.suspect_lost();
                 }
@@ -37,12 +37,12 @@ impl Node {
             }
             let Some(elder) = &mut self.elder else { break };
             let (mut cx, map) = self.chain.cx_and_map(now);
-            let senses = Senses { liveness: &self.liveness, map, custody: &self.custody };
-            match elder.poll(&mut cx, &senses) {
+            let inputs = Inputs { liveness: &self.liveness, map, custody: &self.custody };
+            match elder.poll(&mut cx, &inputs) {
                 Some(Need::Decided(entry)) => {
                     self.take_entry(now, self.chain.key(), &entry, Vec::new())
                 }
-                Some(Need::Behind(from, tip)) => self.notice_tip(now, from, tip),
+                Some(Need::Behind(from, tip)) => self.handle_tip(now, from, tip),
                 Some(Need::Locate(address, asker)) => {
                     self.chain.locate(now, &self.routes, address, 0, asker)
                 }
@@ -58,7 +58,7 @@ impl Node {
         }
         let gets_no_news = self.chain.section.sealed
             || self.chain.is_superseded()
-            || self.chain.is_in_doubt()
+            || self.chain.rests_on_replaced_key()
             || self.liveness.is_cut_off_since_start()
             || matches!(self.phase, Phase::Parting(_));
         if gets_no_news && !self.phase.is_starting() {
@@ -130,14 +130,14 @@ impl Node {
         let Some(before) = before else { return };
         self.events.push_back(Event::Accepted(self.chain.section.clone()));
         self.follower.advanced();
-        self.chain.review(false);
-        self.chain.navigator.note_current(now, &self.chain.address);
+        self.chain.recheck(false);
+        self.chain.resolver.note_current(now, &self.chain.address);
         self.chain.learn(contacts);
         self.publish_contacts(now);
         let cx = &mut self.chain.cx(now);
         self.routes.handle_section(cx, &before);
         self.liveness.handle_section(cx);
-        self.vigil.handle_section(cx, &before);
+        self.quorum_watch.handle_section(cx, &before);
         match &mut self.phase {
             Phase::Starting { log, .. } => log.clear(),
             _ => self.take_place(now, &before, Vec::new()),
@@ -183,8 +183,8 @@ impl Node {
     }
 
     fn located(&mut self, now: Time, address: Address, found: bool) {
-        if self.follower.finish(now, address, found) && self.chain.is_in_doubt() {
-            self.review_section();
+        if self.follower.finish(now, address, found) && self.chain.rests_on_replaced_key() {
+            self.recheck_section();
         }
         // A correction may bring contacts without bringing a later generation.
         self.publish_contacts(now);
@@ -194,7 +194,11 @@ impl Node {
         // The merge target may know only nodes that left this side long ago, and never saw the seal.
         let absorbs = |other: &&Section| cx.section.prefix().sibling() == Some(other.prefix());
         if let Some(merge_target) = section.filter(|other| cx.section.sealed && absorbs(other)) {
-            merge_target.authority.seats.iter().for_each(|seat| cx.notify(seat.key, Notice::Merge));
+            merge_target
+                .authority
+                .seats
+                .iter()
+                .for_each(|seat| cx.notify(seat.key, NoteBody::Merge));
         }
         section.into_iter().for_each(|section| self.routes.handle_located(&cx, section));
         if let (Some(elder), Some(section)) = (&mut self.elder, section) {
@@ -204,16 +208,16 @@ impl Node {
 
     pub(super) fn follow_notices(&mut self, now: Time) {
         self.chain.follow_notices();
-        if self.chain.is_in_doubt() {
+        if self.chain.rests_on_replaced_key() {
             self.follower.hurry(now);
         }
     }
 
     /// Gives up the section if it has still not passed through the new key's checkpoint. Forwards,
     /// that is like any catching up. No part can move backwards, so that takes a fresh start.
-    fn review_section(&mut self) {
-        self.chain.review(true);
-        if self.chain.navigator.map().anchor(&self.chain.address).1.section().is_none()
+    fn recheck_section(&mut self) {
+        self.chain.recheck(true);
+        if self.chain.resolver.map().anchor(&self.chain.address).1.section().is_none()
             && !self.chain.is_superseded()
         {
             let records = self.chain.take_steps().into_iter().chain([Record::DropHead]);
@@ -235,11 +239,11 @@ impl Node {
         if std::mem::replace(&mut self.told.0, standing) != standing {
             self.events.push_back(Event::Standing(standing));
         }
-        let forks = || self.chain.navigator.map().forks();
+        let forks = || self.chain.resolver.map().forks();
         if std::mem::replace(&mut self.told.1, forks().count()) != self.told.1 {
             self.events.extend(forks().cloned().map(Event::Fork));
         }
-        let retired = || self.chain.navigator.map().retired_forks();
+        let retired = || self.chain.resolver.map().retired_forks();
         if std::mem::replace(&mut self.told_retired_forks, retired().count()) != retired().count() {
             self.events.extend(retired().cloned().map(Event::RetiredFork));
         }

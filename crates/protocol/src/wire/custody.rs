@@ -28,9 +28,9 @@ pub enum Request {
     /// A range of a chunk, as proof of a copy. Gives [`Response::Proof`] or [`Response::Missing`].
     /// A node that is leaving refuses it to members.
     Prove { address: Address, range: Range<u32> },
-    /// Digests of the node's chunks in `share` under `prefix`, and the caller's doubts about
+    /// Digests of the node's chunks in `share` under `prefix`, and the caller's suspicions about
     /// other members. Gives [`Response::Digests`].
-    Compare { share: Share, prefix: Prefix, salt: Hash, doubts: Vec<Doubt> },
+    Compare { share: Share, prefix: Prefix, salt: Hash, suspicions: Vec<Suspicion> },
     /// Like [`Request::List`], within `share`.
     ListShare { share: Share, prefix: Prefix, after: Option<Address> },
     /// A chunk with its stamp. Gives [`Response::Chunk`] or [`Response::Missing`].
@@ -146,7 +146,7 @@ impl Digest {
 
 /// A member that the sender finds unusable. It is only a reason to look for oneself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubt {
+pub struct Suspicion {
     /// Who.
     pub member: Address,
     /// A chunk that it claims and cannot prove, if that is the reason.

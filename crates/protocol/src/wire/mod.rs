@@ -78,7 +78,7 @@ pub struct Note {
     /// The sender's own section.
     pub tip: Tip,
     /// What it says.
-    pub notice: Notice,
+    pub body: NoteBody,
 }
 
 /// What can be asked of a node. Any request may be answered with [`Response::Refused`].
@@ -102,8 +102,8 @@ pub enum Request {
     Contacts(Vec<Contact>),
     /// Asks an elder for admission. Gives [`Response::Noted`].
     Join(Box<(Join, Contact)>),
-    /// A starting elder asks another for its own latest votes. Gives [`Response::Recalled`].
-    Recall,
+    /// A starting elder asks another for its own latest votes. Gives [`Response::OwnVotes`].
+    OwnVotes,
     /// Asks an elder to sign a [`Confirmation`] of its generation. Gives [`Response::Confirmed`].
     Confirm { nonce: Hash },
     /// A whole chunk or a range of it.
@@ -115,7 +115,7 @@ pub enum Request {
     Write { address: Address, nonce: Hash, chunk: Option<Chunk> },
     /// Repair, and counting copies. Gives [`Response::Custody`].
     Custody(custody::Request),
-    /// Would this node be an adult of its section, if that were re-founded? Gives [`Response::Stance`].
+    /// Would this node be an adult of its section, if that were re-founded? Gives [`Response::ConsentStatus`].
     Consent,
     /// Delivers a re-founding, with its members' contacts. Gives [`Response::Noted`], whose tip
     /// shows a member if it was accepted.
@@ -179,7 +179,9 @@ impl Request {
     /// Where this request and its reply stand on the link.
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Ping | Self::Recall | Self::Confirm { .. } | Self::Join(_) => Priority::Agreement,
+            Self::Ping | Self::OwnVotes | Self::Confirm { .. } | Self::Join(_) => {
+                Priority::Agreement
+            }
             Self::Notices(swap) if swap.pulls || swap.gives != Default::default() => {
                 Priority::Reader
             }
@@ -216,7 +218,7 @@ pub enum Response {
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
     /// What the elder holds of the caller's votes for the entry after the reply's tip.
-    Recalled(Vec<consensus::Message>),
+    OwnVotes(Vec<consensus::Message>),
     /// The elder's signature on a [`Confirmation`] of the generation in the reply's tip.
     Confirmed(Signature),
     Whole(Bytes),
@@ -236,7 +238,7 @@ pub enum Response {
     Custody(custody::Response),
     Refused(Refusal),
     Notices(Box<Swap>),
-    Stance(Stance),
+    ConsentStatus(ConsentStatus),
     /// Never travels: a client's driver puts it in the place of a [`Self::Whole`] or [`Self::Slice`].
     Verified(Box<Verified>),
 }
@@ -244,7 +246,7 @@ pub enum Response {
 /// What a node says to a re-founding after the generation in its reply's tip.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Stance {
+pub enum ConsentStatus {
     /// A quorum of elders has just answered it.
     HasQuorum,
     /// It will consent if no quorum answers it for this much longer.
@@ -290,7 +292,7 @@ pub enum Refusal {
 /// What members tell each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Notice {
+pub enum NoteBody {
     /// Only the note's tip: the receiver has shown that it is behind. Never answered.
     Ahead,
     /// Between elders: deciding the entry after the note's tip.

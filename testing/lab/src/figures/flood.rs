@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::history::{Change, Entry, Tip};
 use sectionstore_protocol::io::{CallId, NetOp};
-use sectionstore_protocol::wire::{Call, Note, Notice, Request, Response, custody};
+use sectionstore_protocol::wire::{Call, Note, NoteBody, Request, Response, custody};
 use sectionstore_protocol::{Address, Hash, Peer, Prefix, Reach, Ticket, codec};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -234,7 +234,7 @@ impl Target {
         Arc::make_mut(&mut certified).header = draft.header;
         let entry = Entry { certified, change: draft.change };
         let tip = Tip { prefix: Prefix::ROOT, generation: u64::MAX };
-        let note = Note { tip, notice: Notice::Decided { entry, contacts: Vec::new() } };
+        let note = Note { tip, body: NoteBody::Decided { entry, contacts: Vec::new() } };
         loop {
             stranger.execute(NetOp::Notify { to: self.node.clone(), note: note.clone() });
             self.sent[2].fetch_add(1, Relaxed);

@@ -56,7 +56,7 @@ pub fn play(share: &Share) -> Result<()> {
     Handle::current().block_on(async {
         let (kit, mut phases) = (&share.kit, share.phases().zip(0..));
         sleep(until(phases.next().map_or(0, |((_, first), _)| first.end))).await;
-        share.survey().await?;
+        share.scan_network().await?;
         let connect = || Client::connect(&kit.ticket, None);
         let clients = try_join_all((0..CLIENTS).map(|_| connect())).await?;
         let observer = Observer::new(connect().await?, kit.ticket.clone(), share.recorder.clone());
@@ -92,7 +92,7 @@ pub fn play(share: &Share) -> Result<()> {
                     reader.records = share.plan.pages(kit.network.params().copies()) / PAGES
                 }
                 Kind::Plant => reader.note_scans(span),
-                Kind::Survey => share.survey().await?,
+                Kind::Survey => share.scan_network().await?,
                 Kind::Cold => reader.rush(span).await?,
                 Kind::Rush if share.number < phase.number => reader.rush(span).await?,
                 Kind::Finish => reader.finish().await?,
@@ -107,9 +107,9 @@ pub fn play(share: &Share) -> Result<()> {
 }
 
 impl Share<'_> {
-    async fn survey(&self) -> Result<()> {
+    async fn scan_network(&self) -> Result<()> {
         let client = Client::connect(&self.kit.ticket, Some(&self.out.join(OLD_MAP))).await?;
-        client.survey().await?;
+        client.scan_network().await?;
         client.close().await;
         Ok(())
     }

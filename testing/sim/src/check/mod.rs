@@ -13,7 +13,7 @@ mod writes;
 pub use copies::Copies;
 pub use deletions::Deletions;
 pub use history::{Decision, History};
-pub use removals::Witnesses;
+pub use removals::RemovalEvidence;
 use sectionstore_protocol::history::{Invalid, Observation, Tip, Vote};
 use sectionstore_protocol::{Address, Hash, Prefix};
 pub use signatures::Signatures;

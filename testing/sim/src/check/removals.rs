@@ -23,14 +23,14 @@ use crate::{HostId, secs};
 const GRACE: Duration = secs(30);
 
 /// What is known of everyone's health.
-pub struct Witnesses<'a> {
+pub struct RemovalEvidence<'a> {
     pub now: Time,
     pub hosts: &'a [Host],
     pub by_key: &'a BTreeMap<PublicKey, HostId>,
     pub cuts: &'a [Cut],
 }
 
-impl Witnesses<'_> {
+impl RemovalEvidence<'_> {
     pub fn check(&self, section: &Section, change: &Change) -> Verdict {
         let Change::Batch(batch) = change else { return Ok(()) };
         for host in batch.bans.iter().map(|ban| self.host(&ban.voter())) {

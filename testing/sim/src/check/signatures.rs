@@ -22,7 +22,7 @@ use sectionstore_protocol::history::{
 use sectionstore_protocol::io::NetOp;
 use sectionstore_protocol::names::{StampedVersion, Version};
 use sectionstore_protocol::notice::{Issuer, Notices};
-use sectionstore_protocol::wire::{Note, Notice, Request, Response, custody};
+use sectionstore_protocol::wire::{Note, NoteBody, Request, Response, custody};
 use sectionstore_protocol::{Address, Contact, Hash, Network, PublicKey, Signature, codec};
 use serde::Serialize;
 
@@ -86,7 +86,7 @@ impl Signatures<'_> {
             }
             Response::Entries(entries) => entries.iter().try_for_each(|entry| self.entry(entry)),
             Response::Contacts(contacts) => self.contacts(contacts),
-            Response::Recalled(messages) => messages.iter().try_for_each(|m| self.consensus(m)),
+            Response::OwnVotes(messages) => messages.iter().try_for_each(|m| self.consensus(m)),
             Response::Custody(custody::Response::Chunk(chunk)) => {
                 self.chunk(&Address::of_chunk(&chunk.bytes), chunk)
             }
@@ -94,17 +94,17 @@ impl Signatures<'_> {
         }
     }
 
-    fn note(&self, sender: &PublicKey, Note { tip, notice }: &Note) -> Verdict {
-        match (notice, self.history.section_at(*tip)) {
-            (Notice::Consensus(message), _) => self.consensus(message),
-            (Notice::Equivocation(evidence), _) => self.equivocation(evidence),
-            (Notice::Moved(contact), _) => self.contacts([contact]),
-            (Notice::Decided { entry, contacts }, _) => {
+    fn note(&self, sender: &PublicKey, Note { tip, body }: &Note) -> Verdict {
+        match (body, self.history.section_at(*tip)) {
+            (NoteBody::Consensus(message), _) => self.consensus(message),
+            (NoteBody::Equivocation(evidence), _) => self.equivocation(evidence),
+            (NoteBody::Moved(contact), _) => self.contacts([contact]),
+            (NoteBody::Decided { entry, contacts }, _) => {
                 self.entry(entry).and_then(|()| self.contacts(contacts))
             }
-            (Notice::Report(report), Some(section)) => self.report(section, sender, report),
-            (Notice::Ready((address, said)), Some(section)) => self.ready(section, address, said),
-            (Notice::MemberRequest(member_request), Some(section)) => {
+            (NoteBody::Report(report), Some(section)) => self.report(section, sender, report),
+            (NoteBody::Ready((address, said)), Some(section)) => self.ready(section, address, said),
+            (NoteBody::MemberRequest(member_request), Some(section)) => {
                 self.member_request(section, member_request)
             }
             (other, _) => has_no_garbage(other),

@@ -6,7 +6,9 @@ use sectionstore_protocol::consensus::Proposal;
 use sectionstore_protocol::history::{
     Change, Observation, Report, Section, SignedVote, Vote, VoteKind,
 };
-use sectionstore_protocol::wire::{Confirmation, Note, Notice, Receipt, Reply, Request, Response};
+use sectionstore_protocol::wire::{
+    Confirmation, Note, NoteBody, Receipt, Reply, Request, Response,
+};
 use sectionstore_protocol::{PublicKey, consensus};
 
 use super::{Liar, Lies};
@@ -23,8 +25,8 @@ pub struct Equivocator {
 impl Liar for Equivocator {
     fn note(&mut self, cx: &mut Lies, to: PublicKey, note: Note) -> Option<Note> {
         let (section, misled) = (cx.section?, self.misled.contains(&to));
-        let Notice::Consensus(message) = note.notice else {
-            return Some(note).filter(|n| !misled || !matches!(n.notice, Notice::Decided { .. }));
+        let NoteBody::Consensus(message) = note.body else {
+            return Some(note).filter(|n| !misled || !matches!(n.body, NoteBody::Decided { .. }));
         };
         let empty = section.draft(cx.network, Change::empty().into()).ok()?;
         let message = match message {
@@ -41,7 +43,7 @@ impl Liar for Equivocator {
             }
             other => other,
         };
-        Some(Note { notice: Notice::Consensus(message), ..note })
+        Some(Note { body: NoteBody::Consensus(message), ..note })
     }
 }
 
@@ -51,11 +53,11 @@ pub struct Silent;
 
 impl Liar for Silent {
     fn note(&mut self, _: &mut Lies, _: PublicKey, note: Note) -> Option<Note> {
-        Some(note).filter(|note| !matches!(note.notice, Notice::Consensus(_) | Notice::Report(_)))
+        Some(note).filter(|note| !matches!(note.body, NoteBody::Consensus(_) | NoteBody::Report(_)))
     }
 
     fn reply(&mut self, _: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
-        Some(reply).filter(|_| !matches!(request, Request::Confirm { .. } | Request::Recall))
+        Some(reply).filter(|_| !matches!(request, Request::Confirm { .. } | Request::OwnVotes))
     }
 }
 
@@ -65,7 +67,7 @@ pub struct NeverReady;
 
 impl Liar for NeverReady {
     fn note(&mut self, _: &mut Lies, _: PublicKey, note: Note) -> Option<Note> {
-        Some(note).filter(|note| !matches!(note.notice, Notice::Ready(_)))
+        Some(note).filter(|note| !matches!(note.body, NoteBody::Ready(_)))
     }
 }
 
@@ -78,8 +80,8 @@ impl Liar for Slanderer {
         let section = cx.section.filter(|_| message.request() == Some(&Request::Ping))?;
         let everyone = || section.members.keys().copied().take(Report::MAX_OBSERVATIONS);
         let observations: BTreeSet<_> = everyone().map(Observation::Unreachable).collect();
-        cx.notify_elders(&Notice::Suspect(everyone().collect()));
-        cx.notify_elders(&Notice::Report(Report::new(
+        cx.notify_elders(&NoteBody::Suspect(everyone().collect()));
+        cx.notify_elders(&NoteBody::Report(Report::new(
             cx.network,
             cx.key,
             section.slot(),

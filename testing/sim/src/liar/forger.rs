@@ -22,7 +22,7 @@ use sectionstore_protocol::history::{
 use sectionstore_protocol::names::StampedVersion;
 use sectionstore_protocol::testing::impostor;
 use sectionstore_protocol::wire::{
-    Call, Confirmation, Note, Notice, Receipt, Reply, Request, Response, custody,
+    Call, Confirmation, Note, NoteBody, Receipt, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{
     Address, Contact, Genesis, Grant, Hash, Invite, Name, Network, PublicKey, Radius, Reach,
@@ -83,16 +83,16 @@ impl Liar for Forger {
 
     fn note(&mut self, cx: &mut Lies, to: PublicKey, note: Note) -> Option<Note> {
         self.remember(&Message::Note(note.clone()));
-        if let Some(draft) = draft_in(&note.notice)
+        if let Some(draft) = draft_in(&note.body)
             && self.countered.replace(draft.header.slot()) != Some(draft.header.slot())
         {
             self.counter(cx, &draft);
         }
         // Drafts are rare, and have the most in them.
-        if (draft_in(&note.notice).is_some() || cx.rng.u8(..4) == 0)
-            && let Some(notice) = self.forge_notice(cx, &note.notice)
+        if (draft_in(&note.body).is_some() || cx.rng.u8(..4) == 0)
+            && let Some(body) = self.forge_note(cx, &note.body)
         {
-            cx.send(to, Message::Note(Note { tip: note.tip, notice }));
+            cx.send(to, Message::Note(Note { tip: note.tip, body }));
         }
         Some(note)
     }
@@ -128,14 +128,14 @@ impl Forger {
         }
         let kind = match message {
             Message::Call(call) => Kind::from(&call.request),
-            Message::Note(note) => Kind::from(&note.notice),
+            Message::Note(note) => Kind::from(&note.body),
             Message::Reply(_) => return,
         };
         keep(self.heard.entry(kind).or_default(), message.clone());
-        let Some(Note { notice, .. }) = message.note() else { return };
-        if let Notice::Consensus(consensus::Message::Votes(votes)) = notice {
+        let Some(Note { body, .. }) = message.note() else { return };
+        if let NoteBody::Consensus(consensus::Message::Votes(votes)) = body {
             votes.iter().for_each(|vote| keep(&mut self.votes, *vote));
-        } else if let Some(draft) = draft_in(notice).filter(|d| !self.changes.contains(&d.change)) {
+        } else if let Some(draft) = draft_in(body).filter(|d| !self.changes.contains(&d.change)) {
             keep(&mut self.changes, draft.change.clone());
         }
     }
@@ -147,19 +147,19 @@ impl Forger {
         for seat in &cx.section?.authority.seats {
             let Some(forged) = self.forge_draft(cx, draft) else { continue };
             let proposal = Proposal::new(cx.network, cx.key, round, forged);
-            let notice = Notice::Consensus(consensus::Message::Proposal(proposal));
-            cx.send(seat.key, Message::Note(Note { tip: cx.tip(), notice }));
+            let body = NoteBody::Consensus(consensus::Message::Proposal(proposal));
+            cx.send(seat.key, Message::Note(Note { tip: cx.tip(), body }));
         }
         Some(())
     }
 
-    fn recall(&self, cx: &mut Lies) -> Option<&Message> {
+    fn remembered(&self, cx: &mut Lies) -> Option<&Message> {
         let of_one_kind = cx.rng.choice(self.heard.values())?;
         cx.rng.choice(of_one_kind)
     }
 
     fn tamper<T: Serialize + DeserializeOwned>(&self, cx: &mut Lies, value: &T) -> Option<T> {
-        let donor = match self.recall(cx)? {
+        let donor = match self.remembered(cx)? {
             Message::Call(call) => Tree::of(call),
             Message::Note(note) => Tree::of(note),
             Message::Reply(reply) => Tree::of(reply),
@@ -174,21 +174,21 @@ impl Forger {
         Network::with_scheme(genesis, self.scheme).expect("the parameters are the same")
     }
 
-    fn forge_notice(&self, cx: &mut Lies, notice: &Notice) -> Option<Notice> {
+    fn forge_note(&self, cx: &mut Lies, body: &NoteBody) -> Option<NoteBody> {
         use consensus::Message::{Proposal as Proposed, Votes, Work};
-        let message = match notice {
+        let message = match body {
             // A change that no longer fits its header is refused before anyone looks into it.
-            Notice::Consensus(Work(draft)) => Work(self.forge_draft(cx, draft)?),
-            Notice::Consensus(Proposed(proposal)) if cx.rng.bool() => {
+            NoteBody::Consensus(Work(draft)) => Work(self.forge_draft(cx, draft)?),
+            NoteBody::Consensus(Proposed(proposal)) if cx.rng.bool() => {
                 let draft = self.forge_draft(cx, &proposal.draft)?;
                 Proposed(Proposal::new(cx.network, cx.key, proposal.round, draft))
             }
-            Notice::Consensus(Votes(votes)) if cx.rng.bool() => {
+            NoteBody::Consensus(Votes(votes)) if cx.rng.bool() => {
                 Votes(self.stuff_ballots(cx, *votes.first()?)?)
             }
-            _ => return self.tamper(cx, notice),
+            _ => return self.tamper(cx, body),
         };
-        Some(Notice::Consensus(message))
+        Some(NoteBody::Consensus(message))
     }
 
     fn forge_draft(&self, cx: &mut Lies, draft: &Draft) -> Option<Draft> {
@@ -248,9 +248,9 @@ impl Forger {
 
     /// Sends something that it has heard to a member, marked as current.
     fn echo(&self, cx: &mut Lies) -> Option<()> {
-        let message = match self.recall(cx)? {
-            Message::Note(Note { notice, .. }) => {
-                Message::Note(Note { tip: cx.tip(), notice: self.forge_notice(cx, notice)? })
+        let message = match self.remembered(cx)? {
+            Message::Note(Note { body, .. }) => {
+                Message::Note(Note { tip: cx.tip(), body: self.forge_note(cx, body)? })
             }
             message => {
                 let request = self.tamper(cx, message.request()?)?;
@@ -274,12 +274,12 @@ impl Forger {
                     .choice([Intent::Leave, Intent::Serve(Radius::least(section.prefix()))])?;
                 let since = member.since;
                 let member_request = MemberRequest::new(cx.network, cx.key, victim, since, intent);
-                cx.notify_elders(&Notice::MemberRequest(member_request));
+                cx.notify_elders(&NoteBody::MemberRequest(member_request));
                 batch(Batch { member_requests: vec![member_request], ..Batch::default() })
             }
             1 => {
                 let evidence = self.frame(cx)?;
-                cx.notify_elders(&Notice::Equivocation(evidence.into()));
+                cx.notify_elders(&NoteBody::Equivocation(evidence.into()));
                 batch(Batch { bans: vec![evidence], ..Batch::default() })
             }
             2 => batch(removal(cx, section, victim)),
@@ -287,7 +287,7 @@ impl Forger {
             4 => {
                 let said = cx.network.sign(cx.key, &Ready(section.slot()));
                 let seats = section.due_handover(cx.network.params())?;
-                cx.notify_elders(&Notice::Ready((seats.first()?.address, said)));
+                cx.notify_elders(&NoteBody::Ready((seats.first()?.address, said)));
                 let ready = seats.iter().map(|seat| (seat.address, Some(said))).collect();
                 Some(Change::Handover { ready })
             }
@@ -303,15 +303,15 @@ impl Forger {
         match cx.rng.u8(..4) {
             0 => {
                 let entry = certify_alone(cx, draft);
-                let notice = Notice::Decided { entry, contacts: Vec::new() };
-                cx.send(member.key, Message::Note(Note { tip: cx.tip(), notice }));
+                let body = NoteBody::Decided { entry, contacts: Vec::new() };
+                cx.send(member.key, Message::Note(Note { tip: cx.tip(), body }));
             }
             // Whether or not it is the liar's turn.
             1 => {
                 let proposal = Proposal::new(cx.network, cx.key, 0, draft);
-                cx.notify_elders(&Notice::Consensus(consensus::Message::Proposal(proposal)));
+                cx.notify_elders(&NoteBody::Consensus(consensus::Message::Proposal(proposal)));
             }
-            _ => cx.notify_elders(&Notice::Consensus(consensus::Message::Work(draft))),
+            _ => cx.notify_elders(&NoteBody::Consensus(consensus::Message::Work(draft))),
         }
         Some(())
     }
@@ -352,12 +352,12 @@ impl Forger {
     }
 }
 
-fn draft_in(notice: &Notice) -> Option<Draft> {
-    match notice {
-        Notice::Consensus(
+fn draft_in(body: &NoteBody) -> Option<Draft> {
+    match body {
+        NoteBody::Consensus(
             consensus::Message::Work(draft) | consensus::Message::Proposal(Proposal { draft, .. }),
         ) => Some(draft.clone()),
-        Notice::Decided { entry, .. } => {
+        NoteBody::Decided { entry, .. } => {
             Some(Draft { header: entry.header().clone(), change: entry.change.clone() })
         }
         _ => None,
@@ -408,7 +408,7 @@ fn redirect(cx: &mut Lies, victim: PublicKey) -> Option<()> {
     let mut contact = Contact::new(cx.network, cx.key, Reach::default(), u64::MAX / 2);
     contact.peer.key = victim;
     let to = cx.rng.choice(cx.section?.keys())?;
-    cx.send(to, Message::Note(Note { tip: cx.tip(), notice: Notice::Moved(contact) }));
+    cx.send(to, Message::Note(Note { tip: cx.tip(), body: NoteBody::Moved(contact) }));
     Some(())
 }
 

@@ -13,7 +13,7 @@ pub use elders::{Equivocator, NeverReady, Replayer, Silent, Slanderer, Willing};
 pub use forger::Forger;
 pub use holders::{Corrupter, Pretender, Refuser, Trickler};
 use sectionstore_protocol::history::{Section, Tip};
-use sectionstore_protocol::wire::{Note, Notice, Reply, Request};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request};
 use sectionstore_protocol::{Network, PublicKey, SecretKey};
 pub(crate) use tamper::GARBAGE;
 
@@ -72,9 +72,9 @@ impl Lies<'_> {
     }
 
     /// Tells every sitting elder.
-    pub fn notify_elders(&mut self, notice: &Notice) {
+    pub fn notify_elders(&mut self, body: &NoteBody) {
         for seat in self.section.into_iter().flat_map(|section| &section.authority.seats) {
-            self.send(seat.key, Message::Note(Note { tip: self.tip(), notice: notice.clone() }));
+            self.send(seat.key, Message::Note(Note { tip: self.tip(), body: body.clone() }));
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A chunk here is a few bytes, which *weigh* many MiB on a link and on a disk. Only chunks take
 //! time on a link. A node with nothing to do *dozes*: its clock runs slowly, so that it makes few
-//! routine visits. It answers requests and hears of entries as promptly as ever.
+//! anti-entropy rounds. It answers requests and hears of entries as promptly as ever.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -203,7 +203,7 @@ impl World {
     fn envelope(&self, from: HostId, to: (HostId, PublicKey), message: Message) -> Box<Envelope> {
         let (kind, priority) = match &message {
             Message::Call(call) => (Kind::from(&call.request), call.request.priority()),
-            Message::Note(Note { notice, .. }) => (Kind::from(notice), Priority::Agreement),
+            Message::Note(Note { body, .. }) => (Kind::from(body), Priority::Agreement),
             Message::Reply(_) => panic!("a reply needs a call"),
         };
         let (sender, (to, receiver)) = (self.host(from).key, to);

@@ -9,10 +9,10 @@ use sectionstore_protocol::disk::Record;
 use sectionstore_protocol::history::{Change, Draft, Entry, SignedVote, Tip, Vote, VoteKind};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::{Event, Standing};
-use sectionstore_protocol::wire::{Forwarded, Note, Notice, Reply, Request, Response, custody};
+use sectionstore_protocol::wire::{Forwarded, Note, NoteBody, Reply, Request, Response, custody};
 
 use super::{World, require};
-use crate::check::{Signatures, Witnesses, ensure};
+use crate::check::{RemovalEvidence, Signatures, ensure};
 use crate::host::{Asked, HostId, Machine, Process};
 use crate::{Detail, Violation, trace};
 
@@ -57,7 +57,8 @@ impl World {
         require(self.signatures().evidence(&decision.before, &entry.change));
         let proposed = self.proposed.remove(&entry.header().hash());
         require(
-            proposed.unwrap_or_else(|| self.witnesses().check(&decision.before, &entry.change)),
+            proposed
+                .unwrap_or_else(|| self.removal_evidence().check(&decision.before, &entry.change)),
         );
     }
 
@@ -68,13 +69,18 @@ impl World {
             && section.head() == header.parent
             && !self.proposed.contains_key(&header.hash())
         {
-            let verdict = self.witnesses().check(section, change);
+            let verdict = self.removal_evidence().check(section, change);
             self.proposed.insert(header.hash(), verdict);
         }
     }
 
-    fn witnesses(&self) -> Witnesses<'_> {
-        Witnesses { now: self.now, hosts: &self.hosts, by_key: &self.by_key, cuts: &self.net.cuts }
+    fn removal_evidence(&self) -> RemovalEvidence<'_> {
+        RemovalEvidence {
+            now: self.now,
+            hosts: &self.hosts,
+            by_key: &self.by_key,
+            cuts: &self.net.cuts,
+        }
     }
 
     pub(super) fn signatures(&self) -> Signatures<'_> {
@@ -170,9 +176,9 @@ impl World {
     }
 
     pub(super) fn watch_note(&mut self, from: HostId, note: &Note) {
-        match &note.notice {
-            Notice::Consensus(consensus::Message::Votes(votes)) => self.watch_votes(from, votes),
-            Notice::Consensus(
+        match &note.body {
+            NoteBody::Consensus(consensus::Message::Votes(votes)) => self.watch_votes(from, votes),
+            NoteBody::Consensus(
                 consensus::Message::Work(draft)
                 | consensus::Message::Proposal(consensus::Proposal { draft, .. }),
             ) if !self.is_liar(from) => self.watch_draft(draft),
@@ -208,7 +214,7 @@ impl World {
                     self.writes.receipt(self.now, asked.by, address, host.key);
                 }
             }
-            // The holder's reply to the go-between has been checked above. This one counts for the
+            // The holder's reply to the forwarder has been checked above. This one counts for the
             // writer only if it really is the holder's.
             (
                 &Request::Forward { to, request: Forwarded::Write { address, nonce, .. } },

@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{SignedVote, Vote, VoteKind};
-use sectionstore_protocol::wire::{Note, Notice, Receipt, Reply, Request, Response};
+use sectionstore_protocol::wire::{Note, NoteBody, Receipt, Reply, Request, Response};
 use sectionstore_protocol::{Address, PublicKey};
 use sectionstore_sim::liar::{Equivocator, Liar, Lies, Willing};
 use sectionstore_sim::{Direction, HostId, Kind, Message, World, secs};
@@ -32,8 +32,8 @@ fn a_vote_that_is_not_on_disk_is_caught() {
     let (voter, section) = (elders(&world)[0], root(&world));
     let vote = Vote { slot: section.slot(), round: 0, kind: VoteKind::Prevote, value: None };
     let vote = SignedVote::new(world.network(), world.secret_key(voter), vote);
-    let notice = Notice::Consensus(Consensus::Votes(vec![vote]));
-    world.inject(voter, elders(&world)[1], Message::Note(Note { tip: section.tip(), notice }));
+    let body = NoteBody::Consensus(Consensus::Votes(vec![vote]));
+    world.inject(voter, elders(&world)[1], Message::Note(Note { tip: section.tip(), body }));
 }
 
 /// Passes for a sound holder, but signs its receipts before its disk has seen the chunk.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sectionstore_protocol::Zone;
 use sectionstore_protocol::history::{Section, State};
-use sectionstore_protocol::wire::{Notice, Reply, Request};
+use sectionstore_protocol::wire::{NoteBody, Reply, Request};
 use sectionstore_sim::liar::{Liar, Lies, Slanderer};
 use sectionstore_sim::{Direction, Fate, HostId, Kind, Setup, World, secs};
 
@@ -21,7 +21,7 @@ fn survives_a_suspicious_elder(trouble: impl Fn(&mut World, HostId)) {
 
     let mut suspected = BTreeSet::new();
     for envelope in suspicions.take() {
-        let Some(Notice::Suspect(addresses)) = notice(&envelope) else { unreachable!() };
+        let Some(NoteBody::Suspect(addresses)) = body(&envelope) else { unreachable!() };
         suspected.extend(addresses.iter().copied());
     }
     assert!(suspected.len() >= 3, "{suspected:?}");
@@ -124,7 +124,7 @@ impl Liar for Dawdler {
     fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
         if *request == Request::Ping {
             let own = *cx.section?.member_with(&cx.key.public())?.0;
-            cx.notify_elders(&Notice::Suspect(vec![own]));
+            cx.notify_elders(&NoteBody::Suspect(vec![own]));
             cx.delay = secs(3);
         }
         Some(reply)

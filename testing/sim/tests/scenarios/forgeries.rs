@@ -4,7 +4,7 @@ use sectionstore_protocol::consensus::{self, Input, Logged};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::history::{Invalid, SignedVote, Vote, VoteKind};
 use sectionstore_protocol::wire::{
-    Confirmation, Note, Notice, Receipt, Refusal, Reply, Request, Response, custody,
+    Confirmation, Note, NoteBody, Receipt, Refusal, Reply, Request, Response, custody,
 };
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::liar::{Liar, Lies, Silent};
@@ -46,8 +46,8 @@ fn votes_in_other_elders_names_are_refused_beside_a_genuine_one() {
     let mut votes = vec![genuine];
     votes.extend(others.iter().map(|other| SignedVote { voter: world.key(*other), ..genuine }));
     for _ in 0..votes.len() {
-        let notice = Notice::Consensus(consensus::Message::Votes(votes.clone()));
-        world.inject(*liar, *victim, Message::Note(Note { tip: section.tip(), notice }));
+        let body = NoteBody::Consensus(consensus::Message::Votes(votes.clone()));
+        world.inject(*liar, *victim, Message::Note(Note { tip: section.tip(), body }));
         votes.rotate_left(1);
     }
     world.run_for(secs(5));

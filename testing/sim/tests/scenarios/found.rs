@@ -1,7 +1,7 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, Request, custody};
+use sectionstore_protocol::wire::{NoteBody, Request, custody};
 use sectionstore_sim::liar::Refuser;
 use sectionstore_sim::{Direction, Fate, Kind, Setup, secs};
 
@@ -62,9 +62,11 @@ fn a_holder_that_was_deaf_for_a_moment_is_offered_its_chunks_again() {
     let (client, deaf) = (world.add_client(), adults(&world)[0]);
     world.save(client, 1);
     world.drop_messages(move |e| e.to == deaf && e.kind == Kind::Write);
-    // Its routine visits might happen to find the chunks.
-    let surveys = |r: &Request| matches!(r, Request::Custody(custody::Request::Compare { .. }));
-    world.drop_messages(move |e| e.from == deaf && e.message.request().is_some_and(surveys));
+    // Its anti-entropy rounds might happen to find the chunks.
+    let reconciliations =
+        |r: &Request| matches!(r, Request::Custody(custody::Request::Compare { .. }));
+    world
+        .drop_messages(move |e| e.from == deaf && e.message.request().is_some_and(reconciliations));
     world.partition(&[deaf], Direction::Inbound);
     let chunks: Vec<_> = (0..30).map(|_| world.new_chunk(64)).collect();
     chunks.iter().for_each(|chunk| _ = world.begin_write(client, chunk.clone()));
@@ -99,8 +101,8 @@ fn elders_that_were_let_go_before_their_handover_still_wait_for_their_successors
     for entries_between in 0..3 {
         let mut world = one_section(1, 4, 14);
         let (mut old, mut others) = (elders(&world), adults(&world));
-        let unready = world.drop_messages(|e| matches!(notice(e), Some(Notice::Ready(_))));
-        // Without it, no leaver hears from a quorum, and each farewell lasts until the next entry.
+        let unready = world.drop_messages(|e| matches!(body(e), Some(NoteBody::Ready(_))));
+        // Without it, no leaver hears from a quorum, and each elder's exit lasts until the next entry.
         world.kill(old.remove(0));
         old.iter().for_each(|node| world.leave(*node));
         world.step_until("they are let go", secs(60), |w| !old.iter().any(|n| w.is_member(*n)));

@@ -9,7 +9,7 @@ use sectionstore_protocol::history::{
     Batch, Change, Draft, Generation, Intent, Join, MemberRequest, Section,
 };
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Note, Notice};
+use sectionstore_protocol::wire::{Note, NoteBody};
 use sectionstore_protocol::{Network, Prefix, PublicKey, Time, Zone};
 use sectionstore_sim::liar::{Liar, Lies, NeverReady, Silent};
 use sectionstore_sim::{Direction, Fate, HostId, Kind, World, millis, secs};
@@ -275,11 +275,11 @@ impl Liar for Busybody {
         let section = cx.section?;
         let work = self.work(cx.network, section);
         if std::mem::replace(&mut self.offered_after, section.generation) < section.generation {
-            cx.notify_elders(&Notice::Consensus(Message::Work(work.clone())));
+            cx.notify_elders(&NoteBody::Consensus(Message::Work(work.clone())));
         }
-        match &mut note.notice {
-            Notice::Ready(_) | Notice::Consensus(Message::Work(_)) => return None,
-            Notice::Consensus(Message::Proposal(own)) => {
+        match &mut note.body {
+            NoteBody::Ready(_) | NoteBody::Consensus(Message::Work(_)) => return None,
+            NoteBody::Consensus(Message::Proposal(own)) => {
                 *own = Proposal::new(cx.network, cx.key, own.round, work);
             }
             _ => {}
@@ -331,7 +331,7 @@ fn s16_five_elders_ask_to_leave_at_once() {
 fn s16_elders_that_leave_stay_until_their_successors_know() {
     let mut world = one_section(16, 4, 12);
     let leavers = elders(&world);
-    let announces = |e: &sectionstore_sim::Envelope| matches!(notice(e), Some(Notice::Decided { entry, .. }) if is_handover(&entry.change));
+    let announces = |e: &sectionstore_sim::Envelope| matches!(body(e), Some(NoteBody::Decided { entry, .. }) if is_handover(&entry.change));
     let unheard = world.record(announces);
     world.drop_messages(announces);
     leave_and_stop_at_once(&mut world, &leavers);

@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, custody};
+use sectionstore_protocol::wire::{NoteBody, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::Pretender;
 use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Setup, World, secs};
@@ -38,7 +38,7 @@ fn a_side_that_leaves_at_once_merges_first_and_hands_its_chunks_to_the_other() {
         let (mut world, chunks) = two_sides(40);
         let leavers = nodes_under(&world, prefix(side)).split_off(staying);
         let all_stay = |w: &World| leavers.iter().all(|node| w.is_member(*node));
-        let unmerged = world.drop_messages(|e| matches!(notice(e), Some(Notice::Merge)));
+        let unmerged = world.drop_messages(|e| matches!(body(e), Some(NoteBody::Merge)));
         leavers.iter().for_each(|node| world.leave(*node));
         world.run_for(secs(30));
         assert!(all_stay(&world), "one has gone, and too few stay to take its chunks");

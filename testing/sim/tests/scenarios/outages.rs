@@ -279,7 +279,7 @@ fn an_elder_says_why_it_is_held_up() {
     world.restart(sitting[2]);
     assert_eq!(stall(&world, sitting[2]), Some(Stall::CatchingUp));
     world.run_for(secs(20));
-    assert_eq!(stall(&world, sitting[2]), Some(Stall::Recalling));
+    assert_eq!(stall(&world, sitting[2]), Some(Stall::RecoveringVotes));
 
     world.slow_disk(sitting[1], None);
     sitting[..2].iter().for_each(|node| world.restart(*node));

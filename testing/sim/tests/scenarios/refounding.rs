@@ -3,7 +3,7 @@
 use sectionstore_protocol::client::ReadError;
 use sectionstore_protocol::history::{Entry, JUMP, RefoundingProposal, Section};
 use sectionstore_protocol::node::REFOUND_AFTER;
-use sectionstore_protocol::wire::{Request, Response, Stance};
+use sectionstore_protocol::wire::{ConsentStatus, Request, Response};
 use sectionstore_protocol::{Address, Contact, Prefix};
 use sectionstore_sim::{Direction, HostId, Setup, World, secs};
 
@@ -12,17 +12,18 @@ use crate::words::*;
 /// A re-founding with its members' contacts.
 pub type Approved = (Entry, Vec<Contact>);
 
-fn stances(world: &mut World, nodes: &[HostId]) -> Vec<Stance> {
-    let stance = |node: &HostId| match world.ask(*node, Request::Consent).unwrap().response {
-        Response::Stance(stance) => stance,
+fn consent_statuses(world: &mut World, nodes: &[HostId]) -> Vec<ConsentStatus> {
+    let consent_status = |node: &HostId| match world.ask(*node, Request::Consent).unwrap().response
+    {
+        Response::ConsentStatus(consent_status) => consent_status,
         other => panic!("{node:?} answers {other:?}"),
     };
-    nodes.iter().map(stance).collect()
+    nodes.iter().map(consent_status).collect()
 }
 
 /// Asks the `nodes` for their consent, and waits as long as they want.
 fn wait(world: &mut World, nodes: &[HostId]) {
-    stances(world, nodes);
+    consent_statuses(world, nodes);
     world.run_for(REFOUND_AFTER + secs(1));
 }
 
@@ -34,8 +35,10 @@ fn sign(
     number: u32,
 ) -> Approved {
     let mut contacts = Vec::new();
-    for (node, stance) in nodes.iter().zip(stances(world, nodes)) {
-        let Stance::Consents(said) = stance else { panic!("{node:?} says {stance:?}") };
+    for (node, consent_status) in nodes.iter().zip(consent_statuses(world, nodes)) {
+        let ConsentStatus::Consents(said) = consent_status else {
+            panic!("{node:?} says {consent_status:?}")
+        };
         proposal.candidates.push(said.0);
         contacts.push(said.1);
     }
@@ -97,9 +100,8 @@ fn nobody_consents_while_there_is_a_quorum_or_after_a_short_loss_of_it() {
     let section = root(&world);
     let (dead, survivors) = behead(&mut world, &section, 2);
     let waits = |world: &mut World, at_least| {
-        let is_waiting =
-            |s: &Stance| matches!(s, Stance::Waits { seconds } if *seconds >= at_least);
-        stances(world, &survivors).iter().all(is_waiting)
+        let is_waiting = |s: &ConsentStatus| matches!(s, ConsentStatus::Waits { seconds } if *seconds >= at_least);
+        consent_statuses(world, &survivors).iter().all(is_waiting)
     };
     assert!(waits(&mut world, REFOUND_AFTER.as_secs()));
     world.run_for(REFOUND_AFTER - secs(60));
@@ -109,7 +111,11 @@ fn nobody_consents_while_there_is_a_quorum_or_after_a_short_loss_of_it() {
     world.run_for(secs(120));
     assert!(waits(&mut world, REFOUND_AFTER.as_secs()), "the wait starts again");
     world.run_for(secs(2));
-    assert!(stances(&mut world, &survivors).iter().all(|stance| *stance == Stance::HasQuorum));
+    assert!(
+        consent_statuses(&mut world, &survivors)
+            .iter()
+            .all(|consent_status| *consent_status == ConsentStatus::HasQuorum)
+    );
 }
 
 #[test]
@@ -351,9 +357,13 @@ fn nodes_whose_owner_says_so_replace_elders_that_still_answer() {
     let (captured, client) = (world.sections()[1].clone(), world.add_client());
     let chunks = world.save(client, 40);
     let fresh = invite(&mut world, &captured, 4);
-    stances(&mut world, &fresh);
+    consent_statuses(&mut world, &fresh);
     world.run_for(secs(2));
-    assert!(stances(&mut world, &fresh).iter().all(|stance| *stance == Stance::HasQuorum));
+    assert!(
+        consent_statuses(&mut world, &fresh)
+            .iter()
+            .all(|consent_status| *consent_status == ConsentStatus::HasQuorum)
+    );
     fresh.iter().for_each(|node| world.refound_after(*node, secs(0)));
     let refounding = sign(&mut world, proposal(&captured), &fresh, 1);
     deliver(&mut world, refounding, fresh[0]);

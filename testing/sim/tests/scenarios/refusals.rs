@@ -131,7 +131,7 @@ fn s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for() {
     }
 }
 
-/// One visit in twenty seconds, by each neighbour in an order of its own, once left gaps of minutes.
+/// One anti-entropy round in twenty seconds, by each neighbour in an order of its own, once left gaps of minutes.
 /// So did a holder that was slower than the others to offer a chunk, in a third of all seeds.
 #[test]
 fn s32_every_holder_is_challenged_every_minute_by_several() {
@@ -280,24 +280,26 @@ fn a_huge_chunk_that_does_not_exist_makes_nobody_full() {
     assert_eq!(room, custody::Response::Noted { full: false }.into());
 }
 
-/// Withholds its chunks, and keeps every member busy with doubts about all, which name no real chunk.
+/// Withholds its chunks, and keeps every member busy with suspicions about all, which name no real chunk.
 #[derive(Debug, Default)]
 struct Gossip(Option<custody::Request>);
 
 impl Liar for Gossip {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
-        if let Request::Custody(survey @ custody::Request::Compare { .. }) = message.request()? {
-            self.0 = Some(survey.clone());
+        if let Request::Custody(reconciliation @ custody::Request::Compare { .. }) =
+            message.request()?
+        {
+            self.0 = Some(reconciliation.clone());
         }
-        let (section, mut survey) = (cx.section?, self.0.clone()?);
+        let (section, mut reconciliation) = (cx.section?, self.0.clone()?);
         for member in section.keys() {
-            if let custody::Request::Compare { doubts, .. } = &mut survey {
-                let doubt = |a: &Address| custody::Doubt { member: *a, chunk: Some(*a) };
-                *doubts = cx.rng.choose_multiple(section.members.keys().map(doubt), 16);
+            if let custody::Request::Compare { suspicions, .. } = &mut reconciliation {
+                let suspicion = |a: &Address| custody::Suspicion { member: *a, chunk: Some(*a) };
+                *suspicions = cx.rng.choose_multiple(section.members.keys().map(suspicion), 16);
             }
             cx.send(
                 member,
-                Message::Call(Call { known: cx.tip(), request: survey.clone().into() }),
+                Message::Call(Call { known: cx.tip(), request: reconciliation.clone().into() }),
             );
         }
         None
@@ -313,7 +315,7 @@ impl Liar for Gossip {
 }
 
 #[test]
-fn s32_a_liar_cannot_drown_the_doubts_about_itself_in_false_ones() {
+fn s32_a_liar_cannot_drown_the_suspicions_about_itself_in_false_ones() {
     for seed in 0..3 {
         let mut setup = Setup::new(seed).one_section(4);
         setup.params.spares = 0;

@@ -8,7 +8,7 @@ use sectionstore_protocol::history::{Change, Equivocation, Invalid, SignedVote, 
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::testing::impostor;
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::wire::{Note, Notice, Refusal, Reply, Request, Response};
+use sectionstore_protocol::wire::{Note, NoteBody, Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Grant, Hash, Invite, Prefix, PublicKey, Ticket, Zone};
 use sectionstore_sim::liar::{Equivocator, Liar, Lies};
 use sectionstore_sim::{Envelope, HostId, Kind, Message, Recording, Setup, World, millis, secs};
@@ -89,9 +89,9 @@ fn s09_an_equivocator_is_banned_after_it_has_left_and_rejoined() {
     world.calm_down();
     assert!(world.is_adult(liar) && world.key(liar) != first.voter);
 
-    let notice = Notice::Equivocation(Box::new(Equivocation(first, second)));
+    let body = NoteBody::Equivocation(Box::new(Equivocation(first, second)));
     let to = elders(&world).into_iter().find(|elder| ![liar, witness].contains(elder)).unwrap();
-    world.inject(witness, to, Message::Note(Note { tip: root(&world).tip(), notice }));
+    world.inject(witness, to, Message::Note(Note { tip: root(&world).tip(), body }));
     await_removal(&mut world, &[liar]);
     assert!(root(&world).banned.contains(&world.address(liar)));
 }

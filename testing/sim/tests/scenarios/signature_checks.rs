@@ -116,8 +116,8 @@ fn forge_a_stamp() {
     assert!(!matches!(world.ask(holder, ask).unwrap().response, Response::Receipt(_)));
 }
 
-/// A go-between is given a forged stamp to pass on, and forged answers to pass back.
-fn forge_for_a_go_between() {
+/// A forwarder is given a forged stamp to pass on, and forged answers to pass back.
+fn forge_for_a_forwarder() {
     #[derive(Debug)]
     struct SignsNoise;
 
@@ -143,7 +143,7 @@ fn forge_for_a_go_between() {
     let ((address, mut chunk), nonce) = (world.new_chunk(1024), Hash([1; 32]));
     chunk.stamp.signature = chunk.stamp.grant;
     let liar = world.holders(&address).into_iter().find(|node| world.is_elder(*node)).unwrap();
-    let (to, go_between) = (world.key(liar), adults(&world)[0]);
+    let (to, forwarder) = (world.key(liar), adults(&world)[0]);
     world.corrupt(liar, SignsNoise);
     let cases = [
         (
@@ -154,7 +154,7 @@ fn forge_for_a_go_between() {
         (Forwarded::Confirm { nonce }, Refusal::NoAnswer),
     ];
     for (request, refusal) in cases {
-        let reply = world.ask(go_between, Request::Forward { to, request }).unwrap();
+        let reply = world.ask(forwarder, Request::Forward { to, request }).unwrap();
         assert_eq!(reply.response, Response::Refused(refusal));
     }
 }
@@ -251,7 +251,7 @@ fn every_signature_check_refuses_something() {
     forge_an_invite();
     forge_a_stamp();
     forge_a_complaint();
-    forge_for_a_go_between();
+    forge_for_a_forwarder();
     forge_a_proof();
     forge_a_version();
     forge_for_the_steward();

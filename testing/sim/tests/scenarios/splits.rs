@@ -6,7 +6,7 @@ use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, Invalid, Observation, Report, Section};
 use sectionstore_protocol::map::Correction;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Kind, Message, Setup, World, millis, secs};
 
@@ -52,7 +52,7 @@ fn s03_a_split_happens_amid_a_handover_and_removals() {
     for second in 0..25 {
         if second == 15 {
             let observation = Observation::Unreachable(world.address(dead[0]));
-            let finds = |e| matches!(notice(e), Some(Notice::Report(r)) if r.observations.contains(&observation));
+            let finds = |e| matches!(body(e), Some(NoteBody::Report(r)) if r.observations.contains(&observation));
             assert!(reports.take().iter().any(finds));
             assert!(root(&world).due_handover(&params).is_some() && world.is_member(dead[0]));
             world.unfilter(stall);
@@ -137,7 +137,7 @@ fn survives_an_unannounced_split(just_after: fn(&mut World)) {
     fill(&mut world, old_side, 14);
     world.calm_down();
     world.drop_messages(|envelope| {
-        matches!(notice(envelope), Some(Notice::Decided { entry, .. }) if is_split(&entry.change))
+        matches!(body(envelope), Some(NoteBody::Decided { entry, .. }) if is_split(&entry.change))
     });
     (0..12).for_each(|_| _ = add_ranked(&mut world, new_side, false));
     world.run_until("the section splits", secs(60), |w| prefixes(w).len() == 2);
@@ -321,7 +321,7 @@ fn one_member_cannot_hide_a_seal_from_its_merge_target() {
     world.corrupt(liar, HidesTheSeal::default());
     shrink(&mut world, prefix("0"));
     // Whoever last asked for the merge is the first to be asked about it.
-    let (ask, start) = (Note { tip: one.tip(), notice: Notice::Merge }, world.now());
+    let (ask, start) = (Note { tip: one.tip(), body: NoteBody::Merge }, world.now());
     while prefixes(&world) != [Prefix::ROOT] {
         assert!(world.now() - start < secs(120), "the seal is never absorbed");
         let sitting = world.elders(&world.sections()[0]);

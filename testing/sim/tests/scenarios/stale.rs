@@ -3,7 +3,7 @@
 use sectionstore_protocol::Prefix;
 use sectionstore_protocol::history::{Change, VoteKind};
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Notice, Response};
+use sectionstore_protocol::wire::{NoteBody, Response};
 use sectionstore_sim::{Direction, HostId, Kind, Setup, World, secs};
 
 use crate::words::*;
@@ -52,7 +52,7 @@ fn the_last_member_of_a_side_notices_that_the_side_has_merged_without_it() {
     let last = world.plain_adults(&side)[0];
     // Its elders have left the section by the last entry that it sees, but still sit.
     let stuck = world.drop_messages(move |e| {
-        matches!(notice(e), Some(Notice::Ready(_) | Notice::Merge)) || e.kind == Kind::FindNode
+        matches!(body(e), Some(NoteBody::Ready(_) | NoteBody::Merge)) || e.kind == Kind::FindNode
     });
     let mut others = world.members(&side);
     others.retain(|node| *node != last);
@@ -151,12 +151,12 @@ fn a_seal_outlives_elders_that_had_left_before_they_decided_it() {
     let side = world.sections().remove(1);
     let elders = world.elders(&side);
     // The seats do not change, and the members hear of each entry only through its state.
-    world.drop_messages(|e| matches!(notice(e), Some(Notice::Ready(_))));
-    world.drop_messages(|e| match notice(e) {
-        Some(Notice::Decided { entry, .. }) => matches!(*entry.change, Change::Seal { .. }),
+    world.drop_messages(|e| matches!(body(e), Some(NoteBody::Ready(_))));
+    world.drop_messages(|e| match body(e) {
+        Some(NoteBody::Decided { entry, .. }) => matches!(*entry.change, Change::Seal { .. }),
         _ => false,
     });
-    let unmerged = world.drop_messages(|e| matches!(notice(e), Some(Notice::Merge)));
+    let unmerged = world.drop_messages(|e| matches!(body(e), Some(NoteBody::Merge)));
     let mut leavers = [&elders[..], &world.plain_adults(&side)[..1]].concat();
     leavers.iter().for_each(|node| world.leave(*node));
     world.run_until("they are let go", secs(60), |w| !leavers.iter().any(|n| w.is_member(*n)));

@@ -70,7 +70,7 @@ fn a_section_that_restarts_on_little_processor_time_makes_no_mesh() {
 }
 
 #[test]
-fn doubts_do_not_spread_through_a_section_that_is_starved_for_minutes() {
+fn suspicions_do_not_spread_through_a_section_that_is_starved_for_minutes() {
     let (busy, _, custody) = restart_starved(5);
     assert!(busy < secs(170) && custody < NODES / 3);
 }

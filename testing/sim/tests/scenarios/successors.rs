@@ -4,7 +4,7 @@ use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::history::Intent;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::wire::custody::Request::{Fetch, Prove};
-use sectionstore_protocol::wire::{Notice, custody};
+use sectionstore_protocol::wire::{NoteBody, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
 
@@ -28,7 +28,7 @@ fn detain(world: &mut World, nodes: &[HostId]) -> FilterId {
     let nodes = nodes.to_vec();
     world.drop_messages(move |e| {
         nodes.contains(&e.from)
-            && matches!(notice(e), Some(Notice::MemberRequest(p)) if p.intent == Intent::Leave)
+            && matches!(body(e), Some(NoteBody::MemberRequest(p)) if p.intent == Intent::Leave)
     })
 }
 

@@ -1,7 +1,7 @@
 //! Random runs. `sim sweep` runs many more.
 
 use sectionstore_protocol::crypto::Ed25519;
-use sectionstore_protocol::wire::Notice;
+use sectionstore_protocol::wire::NoteBody;
 use sectionstore_sim::liar::{NeverReady, Silent};
 use sectionstore_sim::{
     Batch, Detail, Load, Scale, Setup, Tally, World, chaos, exodus, millis, secs,
@@ -89,7 +89,7 @@ fn race_a_split_and_a_handover(world: &mut World) {
     let section = world.sections().remove(0);
     let last = world.add_node_where(|a| halves[0].covers(a) && would_sit(&section, &params, a));
     let held_back =
-        world.drop_messages(move |e| e.from == last && matches!(notice(e), Some(Notice::Ready(_))));
+        world.drop_messages(move |e| e.from == last && matches!(body(e), Some(NoteBody::Ready(_))));
     world.run_until("it is promoted", secs(10), |w| w.is_adult(last));
     world.run_for(millis(1500));
     world.unfilter(held_back);

@@ -4,7 +4,7 @@
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::node::Standing;
 use sectionstore_protocol::release::PROTOCOL;
-use sectionstore_protocol::wire::Notice;
+use sectionstore_protocol::wire::NoteBody;
 use sectionstore_sim::{HostId, Setup, World, secs};
 
 use crate::words::*;
@@ -54,7 +54,8 @@ fn a_node_that_lacks_the_rules_neither_gets_ready_nor_votes_even_if_it_is_seated
     let (mut world, behind) = with_four_behind(2);
     let old = behind.clone();
     let said = world.record(move |e| {
-        old.contains(&e.from) && matches!(notice(e), Some(Notice::Ready(_) | Notice::Consensus(_)))
+        old.contains(&e.from)
+            && matches!(body(e), Some(NoteBody::Ready(_) | NoteBody::Consensus(_)))
     });
     // Six upgraded adults are left, so the seventh seat goes to an old one.
     for node in adults(&world).into_iter().chain([elders(&world)[0]]) {

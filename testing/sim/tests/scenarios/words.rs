@@ -7,7 +7,7 @@ use sectionstore_protocol::consensus::Message as Consensus;
 use sectionstore_protocol::history::{
     Change, Draft, Member, Observation, Role, Section, SignedVote, State,
 };
-use sectionstore_protocol::wire::{Notice, Response, custody};
+use sectionstore_protocol::wire::{NoteBody, Response, custody};
 use sectionstore_protocol::{Address, Params, Prefix, PublicKey, Time, Zone};
 use sectionstore_sim::{Decision, Envelope, HostId, Message, Setup, World, secs};
 
@@ -161,21 +161,21 @@ pub fn is_removal(change: &Change) -> bool {
     matches!(change, Change::Batch(batch) if batch.observations.iter().any(removes))
 }
 
-pub fn notice(envelope: &Envelope) -> Option<&Notice> {
-    envelope.message.note().map(|note| &note.notice)
+pub fn body(envelope: &Envelope) -> Option<&NoteBody> {
+    envelope.message.note().map(|note| &note.body)
 }
 
 /// The votes that a message carries.
 pub fn votes(envelope: &Envelope) -> &[SignedVote] {
-    match notice(envelope) {
-        Some(Notice::Consensus(Consensus::Votes(votes))) => votes,
+    match body(envelope) {
+        Some(NoteBody::Consensus(Consensus::Votes(votes))) => votes,
         _ => &[],
     }
 }
 
 /// The change that a message proposes, or offers as work.
 pub fn proposed(envelope: &Envelope) -> Option<&Arc<Change>> {
-    let Notice::Consensus(message) = notice(envelope)? else { return None };
+    let NoteBody::Consensus(message) = body(envelope)? else { return None };
     match message {
         Consensus::Work(Draft { change, .. }) => Some(change),
         Consensus::Proposal(proposal) => Some(&proposal.draft.change),

@@ -182,9 +182,9 @@ fn s32_two_holders_that_refuse_only_publishers_do_not_block_a_write() {
 
 /// Passes nothing on, and makes up the answers.
 #[derive(Debug)]
-struct FalseGoBetween;
+struct FalseForwarder;
 
-impl Liar for FalseGoBetween {
+impl Liar for FalseForwarder {
     fn hear(&mut self, cx: &mut Lies, _: PublicKey, message: &Message) -> Option<Reply> {
         let Request::Forward { request, .. } = message.request()? else { return None };
         let response = match *request {
@@ -201,10 +201,10 @@ impl Liar for FalseGoBetween {
 }
 
 #[test]
-fn a_go_between_cannot_sign_for_those_behind_it() {
+fn a_forwarder_cannot_sign_for_those_behind_it() {
     let mut world = one_section(15, 7, 30);
     let (client, chunk) = (world.add_client(), chunk_of_plain_adults(&mut world));
-    world.nodes().into_iter().for_each(|node| world.corrupt(node, FalseGoBetween));
+    world.nodes().into_iter().for_each(|node| world.corrupt(node, FalseForwarder));
     let cases = [
         (world.holders(&chunk.0)[..2].to_vec(), WriteError::TooFewReceipts(3)),
         (elders(&world)[..3].to_vec(), WriteError::NoQuorum),

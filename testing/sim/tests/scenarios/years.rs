@@ -6,7 +6,7 @@ use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::{Anchor, Correction};
 use sectionstore_protocol::notice::{Checkpoint, RoleKey, RootNotice};
 use sectionstore_protocol::testing::key;
-use sectionstore_protocol::wire::{Note, Notice, Reply, Request, Response};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request, Response};
 use sectionstore_protocol::{Address, Prefix, Ticket, Time};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{HostId, Message, Setup, World, secs};
@@ -236,8 +236,8 @@ fn s46_the_founders_key_signs_a_forked_past_and_writes_go_on() {
     world
         .corrupt(founder, Impostor(Correction { steps, section: Some(section), contacts: vec![] }));
     for node in world.nodes().into_iter().filter(|node| *node != founder) {
-        let notice = Notice::Decided { entry: handover.clone(), contacts: Vec::new() };
-        world.inject(founder, node, Message::Note(Note { tip: Default::default(), notice }));
+        let body = NoteBody::Decided { entry: handover.clone(), contacts: Vec::new() };
+        world.inject(founder, node, Message::Note(Note { tip: Default::default(), body }));
     }
     for _ in 0..100 {
         world.locate(publisher, world.address(founder)).unwrap();
@@ -284,7 +284,7 @@ fn s48_a_false_checkpoint_moves_no_node_and_no_client_with_a_map_and_the_root_un
     await_removal(&mut world, &[sleeper]);
     world.restart(sleeper);
     for node in world.nodes().into_iter().filter(|node| !liars.contains(node)) {
-        let note = Note { tip: section.tip(), notice: Notice::Ahead };
+        let note = Note { tip: section.tip(), body: NoteBody::Ahead };
         world.inject(liars[0], node, Message::Note(note));
     }
     world.run_until("the sleeper is back", secs(120), |w| w.is_adult(sleeper));

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join, join_all};
-use sectionstore_client::{Client, Error, Survey};
+use sectionstore_client::{Client, Error, NetworkScan};
 use sectionstore_node::Status;
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{JUMP, RefoundingProposal, Section, Tip};
 use sectionstore_protocol::lookup::LookupError;
-use sectionstore_protocol::wire::{Call, Reply, Request, Response, Stance};
+use sectionstore_protocol::wire::{Call, ConsentStatus, Reply, Request, Response};
 use sectionstore_protocol::{Address, Peer, Prefix, PublicKey, Reach};
 use tokio::time::sleep;
 
@@ -24,14 +24,14 @@ pub const SECTIONS_AT_ONCE: usize = 8;
 /// A handshake and a call on a poor link. Some members are dead, so this is always waited out.
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough for elders that are there to answer a node.
-const ROLL_CALL: Duration = Duration::from_secs(2);
-/// Nodes whose hours began together end them up to a roll call apart. None should be left out for that.
+const QUORUM_CHECK: Duration = Duration::from_secs(2);
+/// Nodes whose hours began together end them up to a quorum check apart. None should be left out for that.
 const STRAGGLERS: Duration = Duration::from_secs(10);
 
 /// The network as it is now.
 pub struct Gatherer<'a> {
     client: &'a Client,
-    survey: Survey,
+    scanned: NetworkScan,
     book: Book,
     least_number: u32,
     /// The sections that this machine saw last, for those of which no node is left.
@@ -43,15 +43,15 @@ pub struct Gatherer<'a> {
 impl<'a> Gatherer<'a> {
     pub async fn new(client: &'a Client, fresh: &[PathBuf], force: bool) -> Result<Self> {
         let fresh = fresh.iter().map(|path| fresh_node(path)).collect::<Result<_>>()?;
-        let (survey, book) = (client.confirmed_survey().await?, client.book().await?);
+        let (scanned, book) = (client.scan_and_confirm().await?, client.book().await?);
         let highest = client.map().await?.anchors().values().map(|a| a.generation / JUMP).max();
         let least_number = (highest.unwrap_or(0) + 1).try_into()?;
-        Ok(Self { client, survey, book, least_number, remembered: Vec::new(), fresh, force })
+        Ok(Self { client, scanned, book, least_number, remembered: Vec::new(), fresh, force })
     }
 
     /// Reads the map that other commands have saved.
-    pub async fn recall(&mut self, access: &Access) -> Result<()> {
-        if !self.survey.unreached.is_empty() {
+    pub async fn load_known(&mut self, access: &Access) -> Result<()> {
+        if !self.scanned.unreached.is_empty() {
             let map = access.run(async |client| Ok(client.map().await?)).await?;
             let own = |(prefix, seen): (&Prefix, Option<&Section>)| {
                 seen.filter(|seen| seen.prefix() == *prefix).cloned()
@@ -64,7 +64,7 @@ impl<'a> Gatherer<'a> {
 
     /// The prefixes that take no writes. A sealed section needs no quorum, only its merge target.
     pub fn stopped(&self) -> Result<Vec<Prefix>> {
-        let Survey { sections, unreached, unconfirmed } = &self.survey;
+        let NetworkScan { sections, unreached, unconfirmed } = &self.scanned;
         if let Some(Error::Lookup(error @ LookupError::NoAnswer)) = unreached.get(&Prefix::ROOT) {
             bail!("{error}; if all of its nodes are gone for good, name the section /");
         }
@@ -78,7 +78,7 @@ impl<'a> Gatherer<'a> {
 
     /// The sections that answer under `prefix`, if it can be re-founded.
     pub fn parts(&self, prefix: Prefix) -> Result<Vec<Section>> {
-        let Survey { sections, unreached, unconfirmed } = &self.survey;
+        let NetworkScan { sections, unreached, unconfirmed } = &self.scanned;
         let mut all =
             sections.iter().map(|section| section.prefix()).chain(unreached.keys().copied());
         let is_wider = |part: Prefix| part.contains(prefix) && part != prefix;
@@ -106,12 +106,12 @@ impl<'a> Gatherer<'a> {
         nodes.retain(|at, _| self.force || !stopped.iter().any(|part| part.banned.contains(at)));
         let is_lost = |old: &&Section| {
             prefix.contains(old.prefix())
-                && self.survey.unreached.keys().any(|part| part.contains(old.prefix()))
+                && self.scanned.unreached.keys().any(|part| part.contains(old.prefix()))
         };
         stopped.extend(self.remembered.iter().filter(is_lost).cloned());
         let is_beside =
             |s: &&Section| prefix.sibling().is_some_and(|side| side.contains(s.prefix()));
-        let neighbour = self.survey.sections.iter().find(is_beside).cloned();
+        let neighbour = self.scanned.sections.iter().find(is_beside).cloned();
         let seats = neighbour.iter().flat_map(|beside| &beside.authority.seats);
         others.extend(self.peers(seats.map(|seat| seat.key)));
         ensure!(
@@ -123,9 +123,11 @@ impl<'a> Gatherer<'a> {
             RefoundingProposal { prefix, stopped, neighbour, candidates: Vec::new() };
         let (mut contacts, mut waits, mut content) = (Vec::new(), Vec::new(), 0);
         let (mut keys, notices) = (BTreeSet::new(), self.client.notices().await?);
-        for (peer, stance) in self.stances(&Vec::from_iter(nodes.values().cloned())).await {
-            match stance {
-                Stance::Consents(said) => {
+        for (peer, consent_status) in
+            self.consent_statuses(&Vec::from_iter(nodes.values().cloned())).await
+        {
+            match consent_status {
+                ConsentStatus::Consents(said) => {
                     let (candidate, contact) = *said;
                     let address = candidate.join.invitation.address(network);
                     let invite = candidate.join.invitation.credential(network);
@@ -140,8 +142,8 @@ impl<'a> Gatherer<'a> {
                         contacts.push(contact);
                     }
                 }
-                Stance::Waits { seconds } => waits.push(seconds),
-                Stance::HasQuorum => content += 1,
+                ConsentStatus::Waits { seconds } => waits.push(seconds),
+                ConsentStatus::HasQuorum => content += 1,
             }
         }
         let (needed, consents) = (proposal.needed(network), contacts.len());
@@ -174,21 +176,26 @@ impl<'a> Gatherer<'a> {
         keys.map(|key| self.book.peer(key)).collect()
     }
 
-    async fn stances(&self, nodes: &[Peer]) -> Vec<(Peer, Stance)> {
+    async fn consent_statuses(&self, nodes: &[Peer]) -> Vec<(Peer, ConsentStatus)> {
         let round = async || {
-            let stance = |(peer, reply): (Peer, Reply)| match reply.response {
-                Response::Stance(stance) => Some((peer, stance)),
+            let consent_status = |(peer, reply): (Peer, Reply)| match reply.response {
+                Response::ConsentStatus(consent_status) => Some((peer, consent_status)),
                 _ => None,
             };
             Vec::from_iter(
-                ask(self.client, nodes, &Request::Consent).await.into_iter().filter_map(stance),
+                ask(self.client, nodes, &Request::Consent)
+                    .await
+                    .into_iter()
+                    .filter_map(consent_status),
             )
         };
-        // The first question starts a node's roll call, which the elders need a moment to answer.
-        let (first, ()) = join(round(), sleep(ROLL_CALL)).await;
-        let any = |wanted: fn(&Stance) -> bool| first.iter().any(|(_, stance)| wanted(stance));
+        // The first question starts a node's quorum check, which the elders need a moment to answer.
+        let (first, ()) = join(round(), sleep(QUORUM_CHECK)).await;
+        let any = |wanted: fn(&ConsentStatus) -> bool| {
+            first.iter().any(|(_, consent_status)| wanted(consent_status))
+        };
         if any(
-            |stance| matches!(stance, Stance::Waits { seconds } if *seconds <= STRAGGLERS.as_secs()),
+            |consent_status| matches!(consent_status, ConsentStatus::Waits { seconds } if *seconds <= STRAGGLERS.as_secs()),
         ) {
             sleep(STRAGGLERS).await;
         }

@@ -121,7 +121,7 @@ impl Args {
 
     async fn gather(&self, client: &Client) -> Result<Plans<RefoundingProposal>> {
         let mut gatherer = Gatherer::new(client, &self.fresh, self.force).await?;
-        gatherer.recall(&Access::new(self.ticket()?)).await?;
+        gatherer.load_known(&Access::new(self.ticket()?)).await?;
         let prefixes = if self.all { gatherer.stopped()? } else { self.sections.clone() };
         let overlap = |(at, one): (usize, &Prefix)| prefixes[..at].iter().any(|p| p.overlaps(*one));
         ensure!(!prefixes.iter().enumerate().any(overlap), "name each section only once");

@@ -1,4 +1,4 @@
-//! Writes that are slow, or that go through a go-between.
+//! Writes that are slow, or that go through a forwarder.
 
 use super::*;
 
@@ -60,7 +60,7 @@ fn a_slow_write_is_confirmed_again_if_its_holders_change_while_they_are_asked_on
 }
 
 #[test]
-fn a_go_betweens_own_signature_counts_for_no_holder_and_no_elder() {
+fn a_forwarders_own_signature_counts_for_no_holder_and_no_elder() {
     for (confirms, forges) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = World::new(8);
         let out_of_reach = match confirms {

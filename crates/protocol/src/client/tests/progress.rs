@@ -54,7 +54,7 @@ impl Homes {
         for key in &keys {
             let network = &world.cast.network;
             let contact = Contact::new(network, world.cast.secret(key), Default::default(), 1);
-            world.client.shared.navigator.book_mut().learn(network, contact);
+            world.client.shared.resolver.book_mut().learn(network, contact);
         }
         // The write's connections have closed since.
         world.now = world.now + Duration::from_secs(600);

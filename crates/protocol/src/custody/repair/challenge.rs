@@ -26,7 +26,7 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 const SLACK: u32 = 8;
 /// How long one that has sent wrong bytes stays failing, whatever it proves. Otherwise one that lies
 /// only now and then would be cleared by its next answer, before anyone has stood in for it.
-const DISGRACE: Duration = Duration::from_secs(180);
+const PENALTY: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug)]
 enum Stage {
@@ -58,10 +58,10 @@ impl Challenges {
         address: Address,
     ) {
         let Some(neighbour) = neighbours.get(&address) else { return };
-        if cx.now < neighbour.disgraced_until {
+        if cx.now < neighbour.penalised_until {
             return;
         } else if let Some(chunk) = neighbour.unproved {
-            return self.doubt(cx, neighbours, address, chunk);
+            return self.suspect(cx, neighbours, address, chunk);
         }
         let known = catalog.under(neighbours.share().prefix(), None);
         let mut claimed = known.filter(|(_, known)| known.claims & neighbour.flag != 0);
@@ -89,7 +89,7 @@ impl Challenges {
     }
 
     /// Looks into a chunk that the neighbour has not produced.
-    pub fn doubt(
+    pub fn suspect(
         &mut self,
         cx: &mut Context,
         all: &Neighbours,
@@ -138,8 +138,8 @@ impl Challenges {
                 return neighbours.note(&neighbour, |n| {
                     if slice.verify(chunk, &range).is_err() {
                         (n.failing, n.unproved) = (true, Some(chunk));
-                        n.disgraced_until = cx.now + DISGRACE;
-                    } else if n.disgraced_until <= cx.now {
+                        n.penalised_until = cx.now + PENALTY;
+                    } else if n.penalised_until <= cx.now {
                         (n.failing, n.unproved, n.proved_at) = (false, None, cx.now);
                     }
                 });
@@ -154,7 +154,7 @@ impl Challenges {
                 let range = sample(nonces, catalog.copy(&chunk).map_or(claimed, |known| known.len));
                 Stage::LastChance(range, (cx.now - since) * SLACK)
             }
-            // It is gone or swamped. That is for a probe to say, and the next visit asks again.
+            // It is gone or swamped. That is for a probe to say, and the next anti-entropy round asks again.
             (Stage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => {
                 return neighbours.note(&neighbour, |n| n.unproved = Some(chunk));
             }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use crate::chunk::footprint;
 use crate::custody::catalog::{Catalog, Flags, Known};
 use crate::custody::neighbours::{Neighbour, Neighbours};
-use crate::custody::shelf::{Purpose, Shelf, Work};
+use crate::custody::storage::{Purpose, Storage, Work};
 use crate::io::{CallId, CallResult, Context, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{Need, Request, Response};
@@ -33,8 +33,8 @@ const TIMEOUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_s
 const BRIEFEST: Duration = Duration::from_secs(5);
 /// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
-/// A source that has been asked for this long, and has delivered nothing, is barren.
-const BARREN_AFTER: Duration = Duration::from_secs(60);
+/// A source that has been asked for this long, and has delivered nothing, is stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(60);
 /// How long fetching pauses after the disk has failed to store. After that it tries one chunk.
 const DISK_REST: Duration = Duration::from_secs(30);
 /// A newcomer whose disk takes nothing stays one, as it would only displace a holder that works.
@@ -45,7 +45,7 @@ const LONGEST_DISK_REST: u32 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Lot {
     spare: bool,
-    /// Sound neighbours that have these chunks. None if the sources are failing or barren ones.
+    /// Sound neighbours that have these chunks. None if the sources are failing or stalled ones.
     copies: u8,
     sources: Flags,
     /// Whether they may take the room of a holder's copies. Those for a larger radius may, although
@@ -87,8 +87,8 @@ pub struct Fetcher {
     resting: BTreeMap<Address, Time>,
     /// When each source was first asked, since it last delivered.
     owing: BTreeMap<Address, Time>,
-    /// The sources that were barren at the last [`Self::prune`].
-    barren: Flags,
+    /// The sources that were stalled at the last [`Self::prune`].
+    stalled: Flags,
     chunk_bytes: u64,
     paused_until: Option<Time>,
     /// Pauses since the disk last stored a chunk.
@@ -108,7 +108,7 @@ impl Fetcher {
             usual: Duration::from_secs((params.chunk_bytes() * WINDOW) as u64 / rate.max(1)),
             resting: BTreeMap::new(),
             owing: BTreeMap::new(),
-            barren: 0,
+            stalled: 0,
             chunk_bytes: params.chunk_bytes() as u64,
             paused_until: None,
             pauses: 0,
@@ -130,18 +130,18 @@ impl Fetcher {
     /// owed unless it takes `spares` now.
     pub fn plan(
         &mut self,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         neighbours: &Neighbours,
         spares: bool,
         rng: &mut fastrand::Rng,
     ) {
         let (sound, answering) =
             (neighbours.flags(Neighbour::is_sound), neighbours.flags(Neighbour::answers));
-        let (wants, room) = (neighbours.wants(), shelf.room());
+        let (wants, room) = (neighbours.wants(), storage.room());
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         self.queue.clear();
         self.shortfall = Shortfall::default();
-        for (chunk, known) in shelf.catalog.missing() {
+        for (chunk, known) in storage.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
             let (spare, copies) = (rank >= HOLDERS, (known.claims & sound).count_ones() as u8);
             let room = if spare { room.for_spares() } else { room.free() };
@@ -153,8 +153,8 @@ impl Fetcher {
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
             let sources = known.claims & if copies > 0 { sound } else { answering };
-            let is_rumour = usize::from(copies) < RECEIPTS && sources & !self.barren == 0;
-            let copies = if is_rumour { 0 } else { copies };
+            let is_unbacked = usize::from(copies) < RECEIPTS && sources & !self.stalled == 0;
+            let copies = if is_unbacked { 0 } else { copies };
             self.shortfall.owed += u64::from(copies > 0 && fits);
             if sources == 0 {
                 continue;
@@ -169,7 +169,7 @@ impl Fetcher {
         // Nodes that lack the same chunks start on different ones, and then serve each other.
         self.queue.values_mut().for_each(|chunks| rng.shuffle(chunks));
         if self.shortfall.cramped {
-            shelf.turned_away();
+            storage.turned_away();
         }
     }
 
@@ -192,9 +192,9 @@ impl Fetcher {
         self.transfers.extract_if(.., |_, t| ends(t)).for_each(|(id, _)| cx.out.cancel(id));
         self.queue.clear();
         self.owing.retain(|source, _| neighbours.get(source).is_some());
-        let barren = self.owing.iter().filter(|(_, since)| cx.now - **since >= BARREN_AFTER);
-        let barren = barren.filter_map(|(source, _)| neighbours.get(source));
-        self.barren = barren.fold(0, |flags, source| flags | source.flag);
+        let stalled = self.owing.iter().filter(|(_, since)| cx.now - **since >= STALLED_AFTER);
+        let stalled = stalled.filter_map(|(source, _)| neighbours.get(source));
+        self.stalled = stalled.fold(0, |flags, source| flags | source.flag);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -202,7 +202,7 @@ impl Fetcher {
     }
 
     /// Starts as many transfers as the limits allow.
-    pub fn pump(&mut self, cx: &mut Context, shelf: &Shelf, neighbours: &Neighbours) {
+    pub fn pump(&mut self, cx: &mut Context, storage: &Storage, neighbours: &Neighbours) {
         self.resting.retain(|_, until| *until > cx.now);
         self.paused_until.take_if(|until| *until <= cx.now);
         while self.paused_until.is_none()
@@ -213,15 +213,16 @@ impl Fetcher {
             if chunks.is_empty() {
                 self.queue.remove(&lot);
             }
-            let len = |chunk| shelf.catalog.get(chunk).map_or(0, |known| self.len(known));
+            let len = |chunk| storage.catalog.get(chunk).map_or(0, |known| self.len(known));
             let needs = |chunk| footprint(len(chunk) as u32);
             let coming: u64 = self.transfers.values().map(|transfer| needs(&transfer.chunk)).sum();
-            let room = if lot.as_holder { shelf.room().free() } else { shelf.room().for_spares() };
-            if shelf.expects(&address) || coming + needs(&address) > room {
+            let room =
+                if lot.as_holder { storage.room().free() } else { storage.room().for_spares() };
+            if storage.expects(&address) || coming + needs(&address) > room {
                 continue;
             }
             // Not `lot.copies`: a source that has been busy with last copies for a minute looks
-            // barren, and this would then plead a greater need than they have.
+            // stalled, and this would then plead a greater need than they have.
             let urgent = Need::Urgent { copies: lot.sources.count_ones() as u8 };
             let need = if lot.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
             let fetch = Request::Fetch { address, need };
@@ -269,7 +270,7 @@ impl Fetcher {
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         neighbours: &Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Result<(), Address> {
@@ -286,15 +287,15 @@ impl Fetcher {
             {
                 self.usual = (self.usual * 7 + took) / 8;
                 self.owing.remove(&source);
-                if shelf.fits(&address, &chunk) && !shelf.expects(&address) {
+                if storage.fits(&address, &chunk) && !storage.expects(&address) {
                     self.storing.insert(address);
-                    shelf.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);
+                    storage.submit(cx, address, Work::Store(*chunk), Purpose::Fetch);
                 }
                 return Ok(());
             }
             Ok(wire::Response::Refused(Refusal::Busy)) => (REST.0.max(self.usual / 8), Ok(())),
             Ok(wire::Response::Custody(Response::Missing)) => {
-                shelf.catalog.disclaim(neighbours.flag(&source), &address);
+                storage.catalog.disclaim(neighbours.flag(&source), &address);
                 return Err(address);
             }
             Ok(_) => (REST.1, Err(address)),

@@ -1,76 +1,76 @@
 //! How a member comes to have its share. This file decides when each part runs.
 //!
-//! It is one loop. A *review* works out the node's share and neighbours. Surveys find out what those
+//! It is one loop. A *refresh* works out the node's share and neighbours. Reconciliations find out what those
 //! have. A *plan* fits the radius to the disk and sorts what is wanted and missing, which is then
-//! fetched. Events only make a step come sooner: whatever has been missed, the next visit finds.
+//! fetched. Events only make a step come sooner: whatever has been missed, the next anti-entropy round finds.
 //!
 //! | to find out | | to act | |
 //! |---|---|---|---|
-//! | `survey` | what a neighbour claims | `fetch` | pulls what is wanted |
+//! | `reconciliation` | what a neighbour claims | `fetch` | pulls what is wanted |
 //! | `probe` | whether it answers | `offer` | tells others what has come |
 //! | `challenge` | whether its claims are true | `resize` | the rule for the radius |
 //! | `scrub` | whether the node's own copies are sound | | |
 //!
-//! `visit` picks whom to look at as a routine, and `doubts` whom to look at on others' word.
+//! `anti_entropy` picks whom to look at as a routine, and `suspicions` whom to look at on others' word.
 
+mod anti_entropy;
 mod challenge;
-mod doubts;
 mod fetch;
 mod offer;
 mod probe;
+mod reconciliation;
 mod resize;
 mod scrub;
-mod survey;
-mod visit;
+mod suspicions;
 
 use std::time::Duration;
 
+use anti_entropy::AntiEntropy;
 use challenge::Challenges;
-use doubts::Doubts;
 use fetch::{Fetcher, Shortfall};
 use offer::{Checked, Offers};
 use probe::Probes;
+use reconciliation::{Progress, Reconciliations};
 use resize::Resizer;
 use scrub::Scrubber;
-use survey::{Progress, Surveys};
-use visit::Visits;
+use suspicions::Suspicions;
 
-use super::neighbours::{MAX_DOUBTS, Neighbours};
-use super::shelf::{Job, Purpose, Shelf, Work};
+use super::neighbours::{MAX_SUSPICIONS, Neighbours};
+use super::storage::{Job, Purpose, Storage, Work};
 use crate::crypto::Nonces;
 use crate::disk::DiskResult;
 use crate::io::{CallId, CallResult, Context, earliest};
 use crate::network::RECEIPTS;
-use crate::wire::custody::Doubt;
+use crate::wire::custody::Suspicion;
 use crate::{Address, Prefix, PublicKey, Radius, Time};
 
 /// A plan looks at every missing chunk, so news is gathered for this long; and for the second
-/// time while surveys are running, so that copies are counted before the fewest are chosen.
+/// time while reconciliations are running, so that copies are counted before the fewest are chosen.
 const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
-/// A review may survey every neighbour. Each recent false alarm puts this much time between two.
-const REVIEW_REST: Duration = Duration::from_secs(4);
+/// A refresh may reconcile with every neighbour. Each recent false alarm puts this much time between two.
+const REFRESH_REST: Duration = Duration::from_secs(4);
 /// How long a newcomer waits for a neighbour that has not begun to answer.
-const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
+const RECONCILIATION_PATIENCE: Duration = Duration::from_secs(3);
 /// Nodes that return together are promoted one by one, and each that is leaves less for the others to
 /// keep. So for this long after its start or its promotion, one that has returned counts the other
 /// newcomers as adults, and fetches no spares.
-const REUNION: Duration = Duration::from_secs(20);
+const REJOIN_GRACE: Duration = Duration::from_secs(20);
 /// When many go at once, as at bedtime, more are about to, and the spares that those fetch are wasted.
 /// So each adult that goes puts off the others' spares by this much, and by the second time at most.
-const LULL: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
+const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
 
 /// What the owner of a [`Repair`] may have to act on.
 pub enum Report {
     /// This holder will not store this chunk.
     Refuses { holder: Address, chunk: Address },
     /// This neighbour has told what it has.
-    Surveyed(Address),
+    Reconciled(Address),
 }
 
 #[derive(Clone)]
 pub struct Repair {
     pub neighbours: Neighbours,
-    surveys: Surveys,
+    reconciliations: Reconciliations,
     probes: Probes,
     challenges: Challenges,
     fetcher: Fetcher,
@@ -78,9 +78,9 @@ pub struct Repair {
     scrubber: Scrubber,
     resizer: Resizer,
     nonces: Nonces,
-    visits: Visits,
-    doubts: Doubts,
-    /// Until when news of a neighbour makes no review.
+    anti_entropy: AntiEntropy,
+    suspicions: Suspicions,
+    /// Until when news of a neighbour makes no refresh.
     unhurried_until: Time,
     /// Since when the fetcher's plan has been out of date.
     stale_since: Option<Time>,
@@ -88,38 +88,38 @@ pub struct Repair {
     patience: Option<Time>,
     /// Whether it had chunks when it became a member.
     has_returned: bool,
-    reunion: Option<Time>,
+    rejoin_grace: Option<Time>,
     /// The section's adults at its last entry, and until when their going puts off the spares.
     adults: usize,
-    lull: Option<Time>,
+    spare_delay: Option<Time>,
     demoted: bool,
 }
 
 impl Repair {
     /// `rate` is the lower of the node's transfer limits.
-    pub fn new(cx: &Context, shelf: &mut Shelf, rate: Option<u64>, mut nonces: Nonces) -> Self {
+    pub fn new(cx: &Context, storage: &mut Storage, rate: Option<u64>, mut nonces: Nonces) -> Self {
         // The flags of an earlier membership mean nothing now.
-        shelf.catalog.disclaim_all(!0, Prefix::ROOT);
-        let returned = shelf.catalog.usage().0 > 0;
+        storage.catalog.disclaim_all(!0, Prefix::ROOT);
+        let returned = storage.catalog.usage().0 > 0;
         Self {
             neighbours: Neighbours::new(cx),
             scrubber: Scrubber::new(Address(nonces.draw().0)),
             resizer: Resizer::default(),
-            surveys: Surveys::default(),
+            reconciliations: Reconciliations::default(),
             probes: Probes::default(),
             challenges: Challenges::default(),
             fetcher: Fetcher::new(cx.network.params(), rate),
             offers: Offers::default(),
-            visits: Visits::new(cx.now, &mut nonces),
+            anti_entropy: AntiEntropy::new(cx.now, &mut nonces),
             nonces,
-            doubts: Doubts::default(),
+            suspicions: Suspicions::default(),
             unhurried_until: cx.now,
             stale_since: None,
             patience: None,
             has_returned: returned,
-            reunion: returned.then_some(cx.now + REUNION),
+            rejoin_grace: returned.then_some(cx.now + REJOIN_GRACE),
             adults: 0,
-            lull: None,
+            spare_delay: None,
             demoted: false,
         }
     }
@@ -142,9 +142,10 @@ impl Repair {
     /// death nearby would make it a holder with gigabytes to fetch.
     fn has_share(&self) -> bool {
         let close = self.neighbours.iter().filter(|(_, neighbour)| neighbour.close);
-        let awaited = |address| self.patience.is_some() || self.surveys.is_advancing(address);
+        let awaited =
+            |address| self.patience.is_some() || self.reconciliations.is_advancing(address);
         self.stale_since.is_none()
-            && !self.neighbours.is_stirred()
+            && !self.neighbours.is_dirty()
             && self.fetcher.has_all()
             && !(self.demoted && self.shortfall().cramped)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
@@ -158,63 +159,68 @@ impl Repair {
         if may_grow {
             self.resizer.grow_at = now;
         }
-        self.stir(now);
+        self.set_dirty(now);
     }
 
-    pub fn handle_section(&mut self, cx: &mut Context, shelf: &mut Shelf) {
+    pub fn handle_section(&mut self, cx: &mut Context, storage: &mut Storage) {
         self.demoted = cx.section.demoted().any(|address| *address == cx.address);
         if self.has_returned && !self.neighbours.is_adult() && cx.section.is_adult(&cx.address) {
-            self.reunion = Some(cx.now + REUNION);
+            self.rejoin_grace = Some(cx.now + REJOIN_GRACE);
         }
         let before = std::mem::replace(&mut self.adults, cx.section.adults().count());
         if before > self.adults && self.neighbours.is_adult() {
-            let until = self.lull.unwrap_or(cx.now) + LULL.0 * (before - self.adults) as u32;
-            self.lull = Some(until.min(cx.now + LULL.1));
+            let until =
+                self.spare_delay.unwrap_or(cx.now) + SPARE_DELAY.0 * (before - self.adults) as u32;
+            self.spare_delay = Some(until.min(cx.now + SPARE_DELAY.1));
         }
-        self.review(cx, shelf);
+        self.refresh(cx, storage);
     }
 
-    fn review(&mut self, cx: &mut Context, shelf: &mut Shelf) {
-        let ask_all = self.neighbours.review(cx, &mut shelf.catalog, self.reunion.is_some());
-        self.unhurried_until = cx.now + REVIEW_REST * self.probes.false_alarms;
-        self.doubts.stir();
-        self.request_surveys(cx.now, ask_all);
-        self.surveys.prune(cx, &self.neighbours);
-        self.fetcher.prune(cx, &shelf.catalog, &self.neighbours);
-        self.plan(cx, shelf);
+    fn refresh(&mut self, cx: &mut Context, storage: &mut Storage) {
+        let ask_all =
+            self.neighbours.refresh(cx, &mut storage.catalog, self.rejoin_grace.is_some());
+        self.unhurried_until = cx.now + REFRESH_REST * self.probes.false_alarms;
+        self.suspicions.set_dirty();
+        self.request_reconciliations(cx.now, ask_all);
+        self.reconciliations.prune(cx, &self.neighbours);
+        self.fetcher.prune(cx, &storage.catalog, &self.neighbours);
+        self.plan(cx, storage);
     }
 
-    fn review_at(&self) -> Option<Time> {
-        self.neighbours.is_stirred().then_some(self.unhurried_until)
+    fn refresh_at(&self) -> Option<Time> {
+        self.neighbours.is_dirty().then_some(self.unhurried_until)
     }
 
-    fn request_surveys(&mut self, now: Time, all: bool) {
+    fn request_reconciliations(&mut self, now: Time, all: bool) {
         for (address, neighbour) in self.neighbours.iter().filter(|(_, n)| n.answers()) {
-            let unheard = !neighbour.heard && !self.surveys.is_pending(address);
-            if all && self.surveys.is_pending(address) || neighbour.close && (all || unheard) {
-                self.surveys.request(now, *address);
+            let unheard = !neighbour.heard && !self.reconciliations.is_pending(address);
+            if all && self.reconciliations.is_pending(address)
+                || neighbour.close && (all || unheard)
+            {
+                self.reconciliations.request(now, *address);
             }
         }
         let gains = !self.neighbours.is_adult() || self.neighbours.aim() > self.neighbours.radius();
         if all && gains {
-            self.patience = Some(now + SURVEY_PATIENCE);
+            self.patience = Some(now + RECONCILIATION_PATIENCE);
         }
     }
 
     /// Some chunk has come or gone, here or at a neighbour.
-    pub fn stir(&mut self, now: Time) {
+    pub fn set_dirty(&mut self, now: Time) {
         self.stale_since.get_or_insert(now);
     }
 
-    fn plan(&mut self, cx: &Context, shelf: &mut Shelf) {
+    fn plan(&mut self, cx: &Context, storage: &mut Storage) {
         self.stale_since = None;
-        self.resizer.update(cx, shelf, &mut self.neighbours);
-        let spares = self.reunion.or(self.lull).is_none() && !self.neighbours.is_leaving();
-        self.fetcher.plan(shelf, &self.neighbours, spares, &mut self.nonces.rng());
+        self.resizer.update(cx, storage, &mut self.neighbours);
+        let spares =
+            self.rejoin_grace.or(self.spare_delay).is_none() && !self.neighbours.is_leaving();
+        self.fetcher.plan(storage, &self.neighbours, spares, &mut self.nonces.rng());
     }
 
     fn plan_at(&self) -> Option<Time> {
-        let wait = if self.surveys.any_running() { PLAN_AFTER.1 } else { PLAN_AFTER.0 };
+        let wait = if self.reconciliations.any_running() { PLAN_AFTER.1 } else { PLAN_AFTER.0 };
         self.stale_since.map(|since| since + wait)
     }
 
@@ -233,23 +239,27 @@ impl Repair {
     }
 
     /// Takes note of what another member has found.
-    pub fn handle_doubts(&mut self, cx: &Context, from: PublicKey, doubts: Vec<Doubt>) {
-        doubts.into_iter().take(MAX_DOUBTS).for_each(|doubt| self.doubts.hear(cx, from, doubt));
+    pub fn handle_suspicions(&mut self, cx: &Context, from: PublicKey, suspicions: Vec<Suspicion>) {
+        suspicions
+            .into_iter()
+            .take(MAX_SUSPICIONS)
+            .for_each(|suspicion| self.suspicions.hear(cx, from, suspicion));
     }
 
-    fn look_into_doubts(&mut self, cx: &mut Context) {
-        let doubts = self.doubts.take_due(cx, &mut self.neighbours, self.probes.false_alarms);
-        for Doubt { member, chunk } in doubts {
+    fn look_into_suspicions(&mut self, cx: &mut Context) {
+        let suspicions =
+            self.suspicions.take_due(cx, &mut self.neighbours, self.probes.false_alarms);
+        for Suspicion { member, chunk } in suspicions {
             self.probes.request(cx.now, member);
-            self.surveys.request(cx.now, member);
-            chunk.inspect(|chunk| self.challenges.doubt(cx, &self.neighbours, member, *chunk));
+            self.reconciliations.request(cx.now, member);
+            chunk.inspect(|chunk| self.challenges.suspect(cx, &self.neighbours, member, *chunk));
         }
     }
 
     pub fn handle_offer(
         &mut self,
         now: Time,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         from: &PublicKey,
         chunks: impl Iterator<Item = (Address, u32)>,
     ) {
@@ -258,9 +268,9 @@ impl Repair {
             return;
         };
         let mut chunks = chunks.filter(|(chunk, _)| self.neighbours.share().covers(chunk));
-        // What there is no room to remember now, a later survey brings.
-        chunks.all(|chunk| shelf.catalog.claim(neighbour.flag, chunk));
-        self.stir(now);
+        // What there is no room to remember now, a later reconciliation brings.
+        chunks.all(|chunk| storage.catalog.claim(neighbour.flag, chunk));
+        self.set_dirty(now);
     }
 
     /// Work on the disk has ended.
@@ -269,18 +279,18 @@ impl Repair {
         match (&job.purpose, &job.work, result) {
             (Purpose::Answer(_), Work::Store(_), Ok(_)) => {
                 self.offers.stored(now, address, true);
-                self.stir(now);
+                self.set_dirty(now);
             }
             (Purpose::Fetch, ..) => self.fetched(now, address, result.is_ok()),
             (Purpose::Scrub, ..) => self.scrubber.finished(),
-            (Purpose::Nobody, ..) => self.stir(now),
+            (Purpose::Nobody, ..) => self.set_dirty(now),
             _ => {}
         }
     }
 
     /// A copy is damaged or gone. While it was here, nothing made the node ask who else has one.
-    pub fn found_damage(&mut self, now: Time, shelf: &Shelf) {
-        self.scrubber.allow(shelf, true);
+    pub fn found_damage(&mut self, now: Time, storage: &Storage) {
+        self.scrubber.allow(storage, true);
         self.ask_around(now, None);
     }
 
@@ -291,14 +301,14 @@ impl Repair {
             self.offers.stored(now, chunk, false);
         }
         if !durable || self.fetcher.is_done() {
-            self.stir(now);
+            self.set_dirty(now);
         }
     }
 
     fn callee(&self, id: CallId) -> Option<Address> {
         (self.fetcher.callee(id))
             .or_else(|| self.offers.callee(id))
-            .or_else(|| self.surveys.callee(id))
+            .or_else(|| self.reconciliations.callee(id))
             .or_else(|| self.probes.callee(id))
             .or_else(|| self.challenges.callee(id))
     }
@@ -310,7 +320,7 @@ impl Repair {
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
-        shelf: &mut Shelf,
+        storage: &mut Storage,
         id: CallId,
         result: CallResult,
     ) -> Option<Report> {
@@ -324,78 +334,103 @@ impl Repair {
         }
         let Self { neighbours, nonces, .. } = self;
         if self.fetcher.callee(id).is_some() {
-            if let Err(chunk) = self.fetcher.handle_reply(cx, shelf, neighbours, (id, result)) {
-                self.challenges.doubt(cx, neighbours, callee, chunk);
-                self.stir(cx.now);
+            if let Err(chunk) = self.fetcher.handle_reply(cx, storage, neighbours, (id, result)) {
+                self.challenges.suspect(cx, neighbours, callee, chunk);
+                self.set_dirty(cx.now);
             }
         } else if self.offers.callee(id).is_some() {
             match self.offers.handle_reply(cx, neighbours, (id, result))? {
                 Checked::Claims(chunk) => {
-                    self.challenges.start(cx, &shelf.catalog, neighbours, nonces, (callee, chunk));
+                    self.challenges.start(
+                        cx,
+                        &storage.catalog,
+                        neighbours,
+                        nonces,
+                        (callee, chunk),
+                    );
                 }
                 Checked::Refuses(chunk) => return Some(Report::Refuses { holder: callee, chunk }),
             }
-        } else if self.surveys.callee(id).is_some() {
-            let progress =
-                self.surveys.handle_reply(cx, &mut shelf.catalog, neighbours, callee, result);
+        } else if self.reconciliations.callee(id).is_some() {
+            let progress = self.reconciliations.handle_reply(
+                cx,
+                &mut storage.catalog,
+                neighbours,
+                callee,
+                result,
+            );
             // What one neighbour alone has brought to light, the others have a word on too.
-            if progress == (Progress::Ended { news: true }) && self.visits.last == Some(callee) {
+            if progress == (Progress::Ended { news: true })
+                && self.anti_entropy.last == Some(callee)
+            {
                 self.ask_around(cx.now, Some(callee));
             }
-            self.stir(cx.now);
-            return matches!(progress, Progress::Ended { .. }).then_some(Report::Surveyed(callee));
+            self.set_dirty(cx.now);
+            return matches!(progress, Progress::Ended { .. })
+                .then_some(Report::Reconciled(callee));
         } else {
-            self.challenges.handle_reply(cx, &mut shelf.catalog, neighbours, nonces, (id, result));
+            self.challenges.handle_reply(
+                cx,
+                &mut storage.catalog,
+                neighbours,
+                nonces,
+                (id, result),
+            );
         }
         None
     }
 
-    /// Surveys every neighbour within reach.
+    /// Reconciles with every neighbour within reach.
     pub fn ask_around(&mut self, now: Time, except: Option<Address>) {
         for (address, _) in self.neighbours.within_reach() {
-            if Some(*address) != except && !self.surveys.is_pending(address) {
-                self.surveys.request(now, *address);
+            if Some(*address) != except && !self.reconciliations.is_pending(address) {
+                self.reconciliations.request(now, *address);
             }
         }
     }
 
     /// Does all that is due, and says when to come back. A node that is about to leave `fetches` no more.
-    pub fn drive(&mut self, cx: &mut Context, shelf: &mut Shelf, fetches: bool) -> Option<Time> {
+    pub fn drive(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        fetches: bool,
+    ) -> Option<Time> {
         let now = cx.now;
         self.patience.take_if(|until| *until <= now);
-        if self.reunion.take_if(|until| *until <= now).is_some() {
-            self.review(cx, shelf);
+        if self.rejoin_grace.take_if(|until| *until <= now).is_some() {
+            self.refresh(cx, storage);
         }
-        if self.lull.take_if(|until| *until <= now).is_some() {
-            self.stir(now);
+        if self.spare_delay.take_if(|until| *until <= now).is_some() {
+            self.set_dirty(now);
         }
-        if self.visits.next_at <= now {
-            self.visit(cx, shelf);
-        } else if now.reached(self.review_at()) {
-            self.review(cx, shelf);
+        if self.anti_entropy.next_at <= now {
+            self.anti_entropy(cx, storage);
+        } else if now.reached(self.refresh_at()) {
+            self.refresh(cx, storage);
         } else if now.reached(self.plan_at()) {
-            self.plan(cx, shelf);
+            self.plan(cx, storage);
         }
-        self.look_into_doubts(cx);
-        self.surveys.start_due(cx, &self.neighbours, &mut self.nonces);
+        self.look_into_suspicions(cx);
+        self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
-        self.offers.send_due(cx, &shelf.catalog, &self.neighbours);
+        self.offers.send_due(cx, &storage.catalog, &self.neighbours);
         // Those that have returned with it may be admitted a moment later.
-        let waits = self.reunion.and(self.patience).is_some() && !self.neighbours.is_adult();
+        let waits = self.rejoin_grace.and(self.patience).is_some() && !self.neighbours.is_adult();
         let fetches = fetches && !waits;
         if fetches {
-            self.fetcher.pump(cx, shelf, &self.neighbours);
+            self.fetcher.pump(cx, storage, &self.neighbours);
         }
-        self.scrubber.pump(cx, shelf);
+        self.scrubber.pump(cx, storage);
         earliest([
-            Some(self.visits.next_at),
+            Some(self.anti_entropy.next_at),
             self.patience,
-            self.reunion,
-            self.lull,
+            self.rejoin_grace,
+            self.spare_delay,
             self.plan_at(),
-            self.review_at(),
-            self.doubts.poll_timeout(),
-            self.surveys.poll_timeout(),
+            self.refresh_at(),
+            self.suspicions.poll_timeout(),
+            self.reconciliations.poll_timeout(),
             self.probes.poll_timeout(),
             self.offers.poll_timeout(),
             self.fetcher.poll_timeout().filter(|_| fetches),
@@ -403,22 +438,23 @@ impl Repair {
     }
 
     /// The routine that makes repair level-triggered: whatever has been missed, this finds.
-    fn visit(&mut self, cx: &mut Context, shelf: &mut Shelf) {
-        self.review(cx, shelf);
-        let visited = self.visits.advance(cx, &self.neighbours);
+    fn anti_entropy(&mut self, cx: &mut Context, storage: &mut Storage) {
+        self.refresh(cx, storage);
+        let this_turn = self.anti_entropy.advance(cx, &self.neighbours);
         self.probes.false_alarms = self.probes.false_alarms.saturating_sub(1);
-        if let Some(address) = visited.filter(|address| !self.surveys.is_pending(address)) {
-            self.surveys.request(cx.now, address);
+        if let Some(address) = this_turn.filter(|address| !self.reconciliations.is_pending(address))
+        {
+            self.reconciliations.request(cx.now, address);
         }
         // A radius that should shrink and does not may be waiting for the next holders' word.
-        if shelf.room().is_shrinking() && self.wanted_radius().is_none() {
+        if storage.room().is_shrinking() && self.wanted_radius().is_none() {
             self.ask_around(cx.now, None);
         }
-        let Self { visits, challenges, neighbours, nonces, .. } = self;
-        for address in visits.whom_to_challenge(cx, &shelf.catalog, neighbours, nonces) {
-            challenges.routine(cx, &shelf.catalog, neighbours, nonces, address);
+        let Self { anti_entropy, challenges, neighbours, nonces, .. } = self;
+        for address in anti_entropy.whom_to_challenge(cx, &storage.catalog, neighbours, nonces) {
+            challenges.routine(cx, &storage.catalog, neighbours, nonces, address);
         }
-        visit::report_overdue(cx, neighbours, nonces);
-        self.scrubber.allow(shelf, false);
+        anti_entropy::report_overdue(cx, neighbours, nonces);
+        self.scrubber.allow(storage, false);
     }
 }

@@ -1,7 +1,7 @@
 //! Tells the other keepers of chunks that have just been stored here, and checks that the
 //! other holders take writes.
 //!
-//! Offers only make repair prompt: a survey finds the same. But a round of visits takes minutes,
+//! Offers only make repair prompt: a reconciliation finds the same. But anti-entropy with all neighbours takes minutes,
 //! and a keeper that was cut off for a moment has no other sign of it, so an offer is repeated.
 
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ const OFFER_REPEATS: u8 = 2;
 const CHECK_AFTER: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
-enum Errand {
+enum CallKind {
     /// With how often it may still be repeated.
     Offer(Request, u8),
     /// Asks a holder for a receipt for this chunk. It is the last chance if the flag is set.
@@ -47,7 +47,7 @@ pub struct Offers {
     check: Option<(Time, Address)>,
     /// Holders that have failed one check, with when to ask again about which chunk.
     rechecks: BTreeMap<Address, (Time, Address)>,
-    calls: BTreeMap<CallId, (Address, Errand)>,
+    calls: BTreeMap<CallId, (Address, CallKind)>,
 }
 
 impl Offers {
@@ -80,13 +80,13 @@ impl Offers {
         for (holder, address, last) in checks {
             if let Some(neighbour) = neighbours.get(&holder).filter(|n| n.answers()) {
                 let ask = wire::Request::Write { address, nonce: Hash(address.0), chunk: None };
-                let errand = Errand::Check(address, last);
-                self.calls.insert(neighbour.call(cx, ask, CHECK_AFTER), (holder, errand));
+                let kind = CallKind::Check(address, last);
+                self.calls.insert(neighbour.call(cx, ask, CHECK_AFTER), (holder, kind));
             }
         }
     }
 
-    /// A written chunk goes to all its keepers: those that have it are this node's wardens.
+    /// A written chunk goes to all its keepers: those that have it are the ones who challenge this node.
     /// A fetched one goes to the holders that lack it, for which this node is now one more source.
     fn offer(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
         let mut offers = BTreeMap::<_, Vec<_>>::new();
@@ -112,7 +112,7 @@ impl Offers {
     fn send(&mut self, cx: &mut Context, all: &Neighbours, to: Address, offer: Request, left: u8) {
         if let Some(neighbour) = all.get(&to).filter(|neighbour| neighbour.is_sound()) {
             let call = neighbour.call(cx, offer.clone(), OFFER_TIMEOUT);
-            self.calls.insert(call, (to, Errand::Offer(offer, left)));
+            self.calls.insert(call, (to, CallKind::Offer(offer, left)));
         }
     }
 
@@ -126,17 +126,17 @@ impl Offers {
         neighbours: &mut Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Option<Checked> {
-        let (callee, errand) = self.calls.remove(&id)?;
-        match (errand, said(result)) {
-            (Errand::Offer(..), Ok(wire::Response::Custody(Response::Noted { full }))) => {
+        let (callee, kind) = self.calls.remove(&id)?;
+        match (kind, said(result)) {
+            (CallKind::Offer(..), Ok(wire::Response::Custody(Response::Noted { full }))) => {
                 neighbours.note(&callee, |neighbour| neighbour.full = full);
             }
-            (Errand::Offer(offer, left @ 1..), Err(_)) => {
+            (CallKind::Offer(offer, left @ 1..), Err(_)) => {
                 self.send(cx, neighbours, callee, offer, left - 1);
             }
-            (Errand::Offer(..), _) => {}
+            (CallKind::Offer(..), _) => {}
             // A receipt that no writer would accept blocks writes just as a refusal does.
-            (Errand::Check(chunk, _), Ok(wire::Response::Receipt(signature)))
+            (CallKind::Check(chunk, _), Ok(wire::Response::Receipt(signature)))
                 if cx.section.members.get(&callee).is_some_and(|holder| {
                     let receipt = wire::Receipt { address: chunk, nonce: Hash(chunk.0) };
                     cx.network.verify(&holder.key, &receipt, &signature)
@@ -144,10 +144,10 @@ impl Offers {
             {
                 return Some(Checked::Claims(chunk));
             }
-            (Errand::Check(chunk, false), _) => {
+            (CallKind::Check(chunk, false), _) => {
                 self.rechecks.entry(callee).or_insert((cx.now + CHECK_AFTER, chunk));
             }
-            (Errand::Check(chunk, true), _) => return Some(Checked::Refuses(chunk)),
+            (CallKind::Check(chunk, true), _) => return Some(Checked::Refuses(chunk)),
         }
         None
     }

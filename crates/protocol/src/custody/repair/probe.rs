@@ -1,6 +1,6 @@
 //! Finds out whether a neighbour answers.
 //!
-//! A *probe* follows a failed call or a doubt. It is a ping, which waits for no transfer, so a busy
+//! A *probe* follows a failed call or a suspicion. It is a ping, which waits for no transfer, so a busy
 //! neighbour is not taken for a dead one. Unlike `liveness`, it decides only where copies go.
 
 use std::collections::BTreeMap;

@@ -15,13 +15,13 @@ use crate::chunk::footprint;
 use crate::custody::catalog::{Catalog, Known};
 use crate::custody::neighbours::Neighbours;
 use crate::custody::room::{Load, Watermark};
-use crate::custody::shelf::Shelf;
+use crate::custody::storage::Storage;
 use crate::io::Context;
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::radius::Coverage;
 use crate::{Address, Radius, Share, Time};
 
-/// Each growth costs a survey of all that the node could hold, and an entry.
+/// Each growth costs a reconciliation of all that the node could hold, and an entry.
 const GROW_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, Default)]
@@ -34,40 +34,40 @@ pub struct Resizer {
 
 impl Resizer {
     /// Measures what the node's share takes, and sets the radius that it aims at.
-    pub fn update(&mut self, cx: &Context, shelf: &mut Shelf, neighbours: &mut Neighbours) {
+    pub fn update(&mut self, cx: &Context, storage: &mut Storage, neighbours: &mut Neighbours) {
         let (section, params) = (cx.section, cx.network.params());
         let (signed, planned) = (neighbours.radius(), section.planned_copies(params));
-        let mut load = self.measure(cx, &shelf.catalog, neighbours, planned);
+        let mut load = self.measure(cx, &storage.catalog, neighbours, planned);
         let mut aim = neighbours.aim().max(signed);
         // Four liars can invent any number of chunks. So an adult shrinks, and refuses publishers,
         // only once the copies that it really has come near to filling its disk.
-        let ample = shelf.room().at(Watermark::ShrinkTo);
+        let ample = storage.room().at(Watermark::ShrinkTo);
         let has_room = neighbours.is_adult() && load.wanted <= ample;
         if has_room {
             load.needed = load.needed.min(ample);
         }
-        let is_pressed = load.needed > shelf.room().at(Watermark::ShrinkAbove);
+        let is_pressed = load.needed > storage.room().at(Watermark::ShrinkAbove);
         let grows_below = || {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
         if is_pressed || aim > signed {
             let counts = [planned, HOLDERS].into_iter();
-            aim = counts.fold(aim, |aim, count| fit(cx, shelf, neighbours, aim, count));
+            aim = counts.fold(aim, |aim, count| fit(cx, storage, neighbours, aim, count));
             aim = if has_room { aim.max(signed) } else { aim };
         } else if neighbours.is_adult()
             && signed < Radius::UNLIMITED
             && self.grow_at <= cx.now
-            && load.needed < shelf.room().at(grows_below())
+            && load.needed < storage.room().at(grows_below())
         {
             (aim, self.grow_at) = (Radius::UNLIMITED, cx.now + GROW_EVERY);
         }
         let is_least = signed <= Radius::least(section.prefix());
         load.cannot_shrink = is_pressed && aim >= signed && (is_least || section.is_tight(params));
-        shelf.load = load;
+        storage.load = load;
         neighbours.set_aim(aim);
     }
 
-    /// It walks the whole catalog, and an idle node asks twice at every visit.
+    /// It walks the whole catalog, and an idle node asks twice at every anti-entropy round.
     fn measure(
         &mut self,
         cx: &Context,
@@ -75,8 +75,8 @@ impl Resizer {
         neighbours: &Neighbours,
         planned: usize,
     ) -> Load {
-        let (duty, share) = (neighbours.duty(), neighbours.share());
-        let inputs = (catalog.revision(), planned, duty.clone(), share.clone());
+        let (assigned_share, share) = (neighbours.assigned_share(), neighbours.share());
+        let inputs = (catalog.revision(), planned, assigned_share.clone(), share.clone());
         if let Some((_, load)) = self.measured.as_ref().filter(|(last, _)| *last == inputs) {
             return *load;
         }
@@ -84,7 +84,7 @@ impl Resizer {
         for (chunk, known) in catalog.under(share.prefix(), None).filter(|it| is_real(it.1)) {
             let is_covered = neighbours.radius().covers(&cx.address, chunk);
             let count = if is_covered { planned } else { HOLDERS };
-            let is_needed = duty.rank(chunk).is_some_and(|rank| rank < count);
+            let is_needed = assigned_share.rank(chunk).is_some_and(|rank| rank < count);
             let is_wanted = known.held && (is_needed || share.covers(chunk));
             load.needed += u64::from(is_needed) * footprint(known.len);
             load.wanted += u64::from(is_wanted) * footprint(known.len);
@@ -103,17 +103,17 @@ fn is_real(known: &Known) -> bool {
 /// `count`, or the nearest to that which it may take.
 fn fit(
     cx: &Context,
-    shelf: &Shelf,
+    storage: &Storage,
     neighbours: &Neighbours,
     mut radius: Radius,
     count: usize,
 ) -> Radius {
     let (own, prefix) = (cx.address, cx.section.prefix());
     let share = Share::new((own, radius), prefix, cx.section.places(), count);
-    let mut chunks = Vec::from_iter(shelf.catalog.under(share.prefix(), None));
+    let mut chunks = Vec::from_iter(storage.catalog.under(share.prefix(), None));
     chunks.retain(|(a, known)| is_real(known) && radius.covers(&own, a) && share.covers(a));
     let mut bytes: u64 = chunks.iter().map(|(_, known)| footprint(known.len)).sum();
-    if bytes <= shelf.room().at(Watermark::ShrinkAbove) {
+    if bytes <= storage.room().at(Watermark::ShrinkAbove) {
         return radius;
     }
     chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
@@ -124,7 +124,7 @@ fn fit(
     let counts = |adult: &Address| *adult != own && !(count > HOLDERS && is_full(adult));
     let others = Coverage::new(cx.section.places().filter(|(adult, _)| counts(adult)));
     let mut next = radius;
-    while bytes > shelf.room().at(Watermark::ShrinkTo) && next > Radius::least(prefix) {
+    while bytes > storage.room().at(Watermark::ShrinkTo) && next > Radius::least(prefix) {
         let from = next;
         next = from.smaller();
         let beyond = chunks.split_off(chunks.partition_point(|(a, _)| next.covers(&own, a)));

@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// Time for the first proposer to see the same work, sync its log and reach us.
 const GRACE: Duration = Duration::from_millis(400);
 /// How long after the quiet an elder starts for work that only another has. Reports and "ready" are
-/// good for one slot, and the agenda takes a second to say who holds it up. A liar can always make
+/// good for one slot, and it takes a second to say who holds it up. A liar can always make
 /// up valid work, and must not end each slot before that.
 const HEARSAY_WAITS: Duration = Duration::from_secs(1);
 /// How often a round's messages are sent again.
@@ -43,7 +43,7 @@ enum Phase {
     Abstaining,
 }
 
-/// When to ask the agenda for a change to start with.
+/// When to ask the pending changes for a change to start with.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Alarm {
     Off,
@@ -135,14 +135,14 @@ impl Height {
     }
 
     /// Asks the others for a height, unless one has started.
-    pub fn call_roll(&mut self, cx: &mut Context, log: &mut Log) {
+    pub fn send_heartbeat(&mut self, cx: &mut Context, log: &mut Log) {
         if let Phase::Asleep(_) = self.phase {
             self.inbox.callers.insert(cx.key.public());
-            log.send(cx, Message::RollCall(self.slot()), |_| true);
+            log.send(cx, Message::Heartbeat(self.slot()), |_| true);
         }
     }
 
-    /// The agenda has work. Says whether that is news.
+    /// A change is pending. Says whether that is news.
     pub fn wake(&mut self, cx: &Context, absent: &BTreeSet<PublicKey>) -> bool {
         let Phase::Asleep(alarm @ Alarm::Off) = &mut self.phase else { return false };
         let first = self.inbox.proposers.0.iter().find(|key| !absent.contains(key));

@@ -65,7 +65,7 @@ impl Inbox {
                     self.judge(cx, &draft);
                 }
             }
-            Message::RollCall(_) => drop(self.callers.insert(from)),
+            Message::Heartbeat(_) => drop(self.callers.insert(from)),
             Message::Proposal(proposal) => self.admit_proposal(cx, proposal, current),
             Message::Votes(votes) => return self.admit_votes(cx, votes, current),
         }

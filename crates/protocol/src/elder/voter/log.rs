@@ -10,7 +10,7 @@ use crate::consensus::{Logged, Message};
 use crate::disk::{DiskOp, Record};
 use crate::history::Entry;
 use crate::io::{Context, DiskId};
-use crate::wire::Notice;
+use crate::wire::NoteBody;
 
 enum Held {
     Message { to: Vec<PublicKey>, message: Message },
@@ -100,7 +100,7 @@ impl Log {
     fn release(&mut self, cx: &mut Context, held: Held) {
         match held {
             Held::Message { to, message } => {
-                to.into_iter().for_each(|key| cx.notify(key, Notice::Consensus(message.clone())));
+                to.into_iter().for_each(|key| cx.notify(key, NoteBody::Consensus(message.clone())));
             }
             Held::Decision(entry) => self.decision = Some(entry),
         }

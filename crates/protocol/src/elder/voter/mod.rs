@@ -4,18 +4,16 @@
 //! when, and holds to these rules:
 //!
 //! - **It never contradicts itself.** Nothing that it signs leaves before the [`log`] that led to it
-//!   is durable. After a restart it replays the log and [`recall`]s its votes from the others. If
+//!   is durable. After a restart it replays the log and asks the others for its own votes ([`vote_recovery`]). If
 //!   anyone shows it an own vote that it has forgotten, it abstains for the rest of the slot.
 //! - **It confirms a generation only while it has precommitted no value after it.**
 //! - **It is quiet with nothing to decide.** A [`height`] starts for valid work, or at the wish of
-//!   more than f elders, who ask for an empty one now and then to check [`attendance`].
+//!   more than f elders, who ask for an empty one now and then to check [`missed_votes`].
 //! - **It believes nothing unchecked**, and what it keeps for a peer is bounded ([`inbox`]).
 //!
 //! Catching up is not its job. An elder that has decided falls silent on that slot; the rest keep
 //! resending, and the node answers their old tips.
 
-mod aftermath;
-mod attendance;
 mod ballots;
 mod confirm;
 mod engine;
@@ -23,18 +21,20 @@ mod height;
 mod inbox;
 mod log;
 mod malachite;
-mod recall;
+mod missed_votes;
+mod recent_votes;
 #[cfg(test)]
 mod tests;
+mod vote_recovery;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use aftermath::Aftermath;
-use attendance::Attendance;
 use confirm::Confirmations;
 use height::Height;
 use log::Log;
-use recall::Recall;
+use missed_votes::MissedVotes;
+use recent_votes::RecentVotes;
+use vote_recovery::VoteRecovery;
 
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
@@ -63,13 +63,13 @@ pub enum VoterEvent {
 /// One elder's part in deciding entries.
 pub struct Voter {
     height: Height,
-    aftermath: Aftermath,
+    recent_votes: RecentVotes,
     /// Unchecked messages from elders that are ahead of us.
     early: BTreeMap<PublicKey, VecDeque<Message>>,
     log: Log,
-    recall: Option<Recall>,
+    vote_recovery: Option<VoteRecovery>,
     confirmations: Confirmations,
-    attendance: Attendance,
+    missed_votes: MissedVotes,
     absent: BTreeSet<PublicKey>,
     events: VecDeque<VoterEvent>,
 }
@@ -81,12 +81,12 @@ impl Voter {
         let mut log = Log::default();
         let mut voter = Self {
             height: Height::new(cx, &mut log, logged),
-            aftermath: Aftermath::default(),
+            recent_votes: RecentVotes::default(),
             early: BTreeMap::new(),
             log,
-            recall: restarted.then(|| Recall::new(cx)),
+            vote_recovery: restarted.then(|| VoteRecovery::new(cx)),
             confirmations: Confirmations::default(),
-            attendance: Attendance::new(cx.now),
+            missed_votes: MissedVotes::new(cx.now),
             absent: BTreeSet::new(),
             events: VecDeque::new(),
         };
@@ -103,10 +103,11 @@ impl Voter {
         let next = Height::new(cx, &mut self.log, Vec::new());
         let ended = std::mem::replace(&mut self.height, next);
         let attended = ended.was_attended();
-        let mut missing = self.aftermath.close(cx, &mut self.log, ended.into_ballots());
+        let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
         missing.retain(|key| attended && *key != cx.key.public());
-        self.attendance.close_height(cx.now, cx.section, &missing);
-        self.recall = self.recall.take().and_then(|recall| recall.follow(cx));
+        self.missed_votes.close_height(cx.now, cx.section, &missing);
+        self.vote_recovery =
+            self.vote_recovery.take().and_then(|vote_recovery| vote_recovery.follow(cx));
         for (from, messages) in std::mem::take(&mut self.early) {
             for message in messages {
                 self.route(cx, from, message);
@@ -135,7 +136,7 @@ impl Voter {
         self.advance(cx);
     }
 
-    /// Answers [`Request::Recall`] at once, and [`Request::Confirm`] as soon as it truthfully can.
+    /// Answers [`Request::OwnVotes`] at once, and [`Request::Confirm`] as soon as it truthfully can.
     pub fn handle_request(
         &mut self,
         cx: &mut Context,
@@ -144,7 +145,7 @@ impl Voter {
         request: Request,
     ) {
         match request {
-            Request::Recall => cx.out.reply(id, Response::Recalled(self.latest_votes_of(from))),
+            Request::OwnVotes => cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(from))),
             Request::Confirm { nonce } => self.confirmations.hold(cx, id, nonce),
             _ => cx.out.reply(id, Response::Refused(Refusal::Nonsense)),
         }
@@ -184,12 +185,16 @@ impl Voter {
 
     /// The seats that can be reached, but have cast no vote in several heights.
     pub fn silent(&self) -> Vec<Address> {
-        self.attendance.silent(&self.absent)
+        self.missed_votes.silent(&self.absent)
     }
 
     /// Why this elder does not vote, or why its votes decide nothing.
     pub fn stall(&self, now: Time) -> Option<Stall> {
-        if self.may_sign() { self.height.stall(now, &self.log) } else { Some(Stall::Recalling) }
+        if self.may_sign() {
+            self.height.stall(now, &self.log)
+        } else {
+            Some(Stall::RecoveringVotes)
+        }
     }
 
     /// The drafts that are known for this slot.
@@ -205,27 +210,27 @@ impl Voter {
     /// Ends the voter with its seat, and answers the requests that it still holds.
     pub fn retire(self, cx: &mut Context) {
         self.confirmations.refuse(cx);
-        if let Some(recall) = self.recall {
-            recall.cancel(cx);
+        if let Some(vote_recovery) = self.vote_recovery {
+            vote_recovery.cancel(cx);
         }
     }
 
     /// Whether `id` is one of its calls.
     pub fn awaits(&self, id: CallId) -> bool {
-        self.recall.as_ref().is_some_and(|recall| recall.awaits(id))
+        self.vote_recovery.as_ref().is_some_and(|vote_recovery| vote_recovery.awaits(id))
     }
 
     /// Takes the result of one of its calls.
     pub fn handle_reply(&mut self, cx: &mut Context, id: CallId, result: CallResult) {
-        let Some(recall) = &mut self.recall else { return };
-        let Some(elder) = recall.end_call(cx.now, id) else { return };
+        let Some(vote_recovery) = &mut self.vote_recovery else { return };
+        let Some(elder) = vote_recovery.end_call(cx.now, id) else { return };
         match result {
             Ok(Reply { tip, .. }) if tip.generation > cx.section.generation => {
-                recall.is_ahead(elder);
+                vote_recovery.is_ahead(elder);
                 self.events.push_back(VoterEvent::Behind(elder, tip));
             }
-            Ok(Reply { response: Response::Recalled(messages), .. }) => {
-                recall.answered(&elder);
+            Ok(Reply { response: Response::OwnVotes(messages), .. }) => {
+                vote_recovery.answered(&elder);
                 for message in messages.into_iter().take(1 + EARLY_PER_ELDER) {
                     self.route(cx, elder, message);
                 }
@@ -250,8 +255,8 @@ impl Voter {
     /// Does what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
         let alone = cx.section.authority.seats.len() == 1;
-        if self.attendance.take_roll_call(cx.now, &self.absent) && !alone {
-            self.height.call_roll(cx, &mut self.log);
+        if self.missed_votes.take_heartbeat(cx.now, &self.absent) && !alone {
+            self.height.send_heartbeat(cx, &mut self.log);
         }
         self.confirmations.expire(cx);
         self.advance(cx);
@@ -261,14 +266,14 @@ impl Voter {
     pub fn poll_timeout(&self) -> Option<Time> {
         earliest([
             self.height.poll_timeout().filter(|_| self.may_sign()),
-            self.recall.as_ref().and_then(Recall::poll_timeout),
+            self.vote_recovery.as_ref().and_then(VoteRecovery::poll_timeout),
             self.confirmations.poll_timeout(),
-            Some(self.attendance.poll_timeout()),
+            Some(self.missed_votes.poll_timeout()),
         ])
     }
 
     fn may_sign(&self) -> bool {
-        self.recall.as_ref().is_none_or(Recall::is_satisfied)
+        self.vote_recovery.as_ref().is_none_or(VoteRecovery::is_satisfied)
     }
 
     /// Hands an elder's message to its slot, or back if that is neither this one nor a recent one.
@@ -277,11 +282,11 @@ impl Voter {
         let slot = message.slot()?;
         if slot == self.height.slot() {
             self.height.admit(cx, &mut self.log, from, message);
-        } else if !self.aftermath.has(slot) {
+        } else if !self.recent_votes.has(slot) {
             return Some(message);
         } else if let Message::Votes(votes) = message {
-            for voter in self.aftermath.admit(cx, &mut self.log, from, &votes) {
-                self.attendance.excuse(&voter);
+            for voter in self.recent_votes.admit(cx, &mut self.log, from, &votes) {
+                self.missed_votes.excuse(&voter);
             }
         }
         None
@@ -297,8 +302,8 @@ impl Voter {
     }
 
     fn advance(&mut self, cx: &mut Context) {
-        if let Some(recall) = &mut self.recall {
-            recall.advance(cx, &self.absent);
+        if let Some(vote_recovery) = &mut self.vote_recovery {
+            vote_recovery.advance(cx, &self.absent);
         }
         if self.may_sign() {
             // First, so that requests held through one height are not held through the next too.
@@ -308,7 +313,7 @@ impl Voter {
             self.height.advance(cx, &mut self.log, &self.absent);
         }
         self.events.extend(self.height.take_error().map(VoterEvent::Failed));
-        let evidence = [self.aftermath.take_evidence(), self.height.ballots().take_evidence()];
+        let evidence = [self.recent_votes.take_evidence(), self.height.ballots().take_evidence()];
         self.events
             .extend(evidence.into_iter().flatten().map(Box::new).map(VoterEvent::Equivocation));
     }

@@ -79,16 +79,13 @@ fn s48_one_honest_member_keeps_a_map_from_a_false_checkpoint_however_many_others
     for honest in &contacts {
         let mut bench = Bench::new(&past, told(past.map(), &thief.notices(0)), 20);
         for contact in &contacts {
-            bench.navigator.book_mut().learn(past.network(), contact.clone());
+            bench.resolver.book_mut().learn(past.network(), contact.clone());
         }
         let first = (0..5).map(super::lookups::peer).collect();
         let results = bench.want(ROOT.first(), 0, first).run(|who: &Peer, address, since| {
             proof(if *who == honest.peer { &past } else { &thief }, address, since)
         });
-        assert_eq!(
-            (results, bench.navigator.map().anchors()),
-            (vec![Ok(())], past.map().anchors())
-        );
+        assert_eq!((results, bench.resolver.map().anchors()), (vec![Ok(())], past.map().anchors()));
     }
 }
 
@@ -100,7 +97,7 @@ fn a_checkpoint_that_most_paths_do_not_bear_out_is_not_taken() {
         bench.want(ROOT.first(), 0, Vec::new()).run(|who, address, since| {
             proof(if (0..liars).any(|n| is(who, n)) { &thief } else { &past }, address, since)
         });
-        assert_eq!(head(bench.navigator.map()) != head(&map), is_moved, "{liars}");
+        assert_eq!(head(bench.resolver.map()) != head(&map), is_moved, "{liars}");
     }
 }
 
@@ -109,7 +106,7 @@ fn s48_a_party_that_was_current_today_is_not_moved_though_only_the_thief_answers
     let (past, thief) = (Past::new(), Past::invented(8).forgetful());
     let mut bench = Bench::new(&past, past.map(), 4);
     assert_eq!(bench.want(ROOT.first(), 0, Vec::new()).run_with(&past), [Ok(())]);
-    bench.navigator.map_mut().handle_notices(&thief.notices(0));
+    bench.resolver.map_mut().handle_notices(&thief.notices(0));
     for (hours, result) in [(23, Err(LookupError::Unproved)), (2, Ok(()))] {
         bench.now = bench.now + Duration::from_secs(hours * 3600);
         assert_eq!(bench.want(ROOT.first(), 0, Vec::new()).run_with(&thief), [result]);
@@ -227,10 +224,10 @@ fn a_proof_is_cut_only_behind_both_what_is_kept_and_a_true_checkpoint() {
     past.age(ROOT, 6);
     let cases = [(Notices::default(), 10), (thief.notices(0), 10), (old, 6), (past.notices(0), 2)];
     for (notices, left) in cases {
-        let mut lineage = Lineage::default();
-        past.steps.iter().for_each(|step| lineage.insert(step));
-        lineage.trim(&told(past.map(), &notices), 2);
-        assert_eq!(lineage.proof(&past.sections[&ROOT].authority.id()).count(), left);
+        let mut proof_chain = ProofChain::default();
+        past.steps.iter().for_each(|step| proof_chain.insert(step));
+        proof_chain.trim(&told(past.map(), &notices), 2);
+        assert_eq!(proof_chain.proof(&past.sections[&ROOT].authority.id()).count(), left);
     }
 }
 

@@ -5,7 +5,7 @@ use super::*;
 use crate::contact::{Book, NodeInfo};
 use crate::history::Tip;
 use crate::io::{NetOp, Outbox};
-use crate::lookup::{Navigator, walk};
+use crate::lookup::{Resolver, walk};
 use crate::testing::key;
 use crate::wire::{Reply, Request, Response};
 use crate::{Peer, PublicKey, Time};
@@ -21,9 +21,9 @@ pub(super) fn is(who: &Peer, number: u32) -> bool {
     *who == peer(number)
 }
 
-/// A navigator whose calls a closure answers.
+/// A resolver whose calls a closure answers.
 pub(super) struct Bench {
-    pub(super) navigator: Navigator,
+    pub(super) resolver: Resolver,
     out: Outbox,
     pub(super) now: Time,
     pub(super) asks: usize,
@@ -34,8 +34,8 @@ impl Bench {
     pub(super) fn new(past: &Past, map: Map, peers: u32) -> Self {
         let (network, peers) = (past.network().clone(), (0..peers).map(peer).collect());
         let rng = fastrand::Rng::with_seed(1);
-        let navigator = Navigator::new(network, map, Book::default(), peers, rng);
-        Self { navigator, out: Outbox::default(), now: Time::default(), asks: 0 }
+        let resolver = Resolver::new(network, map, Book::default(), peers, rng);
+        Self { resolver, out: Outbox::default(), now: Time::default(), asks: 0 }
     }
 
     pub(super) fn want(
@@ -44,7 +44,7 @@ impl Bench {
         at_least: Generation,
         first: Vec<Peer>,
     ) -> &mut Self {
-        self.navigator.refresh(self.now, &mut self.out, address, at_least, first);
+        self.resolver.refresh(self.now, &mut self.out, address, at_least, first);
         self
     }
 
@@ -54,7 +54,7 @@ impl Bench {
         mut answer: impl FnMut(&Peer, &Address, Generation) -> Option<Response>,
     ) -> Vec<Result<(), LookupError>> {
         let mut replies = VecDeque::new();
-        while let Some(due) = self.navigator.poll_timeout() {
+        while let Some(due) = self.resolver.poll_timeout() {
             while let Some(op) = self.out.poll_net() {
                 let NetOp::Call { id, to, call, .. } = op else { continue };
                 let Request::Map { address, since } = call.request else { panic!("{call:?}") };
@@ -65,13 +65,13 @@ impl Bench {
             if let Some((at, id, response)) = replies.pop_front_if(|(at, ..)| *at <= due) {
                 self.now = at;
                 let reply = Reply { tip: Tip::default(), response };
-                self.navigator.handle_reply(at, &mut self.out, id, Ok(reply));
+                self.resolver.handle_reply(at, &mut self.out, id, Ok(reply));
             } else {
                 self.now = due;
-                self.navigator.handle_timeout(due, &mut self.out, Duration::ZERO);
+                self.resolver.handle_timeout(due, &mut self.out, Duration::ZERO);
             }
         }
-        std::iter::from_fn(|| self.navigator.poll_done()).map(|(_, result)| result).collect()
+        std::iter::from_fn(|| self.resolver.poll_done()).map(|(_, result)| result).collect()
     }
 
     pub(super) fn run_with(&mut self, past: &Past) -> Vec<Result<(), LookupError>> {
@@ -102,7 +102,7 @@ fn a_thousand_addresses_cost_one_correction_for_each_section() {
     }
     assert_eq!(bench.run_with(&past), vec![Ok(()); 1000]);
     assert_eq!(bench.asks, past.sections.len());
-    assert_eq!(bench.navigator.map().anchors(), past.map().anchors());
+    assert_eq!(bench.resolver.map().anchors(), past.map().anchors());
 }
 
 #[test]
@@ -144,9 +144,9 @@ fn any_old_map_catches_up_through_merges_and_new_splits() {
             for section in sections {
                 let address = section.prefix().last();
                 assert_eq!(bench.want(address, 0, Vec::new()).run_with(truth), [Ok(())], "{seed}");
-                assert_eq!(bench.navigator.map().section(&address), Some(section));
+                assert_eq!(bench.resolver.map().section(&address), Some(section));
             }
-            assert_eq!(bench.navigator.map().forks().count(), 0);
+            assert_eq!(bench.resolver.map().forks().count(), 0);
         }
     }
 }
@@ -220,14 +220,14 @@ fn s23_a_lookup_that_meets_the_other_past_finds_where_they_part() {
         let mut bench = Bench::new(&past, first.map(), 1);
         let results = bench.want(ROOT.first(), 0, Vec::new()).run_with(second);
         assert_eq!(results, [Err(LookupError::Fork)]);
-        assert!(bench.navigator.map().is_forked(&ROOT.first()));
+        assert!(bench.resolver.map().is_forked(&ROOT.first()));
     }
 }
 
 /// What a lookup of `address` makes of a node of `shown`, and the map that it leaves.
 pub(super) fn look_up(map: Map, shown: &Past, address: Address) -> (Result<(), LookupError>, Map) {
     let mut bench = Bench::new(shown, map, 1);
-    (bench.want(address, 0, Vec::new()).run_with(shown)[0], bench.navigator.map().clone())
+    (bench.want(address, 0, Vec::new()).run_with(shown)[0], bench.resolver.map().clone())
 }
 
 #[test]
@@ -238,5 +238,5 @@ fn only_genuine_contacts_of_members_are_kept() {
     let correction = Correction { contacts, ..past.correction(&ROOT.first(), 0) };
     let mut bench = Bench::new(&past, Map::new(past.network()), 1);
     bench.want(ROOT.first(), 0, Vec::new()).run(|_, _, _| Some(Response::Map(correction.clone())));
-    assert!(bench.navigator.book().iter().eq([&contact(1)]));
+    assert!(bench.resolver.book().iter().eq([&contact(1)]));
 }

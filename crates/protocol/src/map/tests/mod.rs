@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::history::{Certified, Change, Entry, Generation, Observation, Section};
-use crate::lookup::{Lineage, LookupError};
+use crate::lookup::{LookupError, ProofChain};
 use crate::notice::{Checkpoint, Epoch, RoleKey, RootNotice};
 use crate::testing::Cast;
 use crate::{Address, Contact, Network, Notices, Params, Prefix};
@@ -120,9 +120,9 @@ impl Past {
 
     /// What a node of the section of `address` would answer.
     fn correction(&self, address: &Address, since: Generation) -> Correction {
-        let mut lineage = Lineage::default();
-        self.steps.iter().for_each(|step| lineage.insert(step));
-        lineage.correction(self.section(address), since, Vec::new)
+        let mut proof_chain = ProofChain::default();
+        self.steps.iter().for_each(|step| proof_chain.insert(step));
+        proof_chain.correction(self.section(address), since, Vec::new)
     }
 
     /// A map that has followed all of it.
@@ -158,7 +158,7 @@ impl Past {
 /// What `map` is once its owner has had `notices`.
 fn told(mut map: Map, notices: &Notices) -> Map {
     map.handle_notices(notices);
-    map.review(None);
+    map.recheck(None);
     map
 }
 

@@ -40,10 +40,10 @@ fn a_correction_carries_only_the_missing_steps() {
 fn a_large_section_travels_apart_from_its_steps() {
     let past = aged(1);
     let contact = Contact::new(past.network(), &key("node", 0), <_>::default(), 1);
-    let mut lineage = Lineage::default();
-    past.steps.iter().for_each(|step| lineage.insert(step));
+    let mut proof_chain = ProofChain::default();
+    past.steps.iter().for_each(|step| proof_chain.insert(step));
     let answer = |since| {
-        lineage.correction(past.section(&anywhere()), since, || vec![contact.clone(); 3000])
+        proof_chain.correction(past.section(&anywhere()), since, || vec![contact.clone(); 3000])
     };
     let page = answer(0);
     assert_eq!((&page.steps, &page.section), (&past.steps, &None));

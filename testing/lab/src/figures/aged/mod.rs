@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use sectionstore_client::audit::{Records, check_histories};
 use sectionstore_client::testing::Memory;
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::lookup::Lineage;
+use sectionstore_protocol::lookup::ProofChain;
 use sectionstore_protocol::map::Map;
 use sectionstore_protocol::notice::Checkpoint;
 use sectionstore_protocol::testing::{Cast, key};
@@ -129,13 +129,14 @@ impl Aged {
 
     fn live(&self, author: &mut Author, invites: &Invites, first: &Section) -> Lived {
         let (mut life, mut heads) = (Life::new(first.clone(), None), vec![first.clone()]);
-        let (mut lineage, mut entries) = (Lineage::default(), std::collections::HashMap::new());
+        let (mut proof_chain, mut entries) =
+            (ProofChain::default(), std::collections::HashMap::new());
         for day in 1..=self.days {
             let is_recent = day + 2 > self.days;
             author.set_signs(is_recent);
             for entry in life.live(author, invites, day) {
                 if entry.header().is_step() {
-                    lineage.insert(&entry.certified);
+                    proof_chain.insert(&entry.certified);
                 }
                 entries.extend(is_recent.then(|| (entry.header().hash(), entry)));
             }
@@ -144,7 +145,7 @@ impl Aged {
         let section = life.section;
         let keys = section.members.iter().map(|(at, m)| (*at, author.cast.secret(&m.key).clone()));
         let (keys, ago) = (keys.collect(), |days| heads[(self.days - days) as usize].clone());
-        (ago(self.checkpoint_age), ago(1), Knowledge { section, lineage, entries, keys })
+        (ago(self.checkpoint_age), ago(1), Knowledge { section, proof_chain, entries, keys })
     }
 
     /// Starts the stand-ins, and runs the commands.

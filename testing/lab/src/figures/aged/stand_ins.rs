@@ -16,7 +16,7 @@ use sectionstore_protocol::chunk::{self, Slice};
 use sectionstore_protocol::contact::NodeInfo;
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::io::NetOp;
-use sectionstore_protocol::lookup::{Directions, Lineage};
+use sectionstore_protocol::lookup::{Directions, ProofChain};
 use sectionstore_protocol::wire::{
     Confirmation, MAX_CONTROL_BYTES, Refusal, Reply, Request, Response,
 };
@@ -32,7 +32,7 @@ const ROUTES_PER_BUCKET: usize = 3;
 /// What the members of one section know.
 pub struct Knowledge {
     pub section: Section,
-    pub lineage: Lineage,
+    pub proof_chain: ProofChain,
     /// Those of the last days.
     pub entries: HashMap<Hash, Entry>,
     pub keys: BTreeMap<Address, SecretKey>,
@@ -128,7 +128,7 @@ impl StandIns {
             Request::Map { address, since } if section.prefix().covers(&address) => {
                 let keys = section.keys().into_iter();
                 let contacts = || keys.filter_map(|key| self.contacts.get(&key).cloned()).collect();
-                Response::Map(own.lineage.correction(section, since, contacts))
+                Response::Map(own.proof_chain.correction(section, since, contacts))
             }
             Request::Map { address, .. } | Request::FindNode(address) => {
                 Response::Nodes(self.closest(at, section.prefix().depth(), &address))

@@ -11,7 +11,7 @@ use sectionstore_protocol::disk::{DiskOp, Done, Identity};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::node::{Boot, Node};
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::wire::{Note, Notice};
+use sectionstore_protocol::wire::{Note, NoteBody};
 use sectionstore_protocol::{Notices, Release, Time};
 use sectionstore_store::Store;
 use serde_json::{Value, json};
@@ -45,9 +45,9 @@ impl Veteran {
     /// Takes a day's entries, and then its checkpoint. Its clock stands still, so it does nothing else.
     pub fn follow(&mut self, entries: Vec<Entry>, notices: &Notices) -> Result<()> {
         for entry in entries {
-            let (head, notice) =
-                (entry.header().hash(), Notice::Decided { entry, contacts: vec![] });
-            let note = Note { tip: Default::default(), notice };
+            let (head, body) =
+                (entry.header().hash(), NoteBody::Decided { entry, contacts: vec![] });
+            let note = Note { tip: Default::default(), body };
             self.node.handle_note(Time::default(), key("herald", 0).public(), note);
             self.write()?;
             ensure!(self.node.section().is_some_and(|s| s.head() == head), "it refuses an entry");

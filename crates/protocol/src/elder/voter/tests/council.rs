@@ -10,7 +10,7 @@ use crate::elder::voter::{Voter, VoterEvent};
 use crate::history::{Batch, Change, Entry, Generation, Section, SignedVote, Slot, Vote, VoteKind};
 use crate::io::{CallError, CallId, CallResult, Context, DiskId, NetOp, Outbox, RequestId};
 use crate::testing::Cast;
-use crate::wire::{Note, Notice, Request, Response};
+use crate::wire::{Note, NoteBody, Request, Response};
 use crate::{Hash, Params, PublicKey, Time};
 
 /// What survives a crash.
@@ -45,8 +45,8 @@ enum Event {
     Written(DiskId, Vec<Record>),
 }
 
-/// Says whether a notice from one elder to another is lost.
-type Filter = Box<dyn Fn(&Elder, &Elder, &Notice) -> bool>;
+/// Says whether a note from one elder to another is lost.
+type Filter = Box<dyn Fn(&Elder, &Elder, &NoteBody) -> bool>;
 
 pub struct Council {
     pub cast: Cast,
@@ -158,7 +158,7 @@ impl Council {
 
     /// Delivers a message at once.
     pub fn inject(&mut self, from: usize, to: usize, message: Message) {
-        let note = Note { tip: self.elders[from].out.tip, notice: Notice::Consensus(message) };
+        let note = Note { tip: self.elders[from].out.tip, body: NoteBody::Consensus(message) };
         self.deliver(to, Event::Note(from, note));
     }
 
@@ -224,19 +224,19 @@ impl Council {
             return;
         }
         match event {
-            Event::Note(from, Note { tip, notice: Notice::Consensus(message) }) => {
+            Event::Note(from, Note { tip, body: NoteBody::Consensus(message) }) => {
                 self.catch_up(from, i);
                 let from = self.elders[from].key;
                 self.act(i, |voter, cx| voter.handle_message(cx, from, tip, message));
             }
-            Event::Note(from, Note { notice: Notice::Decided { entry, .. }, .. }) => {
+            Event::Note(from, Note { body: NoteBody::Decided { entry, .. }, .. }) => {
                 self.accept(i, &entry);
                 self.settle(i);
                 self.catch_up(i, from);
             }
             Event::Note(..) => unreachable!("voters send nothing else"),
             Event::Call(id, from) => {
-                self.act(i, |v, cx| v.handle_request(cx, id, from, Request::Recall))
+                self.act(i, |v, cx| v.handle_request(cx, id, from, Request::OwnVotes))
             }
             Event::Reply(id, result) => self.act(i, |voter, cx| voter.handle_reply(cx, id, result)),
             Event::Written(id, records) => {
@@ -260,7 +260,7 @@ impl Council {
         let [old, new] = [behind, ahead].map(|i| &self.elders[i].section);
         if old.generation < new.generation {
             let entry = self.entries[&old.head()].values().next().unwrap().clone();
-            self.send(ahead, behind, Notice::Decided { entry, contacts: Vec::new() });
+            self.send(ahead, behind, NoteBody::Decided { entry, contacts: Vec::new() });
         }
     }
 
@@ -311,7 +311,7 @@ impl Council {
                     self.send(
                         i,
                         to,
-                        Notice::Decided { entry: entry.clone(), contacts: Vec::new() },
+                        NoteBody::Decided { entry: entry.clone(), contacts: Vec::new() },
                     );
                 }
             }
@@ -337,8 +337,8 @@ impl Council {
             match op {
                 NetOp::Notify { to, note } => {
                     self.messages_sent += 1;
-                    self.watch(i, &note.notice);
-                    self.send(i, self.find(i, to.key), note.notice);
+                    self.watch(i, &note.body);
+                    self.send(i, self.find(i, to.key), note.body);
                 }
                 NetOp::Call { id, to, timeout, .. } => {
                     self.schedule(
@@ -360,8 +360,8 @@ impl Council {
     }
 
     /// The rule that every test checks: an honest elder never contradicts itself.
-    fn watch(&mut self, i: usize, notice: &Notice) {
-        let Notice::Consensus(Message::Votes(votes)) = notice else { return };
+    fn watch(&mut self, i: usize, body: &NoteBody) {
+        let NoteBody::Consensus(Message::Votes(votes)) = body else { return };
         let Elder { key, lies, .. } = self.elders[i];
         for SignedVote { vote, .. } in votes.iter().filter(|vote| vote.voter == key && !lies) {
             let before = self.votes.insert((key, vote.slot, vote.round, vote.kind), vote.value);
@@ -375,11 +375,11 @@ impl Council {
         self.elders.iter().position(|e| e.key == key && (!e.lies || e.side == side)).unwrap()
     }
 
-    fn send(&mut self, from: usize, to: usize, notice: Notice) {
+    fn send(&mut self, from: usize, to: usize, body: NoteBody) {
         let (sender, receiver) = (&self.elders[from], &self.elders[to]);
         let other_face = (sender.lies || receiver.lies) && sender.side != receiver.side;
-        if !other_face && !(self.cut)(sender, receiver, &notice) {
-            self.travel(to, Event::Note(from, Note { tip: sender.out.tip, notice }));
+        if !other_face && !(self.cut)(sender, receiver, &body) {
+            self.travel(to, Event::Note(from, Note { tip: sender.out.tip, body }));
         }
     }
 

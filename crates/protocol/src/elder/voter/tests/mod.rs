@@ -11,7 +11,7 @@ use crate::Hash;
 use crate::consensus::{Input, Logged, Message, Proposal};
 use crate::elder::Stall;
 use crate::history::{Change, Draft, SignedVote, Vote, VoteKind};
-use crate::wire::{Confirmation, Notice, Refusal, Response};
+use crate::wire::{Confirmation, NoteBody, Refusal, Response};
 
 const NONCE: Hash = Hash([7; 32]);
 const MINUTE: u64 = 60_000;
@@ -20,8 +20,8 @@ fn finishes(council: &mut Council, goal: u64, millis: u64) -> bool {
     council.run_until(millis, |council| council.reached(goal))
 }
 
-fn is_precommit(notice: &Notice) -> bool {
-    matches!(notice, Notice::Consensus(Message::Votes(votes))
+fn is_precommit(body: &NoteBody) -> bool {
+    matches!(body, NoteBody::Consensus(Message::Votes(votes))
         if votes.iter().any(|signed| signed.vote.kind == VoteKind::Precommit))
 }
 
@@ -45,7 +45,7 @@ fn draft(council: &Council, change: Change) -> Draft {
 /// Four elders who have all precommitted a value, and cannot hear each other's precommits.
 fn stuck_after_precommitting() -> (Council, u64) {
     let mut council = Council::new(4, 0, 0);
-    council.cut = Box::new(|_, _, notice| is_precommit(notice));
+    council.cut = Box::new(|_, _, body| is_precommit(body));
     let goal = council.give_work(0..4, 1);
     assert!(!finishes(&mut council, goal, 2000));
     (council, goal)
@@ -167,7 +167,7 @@ fn one_liar_starts_no_height_and_fills_no_memory() {
     council.crash(0);
     let empty = draft(&council, Change::empty());
     let mut lies = vec![
-        Message::RollCall(empty.header.slot()),
+        Message::Heartbeat(empty.header.slot()),
         Message::Work(empty.clone()),
         Message::Proposal(proposal(&council, empty)),
         Message::Votes(Vec::new()),
@@ -217,8 +217,7 @@ fn an_invalid_proposal_is_not_decided() {
 fn an_elder_many_rounds_behind_joins_the_others() {
     let mut council = Council::new(4, 0, 0);
     council.crash(3);
-    council.cut =
-        Box::new(|_, _, notice| matches!(notice, Notice::Consensus(Message::Proposal(_))));
+    council.cut = Box::new(|_, _, body| matches!(body, NoteBody::Consensus(Message::Proposal(_))));
     let goal = council.give_work(0..3, 1);
     assert!(council.run_until(10 * MINUTE, |c| c.votes.keys().any(|(_, _, round, _)| *round > 12)));
     council.crash(0);
@@ -258,7 +257,7 @@ fn s13_an_elder_with_an_old_disk_abstains_where_it_has_voted() {
         let goal = council.give_work(0..4, entries_missed);
         assert!(finishes(&mut council, goal, MINUTE));
         council.run(1000);
-        council.cut = Box::new(|_, _, notice| is_precommit(notice));
+        council.cut = Box::new(|_, _, body| is_precommit(body));
         council.give_work(0..4, 1);
         council.run(2000);
 
@@ -286,7 +285,10 @@ fn a_restarted_elder_signs_nothing_without_a_quorums_answers() {
     let goal = council.give_work(0..2, 1);
     council.run(MINUTE);
     assert_eq!(votes_by(&council, 0), 0);
-    assert_eq!([0, 1].map(|i| stall(&council, i)), [Stall::Recalling, Stall::NoQuorum].map(Some));
+    assert_eq!(
+        [0, 1].map(|i| stall(&council, i)),
+        [Stall::RecoveringVotes, Stall::NoQuorum].map(Some)
+    );
     council.start(2, true);
     assert!(finishes(&mut council, goal, MINUTE));
 }

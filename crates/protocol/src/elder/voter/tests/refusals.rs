@@ -169,11 +169,11 @@ fn strangers_and_f_elders_start_no_height() {
     let draft = solo.draft(0);
     solo.hear(STRANGER, Message::Proposal(solo.proposal(0, 0, None, &draft)));
     for caller in [STRANGER, 0, 1, 1] {
-        solo.hear(caller, Message::RollCall(solo.section.slot()));
+        solo.hear(caller, Message::Heartbeat(solo.section.slot()));
     }
     (0..3).for_each(|_| solo.wait(1000));
     assert_eq!(solo.sent, []);
-    solo.hear(2, Message::RollCall(solo.section.slot()));
+    solo.hear(2, Message::Heartbeat(solo.section.slot()));
     solo.wait(1000);
     assert_eq!(solo.voted(0, Prevote), Some(None));
 }
@@ -277,7 +277,7 @@ fn no_vote_and_no_decision_leaves_before_its_own_append_is_durable() {
 /// The node gives each result to the part that claims it, and a later append vouches for all before it.
 #[test]
 fn the_voter_claims_no_result_of_other_work() {
-    let mut solo = recalled(6);
+    let mut solo = recovered(6);
     let (draft, tip) = (solo.draft(0), solo.section.tip());
     solo.deliver(0, tip, Message::Proposal(solo.proposal(0, 0, None, &draft)));
     solo.deliver(0, tip, Message::Votes(solo.votes(0..4, 0, Prevote, Some(&draft))));
@@ -390,11 +390,11 @@ fn requests_for_confirmations_beyond_the_bound_are_refused() {
     assert_eq!(solo.answers, [Response::Refused(Refusal::Busy)]);
 }
 
-/// A restarted voter whose recall the first so many elders have answered.
-fn recalled(answers: usize) -> Solo {
+/// A restarted voter whose vote recovery the first so many elders have answered.
+fn recovered(answers: usize) -> Solo {
     let mut solo = Solo::new();
     solo.start(true);
-    (0..answers).for_each(|i| solo.answer(i, solo.section.tip(), Response::Recalled(Vec::new())));
+    (0..answers).for_each(|i| solo.answer(i, solo.section.tip(), Response::OwnVotes(Vec::new())));
     solo
 }
 
@@ -403,7 +403,7 @@ fn a_restarted_elder_signs_nothing_until_all_have_answered_or_a_quorum_and_time_
     for (answers, millis, signs) in
         [(6, 0, true), (5, 2999, false), (4, 3000, true), (3, 9000, false)]
     {
-        let mut solo = recalled(answers);
+        let mut solo = recovered(answers);
         solo.wait(millis);
         let draft = solo.draft(0);
         solo.hear_proposal(0, None, &draft);
@@ -413,14 +413,14 @@ fn a_restarted_elder_signs_nothing_until_all_have_answered_or_a_quorum_and_time_
 }
 
 #[test]
-fn an_elder_that_restarts_in_its_turn_proposes_nothing_before_the_recall_is_answered() {
+fn an_elder_that_restarts_in_its_turn_proposes_nothing_before_the_vote_recovery_is_answered() {
     for answers in [0, 6] {
         let mut solo = Solo::new();
         let heard = solo.votes(0..3, OWN as u32, Prevote, None);
         solo.log = heard.into_iter().map(|vote| Logged::Input(Input::Vote(vote))).collect();
         solo.start(true);
         (0..answers)
-            .for_each(|i| solo.answer(i, solo.section.tip(), Response::Recalled(Vec::new())));
+            .for_each(|i| solo.answer(i, solo.section.tip(), Response::OwnVotes(Vec::new())));
         solo.act(|voter, cx| voter.offer(cx, None));
         solo.wait(0);
         let proposed = solo.sent.iter().any(|message| matches!(message, Message::Proposal(_)));
@@ -429,9 +429,9 @@ fn an_elder_that_restarts_in_its_turn_proposes_nothing_before_the_recall_is_answ
 }
 
 #[test]
-fn a_recall_waits_for_each_elder_that_is_not_absent() {
+fn a_vote_recovery_waits_for_each_elder_that_is_not_absent() {
     for (absent, awaited) in [(4, 5), (5, 4)] {
-        let mut solo = recalled(4);
+        let mut solo = recovered(4);
         for (elders, signs) in [(vec![absent], false), (vec![absent, awaited], true)] {
             let keys = elders.into_iter().map(|i| solo.key(i).public()).collect();
             solo.act(|voter, _| voter.set_absent(keys));
@@ -442,18 +442,18 @@ fn a_recall_waits_for_each_elder_that_is_not_absent() {
 
 #[test]
 fn a_forgotten_vote_at_the_end_of_the_longest_honest_answer_is_not_overlooked() {
-    let mut solo = recalled(5);
+    let mut solo = recovered(5);
     let mut messages = vec![Message::Votes(Vec::new()); EARLY_PER_ELDER];
     messages.push(Message::Votes(solo.votes([OWN], 0, Prevote, None)));
-    solo.answer(5, solo.section.tip(), Response::Recalled(messages));
+    solo.answer(5, solo.section.tip(), Response::OwnVotes(messages));
     assert!(!solo.confirms());
 }
 
 #[test]
-fn a_refusal_or_a_later_generation_is_no_answer_to_a_recall() {
-    let mut solo = recalled(3);
+fn a_refusal_or_a_later_generation_is_no_answer_to_a_vote_recovery() {
+    let mut solo = recovered(3);
     solo.answer(3, solo.section.tip(), Response::Refused(Refusal::Starting));
-    solo.answer(4, ahead(&solo), Response::Recalled(Vec::new()));
+    solo.answer(4, ahead(&solo), Response::OwnVotes(Vec::new()));
     solo.wait(9000);
     assert!(!solo.confirms());
 }
@@ -466,12 +466,12 @@ fn a_restarted_elder_asks_again_in_the_next_slot_if_it_may_have_been_there() {
         solo.confirms()
     };
     let one_is_ahead = |solo: &mut Solo| {
-        (0..5).for_each(|i| solo.answer(i, solo.section.tip(), Response::Recalled(Vec::new())));
-        solo.answer(5, ahead(solo), Response::Recalled(Vec::new()));
+        (0..5).for_each(|i| solo.answer(i, solo.section.tip(), Response::OwnVotes(Vec::new())));
+        solo.answer(5, ahead(solo), Response::OwnVotes(Vec::new()));
         assert!(solo.confirms());
     };
-    assert!(follow(&mut recalled(6)));
-    let mut solo = recalled(3);
+    assert!(follow(&mut recovered(6)));
+    let mut solo = recovered(3);
     assert!(!follow(&mut solo) && !follow(&mut solo), "no quorum has answered");
     one_is_ahead(&mut solo);
     assert!(!follow(&mut solo), "the one that is ahead may hold a vote of ours");
@@ -480,7 +480,7 @@ fn a_restarted_elder_asks_again_in_the_next_slot_if_it_may_have_been_there() {
 }
 
 #[test]
-fn a_recall_is_told_the_askers_last_vote_and_those_that_came_early() {
+fn a_vote_recovery_is_told_the_askers_last_vote_and_those_that_came_early() {
     let mut solo = Solo::new();
     for (round, kind) in [(0, Precommit), (1, Precommit), (1, Prevote)] {
         solo.hear_votes([1], round, kind, None);
@@ -495,9 +495,9 @@ fn a_recall_is_told_the_askers_last_vote_and_those_that_came_early() {
         solo.deliver(1, ahead(&solo), message.clone());
     }
     solo.hear(1, early[9].clone());
-    solo.ask(1, Request::Recall);
+    solo.ask(1, Request::OwnVotes);
     let expected = [&[last], &early[9 - EARLY_PER_ELDER..9]].concat();
-    assert_eq!(solo.answers, [Response::Recalled(expected)]);
+    assert_eq!(solo.answers, [Response::OwnVotes(expected)]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::elder::voter::{Voter, VoterEvent};
 use crate::history::{Batch, Change, Draft, Section, SignedVote, Tip, Vote, VoteKind};
 use crate::io::{CallId, Context, DiskId, NetOp, Outbox, RequestId};
 use crate::testing::{Cast, key};
-use crate::wire::{Note, Notice, Reply, Request, Response};
+use crate::wire::{Note, NoteBody, Reply, Request, Response};
 use crate::{Hash, PublicKey, SecretKey, Time};
 
 /// The voter's own number. Elders are numbered in the order in which they propose the first entry.
@@ -241,7 +241,7 @@ impl Solo {
         }
         while let Some(op) = out.poll_net() {
             match op {
-                NetOp::Notify { note: Note { notice: Notice::Consensus(message), .. }, .. } => {
+                NetOp::Notify { note: Note { body: NoteBody::Consensus(message), .. }, .. } => {
                     self.sent.push(message);
                 }
                 NetOp::Call { id, to, .. } => self.calls.push((id, to.key)),

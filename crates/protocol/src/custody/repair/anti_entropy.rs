@@ -1,6 +1,6 @@
-//! The routine *visits*: whom a node surveys and challenges when nothing has happened.
+//! Anti-entropy: whom a node reconciles with and challenges when nothing has happened.
 //!
-//! Each node is challenged every minute by its *wardens*: the four nearest to it that have a chunk
+//! Each node is challenged every minute by the four adults nearest to it that have a chunk
 //! in common with it. So one that withholds its chunks is found in time, unless four more lie.
 
 use std::collections::BTreeSet;
@@ -11,44 +11,44 @@ use crate::custody::catalog::{Catalog, Flags};
 use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::io::Context;
 use crate::network::RECEIPTS;
-use crate::wire::Notice;
+use crate::wire::NoteBody;
 use crate::{Address, Hash, Time};
 
-/// While all is calm, one neighbour is surveyed and challenged this often. A visit usually needs
+/// While all is calm, the node reconciles with one neighbour, and challenges it, this often. An anti-entropy round usually needs
 /// a new connection, and that is nearly all that an idle node's custody costs.
-const VISIT_EVERY: Duration = Duration::from_secs(20);
-/// A ward's proof stands for this long, so it is challenged at every third visit. With half a minute
+const ROUND_EVERY: Duration = Duration::from_secs(20);
+/// A neighbour's proof stands for this long, so it is challenged at every third anti-entropy round. With half a minute
 /// for the verdict, that leaves half of the promised three minutes for those who stand in.
 const PROOF_LASTS: Duration = Duration::from_secs(50);
 /// A neighbour that has been silent for this long should have been removed, so those who watch it
-/// on the ring may be keeping quiet. Each visit then tells an elder, who passes it on.
+/// on the ring may be keeping quiet. Each anti-entropy round then tells an elder, who passes it on.
 const OVERDUE: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
-pub struct Visits {
+pub struct AntiEntropy {
     pub next_at: Time,
-    /// Whom the latest was to.
+    /// Whose turn the latest was.
     pub last: Option<Address>,
 }
 
-impl Visits {
+impl AntiEntropy {
     pub fn new(now: Time, nonces: &mut Nonces) -> Self {
-        Self { next_at: now + VISIT_EVERY * nonces.rng().u32(50..100) / 100, last: None }
+        Self { next_at: now + ROUND_EVERY * nonces.rng().u32(50..100) / 100, last: None }
     }
 
-    /// Begins a visit, and says whose turn it is.
+    /// Begins an anti-entropy round, and says whose turn it is.
     pub fn advance(&mut self, cx: &Context, neighbours: &Neighbours) -> Option<Address> {
-        // Each node has an order of its own, so that every node is visited often by someone.
+        // Each node has an order of its own, so that every node is checked often by someone.
         let turn = |address: &Address| Hash::of("visit", &(cx.address, address));
         let last = self.last.as_ref().map(turn);
         let close = neighbours.within_reach().map(|(address, _)| *address);
         self.last = close.min_by_key(|address| (Some(turn(address)) <= last, turn(address)));
-        self.next_at = cx.now + VISIT_EVERY;
+        self.next_at = cx.now + ROUND_EVERY;
         self.last
     }
 
-    /// The one that is visited, as the connection is open, or else any that claims a chunk. Then
-    /// those that have left a claim unproved, and the wards.
+    /// The one whose turn it is, as the connection is open, or else any that claims a chunk. Then
+    /// those that have left a claim unproved, and those that it falls to this node to challenge.
     pub fn whom_to_challenge(
         &self,
         cx: &Context,
@@ -63,30 +63,36 @@ impl Visits {
         let claims = sets.iter().fold(0, |all, flags| all | flags);
         let claimants = neighbours.within_reach().filter(|(_, n)| n.flag & claims != 0);
         let claimants: Vec<_> = claimants.map(|(address, _)| *address).collect();
-        let visited = self.last.filter(|address| claimants.contains(address));
-        let first = visited.or_else(|| nonces.rng().choice(claimants));
+        let this_turn = self.last.filter(|address| claimants.contains(address));
+        let first = this_turn.or_else(|| nonces.rng().choice(claimants));
         let answering = neighbours.iter().filter(|(_, neighbour)| neighbour.answers());
-        let doubted = answering.filter(|(_, n)| n.failing || n.unproved.is_some()).map(|(a, _)| *a);
-        first.into_iter().chain(doubted).chain(wards(cx, neighbours, &sets)).collect()
+        let suspected =
+            answering.filter(|(_, n)| n.failing || n.unproved.is_some()).map(|(a, _)| *a);
+        first.into_iter().chain(suspected).chain(due_for_challenge(cx, neighbours, &sets)).collect()
     }
 }
 
-/// The neighbours whose warden this node is, and whose proof is due. They are next to it on the
+/// The neighbours that it falls to this node to challenge, and whose proof is due. They are next to it on the
 /// ring of addresses more often than not, and then a connection is open already.
 /// `claims` has each set of neighbours that claim some chunk.
-fn wards(cx: &Context, neighbours: &Neighbours, claims: &BTreeSet<Flags>) -> Vec<Address> {
-    let is_warden = |(ward, neighbour): &(&Address, &Neighbour)| {
+fn due_for_challenge(
+    cx: &Context,
+    neighbours: &Neighbours,
+    claims: &BTreeSet<Flags>,
+) -> Vec<Address> {
+    let is_challenger = |(subject, neighbour): &(&Address, &Neighbour)| {
         let shared = claims.iter().filter(|flags| *flags & neighbour.flag != 0);
         let partners = shared.fold(0, |all, flags| all | flags);
         let nearer = neighbours.iter().filter(|(other, n)| {
-            let is_nearer = other != ward && other.distance(ward) < cx.address.distance(ward);
+            let is_nearer =
+                other != subject && other.distance(subject) < cx.address.distance(subject);
             is_nearer && n.is_sound() && partners & n.flag != 0
         });
         partners != 0 && nearer.count() < RECEIPTS
     };
     let due =
         neighbours.iter().filter(|(_, n)| n.is_sound() && cx.now - n.proved_at >= PROOF_LASTS);
-    due.filter(is_warden).map(|(address, _)| *address).collect()
+    due.filter(is_challenger).map(|(address, _)| *address).collect()
 }
 
 /// Tells an elder of the neighbours that are [`OVERDUE`]. Not if several are: then the quorum is
@@ -99,6 +105,6 @@ pub fn report_overdue(cx: &mut Context, neighbours: &Neighbours, nonces: &mut No
         && let Some(seat) = nonces.rng().choice(&cx.section.authority.seats)
         && seat.address != cx.address
     {
-        cx.notify(seat.key, Notice::Suspect(overdue));
+        cx.notify(seat.key, NoteBody::Suspect(overdue));
     }
 }

@@ -19,7 +19,7 @@ use crate::{Address, Hash, Prefix, Time};
 
 /// A list this long is 4 KB, which costs less than the round trips to narrow it down.
 const SHORT_LIST: u32 = 128;
-/// Enough for a million chunks. It ends the survey of a liar that always has more.
+/// Enough for a million chunks. It ends the reconciliation with a liar that always has more.
 const MAX_STEPS: u32 = 1024;
 /// The time for an answer. It grows with each failure, up to `MAX_PATIENCE` times as much.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,7 +55,7 @@ struct Pass {
 }
 
 #[derive(Clone, Debug)]
-enum Survey {
+enum Reconciliation {
     Due { at: Time, failures: u32 },
     Running { call: CallId, pass: Box<Pass> },
 }
@@ -72,14 +72,14 @@ pub enum Progress {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Surveys(BTreeMap<Address, Survey>);
+pub struct Reconciliations(BTreeMap<Address, Reconciliation>);
 
-impl Surveys {
-    /// Asks for a survey of `neighbour` that begins no sooner than now.
+impl Reconciliations {
+    /// Asks for a reconciliation with `neighbour` that begins no sooner than now.
     pub fn request(&mut self, now: Time, neighbour: Address) {
-        match self.0.entry(neighbour).or_insert(Survey::Due { at: now, failures: 0 }) {
-            Survey::Due { at, .. } => *at = now.min(*at),
-            Survey::Running { pass, .. } => pass.outdated = true,
+        match self.0.entry(neighbour).or_insert(Reconciliation::Due { at: now, failures: 0 }) {
+            Reconciliation::Due { at, .. } => *at = now.min(*at),
+            Reconciliation::Running { pass, .. } => pass.outdated = true,
         }
     }
 
@@ -90,33 +90,33 @@ impl Surveys {
     /// Whether `neighbour` has begun to answer, and has not been failing.
     pub fn is_advancing(&self, neighbour: &Address) -> bool {
         matches!(self.0.get(neighbour),
-            Some(Survey::Running { pass, .. }) if pass.failures == 0 && pass.taken > 1)
+            Some(Reconciliation::Running { pass, .. }) if pass.failures == 0 && pass.taken > 1)
     }
 
     pub fn any_running(&self) -> bool {
         self.0
             .values()
-            .any(|survey| matches!(survey, Survey::Running { pass, .. } if pass.failures == 0))
+            .any(|reconciliation| matches!(reconciliation, Reconciliation::Running { pass, .. } if pass.failures == 0))
     }
 
     /// Whom this call went to.
     pub fn callee(&self, id: CallId) -> Option<Address> {
-        let waits = |survey: &Survey| matches!(survey, Survey::Running { call, .. } if *call == id);
-        self.0.iter().find(|(_, survey)| waits(survey)).map(|(address, _)| *address)
+        let waits = |reconciliation: &Reconciliation| matches!(reconciliation, Reconciliation::Running { call, .. } if *call == id);
+        self.0.iter().find(|(_, reconciliation)| waits(reconciliation)).map(|(address, _)| *address)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
         self.0
             .values()
-            .filter_map(|s| if let Survey::Due { at, .. } = s { Some(*at) } else { None })
+            .filter_map(|s| if let Reconciliation::Due { at, .. } = s { Some(*at) } else { None })
             .min()
     }
 
-    /// Drops the surveys of those who are gone or silent.
+    /// Drops the reconciliations with those who are gone or silent.
     pub fn prune(&mut self, cx: &mut Context, neighbours: &Neighbours) {
-        self.0.retain(|address, survey| {
+        self.0.retain(|address, reconciliation| {
             let keep = neighbours.get(address).is_some_and(|neighbour| neighbour.answers());
-            if let (Survey::Running { call, .. }, false) = (survey, keep) {
+            if let (Reconciliation::Running { call, .. }, false) = (reconciliation, keep) {
                 cx.out.cancel(*call);
             }
             keep
@@ -124,8 +124,8 @@ impl Surveys {
     }
 
     pub fn start_due(&mut self, cx: &mut Context, neighbours: &Neighbours, nonces: &mut Nonces) {
-        for (address, survey) in &mut self.0 {
-            if let Survey::Due { at, failures } = *survey
+        for (address, reconciliation) in &mut self.0 {
+            if let Reconciliation::Due { at, failures } = *reconciliation
                 && at <= cx.now
             {
                 let share = neighbours.share().clone();
@@ -138,7 +138,8 @@ impl Surveys {
                     outdated: false,
                     news: false,
                 });
-                *survey = Survey::Running { call: pass.ask(cx, neighbours, address), pass };
+                *reconciliation =
+                    Reconciliation::Running { call: pass.ask(cx, neighbours, address), pass };
             }
         }
     }
@@ -151,7 +152,7 @@ impl Surveys {
         from: Address,
         result: CallResult,
     ) -> Progress {
-        let Some(Survey::Running { mut pass, .. }) = self.0.remove(&from) else {
+        let Some(Reconciliation::Running { mut pass, .. }) = self.0.remove(&from) else {
             return Progress::Going;
         };
         if let Ok(Reply { response: wire::Response::Refused(why), .. }) = result
@@ -167,11 +168,11 @@ impl Surveys {
         if taken.is_none() {
             let wait = back_off(RETRY, pass.failures);
             let failures = pass.failures.saturating_add(1);
-            self.0.insert(from, Survey::Due { at: cx.now + wait, failures });
+            self.0.insert(from, Reconciliation::Due { at: cx.now + wait, failures });
             return Progress::Failed;
         } else if !pass.steps.is_empty() {
             let call = pass.ask(cx, neighbours, &from);
-            self.0.insert(from, Survey::Running { call, pass });
+            self.0.insert(from, Reconciliation::Running { call, pass });
             return Progress::Going;
         } else if pass.outdated {
             self.request(cx.now, from);
@@ -184,14 +185,15 @@ impl Surveys {
 
 impl Pass {
     fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, whom: &Address) -> CallId {
-        let neighbour = neighbours.get(whom).expect("surveys are pruned with the neighbours");
+        let neighbour =
+            neighbours.get(whom).expect("reconciliations are pruned with the neighbours");
         let share = self.share.clone();
         self.taken += 1;
         let timeout = TIMEOUT * MAX_PATIENCE.min(self.failures.saturating_add(1));
         match *self.steps.last().expect("the pass has not ended") {
             Step::Compare(prefix) => {
-                let doubts = if self.taken == 1 { neighbours.doubts() } else { Vec::new() };
-                let compare = Request::Compare { share, prefix, salt: self.salt, doubts };
+                let suspicions = if self.taken == 1 { neighbours.suspicions() } else { Vec::new() };
+                let compare = Request::Compare { share, prefix, salt: self.salt, suspicions };
                 neighbour.call(cx, compare, timeout)
             }
             Step::List { prefix, after, count } => {
@@ -216,7 +218,12 @@ impl Pass {
             (Step::Compare(prefix), Response::Digests { parts: digests, full, leaving }) => {
                 neighbours.note(&from, |n| (n.full, n.leaving) = (full, leaving));
                 (digests.len() == parts(prefix).len()).then_some(())?;
-                self.compare(catalog, (flag, &neighbours.duty_of(cx, from)), prefix, digests);
+                self.compare(
+                    catalog,
+                    (flag, &neighbours.assigned_share_of(cx, from)),
+                    prefix,
+                    digests,
+                );
             }
             (Step::List { prefix, after, count }, Response::List { chunks, more }) => {
                 (chunks.len() <= PAGE).then_some(())?;
@@ -272,7 +279,7 @@ impl Pass {
     fn guess(
         &self,
         catalog: &mut Catalog,
-        (flag, duty): (Flags, &Share),
+        (flag, assigned_share): (Flags, &Share),
         part: Prefix,
         theirs: Option<Digest>,
     ) -> Result<(), u32> {
@@ -282,8 +289,9 @@ impl Pass {
         if theirs == before {
             return Ok(());
         }
-        let dutiful =
-            |a: &Address, _: &Known| theirs.is_some() && duty.covers(a) && self.share.covers(a);
+        let dutiful = |a: &Address, _: &Known| {
+            theirs.is_some() && assigned_share.covers(a) && self.share.covers(a)
+        };
         let expected = catalog.digest(&self.salt, part, dutiful);
         if theirs != expected {
             return Err(Digest::count(before).max(Digest::count(expected)));

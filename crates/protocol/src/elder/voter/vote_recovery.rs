@@ -1,6 +1,6 @@
 //! A restarted elder asks the others for its own votes before it casts more.
 //!
-//! That catches an honest restore from a backup. It is no proof, as the only witness may be away.
+//! That catches an honest restore from a backup. It is no proof, as the only elder that saw the vote may be away.
 //! The elder waits for everyone for a while, then makes do with a quorum and keeps asking the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const SLOWEST_RETRY: Duration = Duration::from_secs(4);
 
 /// The asking, for one slot.
-pub struct Recall {
+pub struct VoteRecovery {
     unanswered: BTreeSet<PublicKey>,
     /// Those of the unanswered who say that the slot is filled.
     ahead: BTreeSet<PublicKey>,
@@ -27,15 +27,15 @@ pub struct Recall {
     retry_at: Option<Time>,
     retry_gap: Duration,
     satisfied: bool,
-    /// Whether an earlier slot's recall was satisfied already.
+    /// Whether an earlier slot's vote recovery was satisfied already.
     is_encore: bool,
 }
 
-impl Recall {
+impl VoteRecovery {
     /// Asks all other elders about the slot after `cx.section`.
     pub fn new(cx: &mut Context) -> Self {
         let seated = cx.section.authority.seats.iter().map(|seat| seat.key);
-        let mut recall = Self {
+        let mut vote_recovery = Self {
             unanswered: seated.filter(|key| *key != cx.key.public()).collect(),
             ahead: BTreeSet::new(),
             calls: BTreeMap::new(),
@@ -45,8 +45,8 @@ impl Recall {
             satisfied: false,
             is_encore: false,
         };
-        recall.ask(cx);
-        recall
+        vote_recovery.ask(cx);
+        vote_recovery
     }
 
     /// The section has moved on. If we may have been there before, asks again for the new slot.
@@ -111,7 +111,7 @@ impl Recall {
     fn ask(&mut self, cx: &mut Context) {
         for elder in &self.unanswered {
             if !self.calls.values().any(|callee| callee == elder) {
-                self.calls.insert(cx.call(*elder, Request::Recall, PATIENCE), *elder);
+                self.calls.insert(cx.call(*elder, Request::OwnVotes, PATIENCE), *elder);
             }
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::history::{Observation, Section};
 use crate::io::{CallId, CallResult, Context};
 use crate::map::Map;
-use crate::wire::{Notice, Request};
+use crate::wire::{NoteBody, Request};
 use crate::{Address, Prefix, PublicKey, Time};
 
 /// The pause between looks at the other side starts here and grows by as much each time.
@@ -21,7 +21,7 @@ const LOOK_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub struct Envoy {
+pub struct MergeCoordinator {
     /// Sides that claim to have prepared to merge, at most one for each bit of the prefix, and who last said
     /// so. A side that has shrunk may have nobody left whom this node's routes lead to.
     asking: BTreeMap<Prefix, PublicKey>,
@@ -29,13 +29,13 @@ pub struct Envoy {
     pause: Duration,
     /// How many times it has looked.
     looks: usize,
-    /// The latest roll call of the sibling's elders.
+    /// The latest quorum check of the sibling's elders.
     pings: BTreeSet<CallId>,
-    /// How many more of them must answer; none before the first roll call.
+    /// How many more of them must answer; none before the first quorum check.
     missing: Option<usize>,
 }
 
-impl Envoy {
+impl MergeCoordinator {
     /// Takes an unproved claim that the section `from` wants to merge with this side.
     pub fn handle_ask(&mut self, section: &Section, from: Prefix, sender: PublicKey) {
         if other_sides(section.prefix()).any(|side| side == from) {
@@ -69,18 +69,18 @@ impl Envoy {
 
     /// Every other look goes first to one of the side's elders, each in turn. A lookup takes any
     /// answer that is not behind the map, so one stale or lying node could hide a seal for good.
-    pub fn witness(&self, map: &Map, side: &Address) -> Option<PublicKey> {
+    pub fn informant(&self, map: &Map, side: &Address) -> Option<PublicKey> {
         let seats = &map.anchor(side).1.last_seen.as_ref()?.authority.seats;
         let seat = seats.get((self.looks / 2).checked_rem(seats.len())?)?;
         self.looks.is_multiple_of(2).then_some(seat.key)
     }
 
-    /// Acts on a fresh look at the sibling's side: asks it to prepare a merge, or calls its roll.
+    /// Acts on a fresh look at the sibling's side: asks it to prepare a merge, or checks that it has a quorum.
     pub fn handle_sibling(&mut self, cx: &mut Context, other: &Section) {
         let Some(depth) = cx.section.prepared_merge else { return };
         let elders = other.authority.seats.iter().map(|seat| cx.book.peer(seat.key));
         if other.prepared_merge.is_none_or(|prepared| prepared > depth) {
-            elders.for_each(|elder| cx.out.notify(elder, Notice::Merge));
+            elders.for_each(|elder| cx.out.notify(elder, NoteBody::Merge));
         } else if cx.section.merge_observation(other) == Some(Observation::SiblingWaits) {
             let ping = |elder| cx.out.call(elder, other.tip(), Request::Ping, PING_TIMEOUT);
             self.pings = elders.map(ping).collect();

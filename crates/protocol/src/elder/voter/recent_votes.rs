@@ -22,12 +22,12 @@ const SLOTS_KEPT: usize = 16;
 
 /// Each slot's votes with the precommit that decided it, the latest first.
 #[derive(Default)]
-pub struct Aftermath {
+pub struct RecentVotes {
     slots: VecDeque<(Ballots, Vote)>,
     evidence: Vec<Equivocation>,
 }
 
-impl Aftermath {
+impl RecentVotes {
     /// Takes the votes of the slot that has ended, and gives the elders who have cast none.
     /// Gives nobody if `cx.section` has skipped that slot's entry.
     pub fn close(

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::agenda::Agenda;
+use super::pending_changes::PendingChanges;
 use crate::Address;
 use crate::history::{Observation, Section};
 use crate::io::Context;
@@ -21,25 +21,25 @@ const GIVE_UP_AFTER: u32 = 2 * INACTIVE_AFTER;
 /// The ticks that each has been charged in this term. One "ready" does not clear them, or two
 /// liars could take turns.
 #[derive(Debug, Default)]
-pub struct Laggards(BTreeMap<Address, u32>);
+pub struct Inactivity(BTreeMap<Address, u32>);
 
-impl Laggards {
+impl Inactivity {
     pub fn handle_section(&mut self, section: &Section, before: &Section) {
         let same_term = section.authority == before.authority;
         self.0.retain(|address, _| same_term && section.is_adult(address));
     }
 
-    /// Charges a tick to the successors that the `agenda` waits for, and to the `silent` elders.
+    /// Charges a tick to the successors that the `pending_changes` wait for, and to the `silent` elders.
     pub fn count(
         &mut self,
         cx: &Context,
-        agenda: &Agenda,
+        pending_changes: &PendingChanges,
         silent: Vec<Address>,
         liveness: &mut Liveness,
     ) {
-        for address in agenda.unready(cx.section).into_iter().chain(silent) {
+        for address in pending_changes.unready(cx.section).into_iter().chain(silent) {
             liveness.check(cx, address);
-            if agenda.awaits_split() {
+            if pending_changes.awaits_split() {
                 liveness.hasten(cx, address);
             }
             if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
@@ -59,11 +59,11 @@ impl Laggards {
     pub fn observations(
         &self,
         section: &Section,
-        agenda: &Agenda,
+        pending_changes: &PendingChanges,
         liveness: &Liveness,
     ) -> impl Iterator<Item = Observation> {
         let slow = self.0.iter().filter(|(_, ticks)| **ticks >= INACTIVE_AFTER).map(|(a, _)| *a);
-        let unready = agenda.unready(section);
+        let unready = pending_changes.unready(section);
         let absent = liveness.unreachable().map(|(a, _)| a).filter(move |a| unready.contains(a));
         slow.chain(absent)
             .filter(|address| !section.is_ranked_last(address))

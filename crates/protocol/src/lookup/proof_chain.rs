@@ -17,9 +17,9 @@ pub(super) const STEPS_PER_CORRECTION: usize = 96;
 
 /// Verified steps, by the authority that each one installed.
 #[derive(Debug, Default)]
-pub struct Lineage(BTreeMap<Hash, Arc<Certified>>);
+pub struct ProofChain(BTreeMap<Hash, Arc<Certified>>);
 
-impl Lineage {
+impl ProofChain {
     /// Whether `step` can ever be part of the proof of a section that covers `address`. A proof
     /// leads back to the parent at a split and to the 0-child at a merge commit. So those are the steps
     /// of the address's own prefixes and their leftmost parts: at most one chain for each bit.

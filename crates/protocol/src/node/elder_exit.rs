@@ -21,7 +21,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 const LINGER: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
-pub struct Farewell {
+pub struct ElderExit {
     /// That of the last entry that the node had a say in.
     generation: Generation,
     informed: BTreeSet<PublicKey>,
@@ -31,7 +31,7 @@ pub struct Farewell {
     stays_until: Time,
 }
 
-impl Farewell {
+impl ElderExit {
     /// None unless `key` is among the elders who decided the last entry of `section`.
     pub fn owed(now: Time, section: &Section, key: &PublicKey) -> Option<Self> {
         section.certified.as_ref()?.header.authority.index_of(key)?;

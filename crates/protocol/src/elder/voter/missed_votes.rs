@@ -2,7 +2,7 @@
 //!
 //! An elder is silent once it has missed several heights in a row *and* those span some time, so
 //! that a burst of heights during a short pause proves nothing. When heights do not come by
-//! themselves, a roll call asks for an empty one.
+//! themselves, a heartbeat asks for an empty one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,9 +14,9 @@ use crate::{Address, PublicKey, Time};
 const SILENT_HEIGHTS: u32 = 3;
 /// Longer than a restart or a stall of a busy machine.
 const SILENT_SPAN: Duration = Duration::from_secs(15);
-/// The gap between roll calls while an elder is in doubt.
-const DOUBT_GAP: Duration = Duration::from_secs(6);
-/// The gap otherwise, at the start of a term. It doubles with each roll call, or more than half of
+/// The gap between heartbeats while an elder is suspected.
+const SUSPECT_GAP: Duration = Duration::from_secs(6);
+/// The gap otherwise, at the start of a term. It doubles with each heartbeat, or more than half of
 /// a section's history would be empty entries.
 const IDLE_GAP: Duration = Duration::from_secs(600);
 /// This adds 18 entries a day to an idle section's history.
@@ -38,16 +38,16 @@ impl Absence {
 }
 
 /// Who has stopped voting.
-pub struct Attendance {
+pub struct MissedVotes {
     absences: BTreeMap<PublicKey, Absence>,
-    /// The end of the last height, or the last roll call.
+    /// The end of the last height, or the last heartbeat.
     idle_since: Time,
     last_height: Time,
     idle_gap: Duration,
     next_look: Time,
 }
 
-impl Attendance {
+impl MissedVotes {
     /// Nobody has missed anything.
     pub fn new(now: Time) -> Self {
         let (absences, next_look) = (BTreeMap::new(), now + IDLE_GAP);
@@ -68,14 +68,14 @@ impl Attendance {
             }
         }
         // Another elder's timer may have run out a little sooner than this one's.
-        let was_roll_call = now - self.last_height >= self.idle_gap - self.idle_gap / 16;
+        let was_heartbeat = now - self.last_height >= self.idle_gap - self.idle_gap / 16;
         if section.authority.since == section.generation {
             self.idle_gap = IDLE_GAP;
-        } else if was_roll_call {
+        } else if was_heartbeat {
             self.idle_gap = (self.idle_gap * 2).min(MAX_IDLE_GAP);
         }
         (self.idle_since, self.last_height) = (now, now);
-        self.next_look = now + if self.absences.is_empty() { self.idle_gap } else { DOUBT_GAP };
+        self.next_look = now + if self.absences.is_empty() { self.idle_gap } else { SUSPECT_GAP };
     }
 
     /// An elder's vote has come late.
@@ -88,14 +88,14 @@ impl Attendance {
         self.unexplained(absent).filter(|run| run.exceeds(1)).map(|run| run.address).collect()
     }
 
-    /// Whether to call the roll now.
-    pub fn take_roll_call(&mut self, now: Time, absent: &BTreeSet<PublicKey>) -> bool {
+    /// Whether to ask for a heartbeat entry now.
+    pub fn take_heartbeat(&mut self, now: Time, absent: &BTreeSet<PublicKey>) -> bool {
         if now < self.next_look {
             return false;
         }
         // Go on after our own mind is made up: a quorum must see it, and some began to count later.
-        let doubt = self.unexplained(absent).any(|run| !run.exceeds(2));
-        let due = doubt || now - self.idle_since >= self.idle_gap;
+        let is_suspect = self.unexplained(absent).any(|run| !run.exceeds(2));
+        let due = is_suspect || now - self.idle_since >= self.idle_gap;
         if due {
             self.idle_since = now;
         }
@@ -103,7 +103,7 @@ impl Attendance {
         due
     }
 
-    /// When a roll call may be due.
+    /// When a heartbeat may be due.
     pub fn poll_timeout(&self) -> Time {
         self.next_look
     }

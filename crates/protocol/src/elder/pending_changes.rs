@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::laggards::Laggards;
+use super::inactivity::Inactivity;
 use super::revocations::{due_notices, is_live};
 use crate::history::{
     Batch, Change, Equivocation, Intent, Invalid, Join, MemberRequest, Observation, Ready, Report,
@@ -19,7 +19,7 @@ const MAX_JOINS: usize = 4 * Batch::MAX_CHANGES;
 
 /// Everything in it has been verified, and still applies to the section.
 #[derive(Debug)]
-pub struct Agenda {
+pub struct PendingChanges {
     joins: BTreeMap<Address, (Join, Contact)>,
     member_requests: BTreeMap<Address, MemberRequest>,
     bans: BTreeMap<PublicKey, Equivocation>,
@@ -91,7 +91,7 @@ impl Evidence {
     }
 }
 
-impl Agenda {
+impl PendingChanges {
     pub fn new(network: &Network, section: &Section) -> Self {
         let (joins, member_requests, bans, versions) = Default::default();
         Self { joins, member_requests, bans, versions, evidence: Evidence::new(network, section) }
@@ -252,12 +252,12 @@ impl Agenda {
     pub fn succession(
         &self,
         section: &Section,
-        laggards: &Laggards,
+        inactivity: &Inactivity,
         may_split: bool,
     ) -> Option<Change> {
         let evidence = &self.evidence;
         let awaited = |seat: &Seat| {
-            !section.authority.has(&seat.key) && !laggards.has_given_up_on(&seat.address)
+            !section.authority.has(&seat.key) && !inactivity.has_given_up_on(&seat.address)
         };
         let split = evidence.split.as_ref().filter(|_| may_split).and_then(|[zero, one]| {
             let mut ready = evidence.readiness(zero, awaited)?;
@@ -296,8 +296,12 @@ impl Agenda {
     /// As many changes to members and names as fit together, the most urgent first.
     pub fn batch(&self, cx: &Context) -> Option<Change> {
         let (network, section) = (cx.network, cx.section);
-        let mut room =
-            Room { section, named: BTreeSet::new(), unnamed: 0, adults: section.adults().count() };
+        let mut room = BatchBudget {
+            section,
+            named: BTreeSet::new(),
+            unnamed: 0,
+            adults: section.adults().count(),
+        };
         let notices = due_notices(cx).filter(|_| room.reserve()).map(Box::new);
         let mut batch = Batch { notices, ..Batch::default() };
         let banned = |evidence: &&Equivocation| {
@@ -402,14 +406,14 @@ impl Radii {
 }
 
 /// What is left in a batch that is being filled.
-struct Room<'a> {
+struct BatchBudget<'a> {
     section: &'a Section,
     named: BTreeSet<Address>,
     unnamed: usize,
     adults: usize,
 }
 
-impl Room<'_> {
+impl BatchBudget<'_> {
     /// Makes room for a change to `address`, if there is any.
     fn name(&mut self, address: Address) -> bool {
         !self.is_full() && self.named.insert(address)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Directions;
 use super::fallback::{Recency, Tally};
-use super::lineage::STEPS_PER_CORRECTION;
+use super::proof_chain::STEPS_PER_CORRECTION;
 use super::start::{members, starting_points};
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
 use crate::contact::Book;
@@ -17,7 +17,7 @@ use crate::history::{Generation, Tip};
 use crate::io::{CallId, CallResult, Outbox};
 use crate::map::{Correction, Map, Rejected};
 use crate::notice::RootNotice;
-use crate::wire::{Notice, Request, Response};
+use crate::wire::{NoteBody, Request, Response};
 use crate::{Address, Contact, Network, Peer, Prefix, PublicKey, Time, codec};
 
 /// A lookup ends once this many paths have led to nodes that know less than it wants. That
@@ -96,7 +96,7 @@ impl Ask {
 
 /// A map, the contacts of its members, and the lookups that keep both current.
 #[derive(Debug)]
-pub struct Navigator {
+pub struct Resolver {
     network: Network,
     map: Map,
     book: Book,
@@ -115,7 +115,7 @@ pub struct Navigator {
     recency: Recency,
 }
 
-impl Navigator {
+impl Resolver {
     /// `fallback` are nodes to ask when no known member helps, such as a ticket's peers.
     pub fn new(
         network: Network,
@@ -395,7 +395,7 @@ impl Navigator {
         let mut newer =
             correction.contacts.iter().filter_map(|theirs| self.book.newer_than(theirs));
         if let Some(contact) = newer.next() {
-            out.notify(ask.hop.peer.clone(), Notice::Moved(contact.clone()));
+            out.notify(ask.hop.peer.clone(), NoteBody::Moved(contact.clone()));
         }
         self.learn_contacts(&ask.address, correction.contacts);
         if ask.address != target {
@@ -496,15 +496,15 @@ impl Navigator {
         let is_lost =
             wanted && lookup.behind.len() < PATHS_BEHIND && lookup.error != LookupError::Fork;
         let may_skip = is_lost && self.recency.allows_skip(now, &self.map, &target);
-        let witnesses = lookup.tally.majority().filter(|_| may_skip);
-        if witnesses.is_some() {
+        let agreeing = lookup.tally.majority().filter(|_| may_skip);
+        if agreeing.is_some() {
             self.map.skip(&target);
         }
         for (address, at_least) in lookup.wanted {
             if !prefix.covers(&address) {
                 self.refresh(now, out, address, at_least, Vec::new());
-            } else if let Some(witnesses) = &witnesses {
-                self.refresh(now, out, address, at_least, witnesses.clone());
+            } else if let Some(agreeing) = &agreeing {
+                self.refresh(now, out, address, at_least, agreeing.clone());
             } else {
                 self.done.push_back((address, Err(lookup.error)));
             }

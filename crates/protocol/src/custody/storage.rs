@@ -13,7 +13,7 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::room::{Load, Room, Watermark};
+use super::room::{DiskBudget, Load, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
 use crate::io::{Context, DiskId, Origin, RequestId, back_off};
@@ -35,7 +35,7 @@ pub enum Work {
     Cut(Range<u32>),
     /// Finds out how much the disk could still take. The chunk need not be there.
     Measure,
-    /// The caller has verified the chunk, and asked [`Shelf::fits`].
+    /// The caller has verified the chunk, and asked [`Storage::fits`].
     Store(Chunk),
     /// Frees the room of a chunk this long, which has already left the catalog.
     Delete(u32),
@@ -119,8 +119,8 @@ impl SetAside {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Shelf {
-    /// What is on the shelf, and what should be. Only the shelf changes what is *held*.
+pub struct Storage {
+    /// What is stored, and what should be. Only this type changes what is *held*.
     pub catalog: Catalog,
     /// Copies found damaged or gone.
     pub damaged: u64,
@@ -135,11 +135,11 @@ pub struct Shelf {
     waiting: VecDeque<Job>,
 }
 
-impl Shelf {
+impl Storage {
     pub fn new(capacity: Option<u64>, chunks: Vec<(Address, u32)>) -> Self {
-        let mut shelf = Self { capacity, ..Self::default() };
-        chunks.into_iter().for_each(|(address, len)| shelf.catalog.hold(address, len));
-        shelf
+        let mut storage = Self { capacity, ..Self::default() };
+        chunks.into_iter().for_each(|(address, len)| storage.catalog.hold(address, len));
+        storage
     }
 
     /// Takes over the copies that were set aside before this start.
@@ -178,8 +178,8 @@ impl Shelf {
     }
 
     /// The room, as it is while the work that has been asked for goes on.
-    pub fn room(&self) -> Room {
-        let mut room = Room { capacity: self.capacity, load: self.load, used: self.used() };
+    pub fn room(&self) -> DiskBudget {
+        let mut room = DiskBudget { capacity: self.capacity, load: self.load, used: self.used() };
         for job in self.jobs() {
             match &job.work {
                 Work::Store(chunk) => {
@@ -396,12 +396,12 @@ mod tests {
         let (now, out) = (Time::default(), &mut Default::default());
         let notices = &Default::default();
         let cx = &mut Context { now, network, key, address, section, book, notices, out };
-        let mut shelf = Shelf::default();
-        shelf.submit(cx, address, Work::Store(chunk.clone()), Purpose::Nobody);
-        shelf.submit(cx, address, Work::Check, Purpose::Nobody);
+        let mut storage = Storage::default();
+        storage.submit(cx, address, Work::Store(chunk.clone()), Purpose::Nobody);
+        storage.submit(cx, address, Work::Check, Purpose::Nobody);
         let mut finish = |result| {
-            let id = *shelf.running.keys().next().unwrap();
-            shelf.finish(cx, id, result).unwrap().1
+            let id = *storage.running.keys().next().unwrap();
+            storage.finish(cx, id, result).unwrap().1
         };
         // The file has got its name, but the folder could not be synced.
         finish(Err(DiskError::Failed)).unwrap_err();
