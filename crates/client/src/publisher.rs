@@ -23,7 +23,7 @@ use crate::file::{Builder, Shape};
 use crate::progress::Meter;
 use crate::scan::Tree;
 use crate::waits::{Patience, Waits};
-use crate::window::{Room, Window};
+use crate::window::{Permit, Window};
 use crate::{Error, Link, Progress, Wait};
 
 /// A chunk waits for its fourth fastest holder, which on mixed homes takes up to two seconds. This much is
@@ -251,7 +251,7 @@ impl<'a> Transfer<'a> {
     /// another pass.
     async fn save(
         &self,
-        mut room: Option<Room<'_>>,
+        mut room: Option<Permit<'_>>,
         address: Address,
         chunk: Bytes,
     ) -> Result<bool, Error> {

@@ -50,20 +50,20 @@ impl Window {
     }
 
     /// Waits for room for so many bytes of one chunk. Callers are admitted in turn.
-    pub async fn admit(&self, bytes: u64) -> Room<'_> {
+    pub async fn admit(&self, bytes: u64) -> Permit<'_> {
         let permit =
             self.free.acquire_many(self.cost(bytes)).await.expect("a window is never closed");
-        Room { window: self, permit }
+        Permit { window: self, permit }
     }
 }
 
 /// A chunk's place in a window, until this is dropped.
-pub(crate) struct Room<'a> {
+pub(crate) struct Permit<'a> {
     window: &'a Window,
     permit: SemaphorePermit<'a>,
 }
 
-impl Room<'_> {
+impl Permit<'_> {
     /// Awaits the chunk's way over the network, and sizes the window by how long that takes.
     pub async fn carry<T>(&mut self, transfer: impl Future<Output = T>) -> T {
         let start = Instant::now();

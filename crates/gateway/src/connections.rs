@@ -37,13 +37,13 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 /// The open connections, by source and then by age. A trusted proxy's have no source, as each may
 /// carry any reader.
 #[derive(Default)]
-struct Crowd {
+struct OpenConnections {
     by_source: BTreeMap<Option<Source>, BTreeMap<u64, AbortHandle>>,
     places: HashMap<Id, (Option<Source>, u64)>,
     accepted: u64,
 }
 
-impl Crowd {
+impl OpenConnections {
     fn insert(&mut self, source: Option<Source>, task: AbortHandle) {
         self.accepted += 1;
         self.places.insert(task.id(), (source, self.accepted));
@@ -84,13 +84,14 @@ pub(crate) async fn accept(
     budget: Arc<Budget>,
     proxies: Arc<[TrustedProxy]>,
 ) -> Infallible {
-    let (mut connections, mut crowd) = (JoinSet::<io::Result<()>>::new(), Crowd::default());
+    let (mut connections, mut open) =
+        (JoinSet::<io::Result<()>>::new(), OpenConnections::default());
     loop {
         tokio::select! {
             biased;
             Some(ended) = connections.join_next_with_id() => match ended {
                 Ok((id, result)) => {
-                    crowd.remove(id);
+                    open.remove(id);
                     result.unwrap_or_else(|error| debug!("a connection ended early: {error}"));
                 }
                 Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
@@ -99,10 +100,10 @@ pub(crate) async fn accept(
                 Ok((stream, from)) => {
                     let peer = from.ip();
                     let source = (!proxy::is_trusted(&proxies, peer)).then(|| Source::of(Some(peer)));
-                    if crowd.make_way(source) {
+                    if open.make_way(source) {
                         let conversation =
                             converse(stream, peer, proxies.clone(), router.clone(), budget.clone());
-                        crowd.insert(source, connections.spawn(conversation));
+                        open.insert(source, connections.spawn(conversation));
                     }
                 }
                 Err(error) => {

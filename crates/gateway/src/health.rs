@@ -90,17 +90,17 @@ pub(crate) struct Verdict {
     pub condition: Condition,
     pub tally: Tally,
     /// None until half of its adults have answered.
-    pub room: Option<Room>,
+    pub room: Option<Capacity>,
 }
 
 /// The bytes of chunks that a section has, before copies are made, and about how many it can take.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Room {
+pub(crate) struct Capacity {
     stored: f64,
     most: f64,
 }
 
-impl Room {
+impl Capacity {
     /// From the capacity of each adult that has answered, and what its share takes.
     fn estimate(section: &Section, params: &Params, answers: &Answers) -> Option<Self> {
         let stats = section.adults().filter_map(|(_, adult)| *answers.get(&adult.key)?);
@@ -171,7 +171,7 @@ impl Health {
 
     /// The section that will refuse publishers first, and its room. New chunks fall evenly on all
     /// addresses, so with it comes how many bytes of them the whole network takes until then.
-    pub fn tightest(&self) -> Option<(Prefix, Room, u64)> {
+    pub fn tightest(&self) -> Option<(Prefix, Capacity, u64)> {
         let rooms = self.sections.iter().filter_map(|(prefix, verdict)| {
             let sections = 2u64.saturating_pow(prefix.depth().into());
             Some((*prefix, verdict.room?, verdict.room?.free_bytes().saturating_mul(sections)))
@@ -221,7 +221,7 @@ fn judge(section: &Section, params: &Params, answers: &Answers) -> Verdict {
     } else {
         Condition::Sound
     };
-    Verdict { condition, tally, room: Room::estimate(section, params, answers) }
+    Verdict { condition, tally, room: Capacity::estimate(section, params, answers) }
 }
 
 #[cfg(test)]
@@ -249,11 +249,11 @@ mod tests {
                 ..Stats::default()
             };
             let answers = (0..20).map(|n| (PublicKey([n; 32]), Some(stats(n)))).collect();
-            let room = Room::estimate(&section, &params, &answers).unwrap();
+            let room = Capacity::estimate(&section, &params, &answers).unwrap();
             (room.percent_full(), room.free_bytes())
         };
         assert_eq!(room(1000), (43, 1285));
         assert_eq!(room(u64::MAX), (39, 1533));
-        assert_eq!(Room::estimate(&section, &params, &Answers::new()), None);
+        assert_eq!(Capacity::estimate(&section, &params, &Answers::new()), None);
     }
 }

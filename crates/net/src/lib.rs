@@ -27,7 +27,7 @@
 //! |---|---|
 //! | `transport` | What a driver holds. |
 //! | `tasks` | All that runs: dialling and listening, calls out and in, and staying at a relay. |
-//! | `hub` | The one of each part below that those tasks share. |
+//! | `shared` | The one of each part below that those tasks share. |
 //! | `peers` | Whom we are connected to, and what members and strangers may each cost us. |
 //! | `stream`, `parity`, `pacer`, `turns` | Moving one frame over one QUIC stream, in spite of loss, and under limits that are shared fairly. |
 //! | `meter` | The month's traffic, against its owner's allowance. |
@@ -37,7 +37,7 @@
 //! | `thread` | Where a client's tasks run. |
 //! | `config`, `frame`, `fault`, `stats`, `sync`, `tls` | The vocabulary. |
 //!
-//! A call leaves by `tasks/outbound`, which has `tasks/dial` make a line if there is none, and
+//! A call leaves by `tasks/outbound`, which has `tasks/dial` make a connection if there is none, and
 //! `stream` move the frame as `pacer` allows. At the other end `tasks/inbound` claims room for it
 //! and queues it for the [`Transport`], and the reply comes back on the same stream.
 
@@ -45,7 +45,6 @@ mod config;
 mod contacts;
 mod fault;
 mod frame;
-mod hub;
 mod meter;
 mod pacer;
 mod parity;
@@ -53,6 +52,7 @@ mod peers;
 mod progress;
 mod quic;
 mod relays;
+mod shared;
 mod stats;
 mod stream;
 mod sync;

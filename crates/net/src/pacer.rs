@@ -7,7 +7,7 @@
 //! A stranger's probes and tiny messages must wait, or a flood of them would leave nothing to share.
 //! They have turns of their own, so that they do not wait for anyone's chunk.
 //!
-//! With or without a limit, repair also keeps to the rate of the uplink's [`Gauge`]. There readers
+//! With or without a limit, repair also keeps to the rate of the uplink's [`UplinkEstimator`]. There readers
 //! do not wait either, so a wrong rate never holds them back. But their bytes take their turns
 //! afterwards: repair stands still while they go, and they find no queue.
 
@@ -21,14 +21,14 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::frame::SMALL_BYTES;
 use crate::meter::Meter;
-use crate::quic::gauge::Gauge;
+use crate::quic::estimator::UplinkEstimator;
 use crate::stats::Tally;
 use crate::sync::lock;
 use crate::turns::{Initiator, Piece, Turns, Waiter};
 
 /// Questions and receipts are shorter than this. Holding them up would idle the other direction.
 const TINY_BYTES: usize = 256;
-/// Proofs of a copy are shorter than this. A gauge may be wrong, and must not make them late.
+/// Proofs of a copy are shorter than this. An estimator may be wrong, and must not make them late.
 const BULK_BYTES: usize = 20 * 1024;
 /// A piece takes this long, which bounds the wait of a higher priority.
 const PIECE: Duration = Duration::from_millis(10);
@@ -59,14 +59,14 @@ fn cost(priority: Priority) -> u64 {
 enum Rate {
     /// In bytes a second.
     Set(u64),
-    Gauged(Arc<Gauge>),
+    Estimated(Arc<UplinkEstimator>),
 }
 
 impl Rate {
     fn per_second(&self) -> f64 {
         match self {
             Self::Set(rate) => (*rate).max(1) as f64,
-            Self::Gauged(gauge) => gauge.rate(),
+            Self::Estimated(estimator) => estimator.rate(),
         }
     }
 
@@ -75,7 +75,7 @@ impl Rate {
         match self {
             Self::Set(_) if priority != Priority::Agreement && len > TINY_BYTES => Some(priority),
             Self::Set(_) => matches!(by, Initiator::Stranger(..)).then_some(Priority::Agreement),
-            Self::Gauged(_) => {
+            Self::Estimated(_) => {
                 (priority > Priority::Reader && len > BULK_BYTES).then_some(priority)
             }
         }
@@ -142,9 +142,9 @@ impl Pacer {
         Self { meter: meter.clone(), ..self }
     }
 
-    /// Also keeps repair to what `gauge` shows, less what readers take.
-    pub fn yielding(mut self, gauge: Arc<Gauge>) -> Self {
-        self.limits.push(Limit::new(Rate::Gauged(gauge)));
+    /// Also keeps repair to what `estimator` shows, less what readers take.
+    pub fn yielding(mut self, estimator: Arc<UplinkEstimator>) -> Self {
+        self.limits.push(Limit::new(Rate::Estimated(estimator)));
         self
     }
 
@@ -266,7 +266,7 @@ impl Schedule {
             (Ask::Wait(class, piece, grant), _) => {
                 self.wake(class).waiting.push(Waiter { piece, arrival, grant });
             }
-            (Ask::Gone(bytes), Rate::Gauged(_)) => {
+            (Ask::Gone(bytes), Rate::Estimated(_)) => {
                 let readers = self.wake(Priority::Reader);
                 readers.gone = most.min(readers.gone + bytes);
             }

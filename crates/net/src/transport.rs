@@ -20,12 +20,12 @@ use tracing::debug;
 
 use crate::config::{Config, Role};
 use crate::contacts;
-use crate::hub::Hub;
 use crate::peers::Queues;
-use crate::peers::crowd::{Asker, Delivery};
+use crate::peers::group::{Asker, Delivery};
 use crate::progress::{Reports, Watch};
 use crate::quic::endpoint::BindError;
 use crate::relays::{self, Known};
+use crate::shared::Shared;
 use crate::stats::Stats;
 use crate::sync::lock;
 use crate::tasks::{self, gossip, outbound};
@@ -52,12 +52,12 @@ pub enum Incoming {
 /// One party's socket and connections. It must be used inside a tokio runtime. If that has
 /// several threads, a client's packets are handled on a further one of its own.
 pub struct Transport {
-    hub: Arc<Hub>,
+    shared: Arc<Shared>,
     queues: Queues,
     running: JoinSet<(CallId, CallResult)>,
     calls: HashMap<CallId, AbortHandle>,
     askers: HashMap<RequestId, Asker>,
-    /// Where the hub's tasks run.
+    /// Where the transport's tasks run.
     runtime: Handle,
     _thread: Option<Thread>,
 }
@@ -71,9 +71,9 @@ impl Transport {
 
     /// Another like it, under `key` and on any port. The two share the notices that they learn.
     pub async fn sibling(&self, key: SecretKey) -> Result<Self, BindError> {
-        let listen = SocketAddr::new(self.hub.config.listen.ip(), 0);
-        let config = Config { key, listen, ..self.hub.config.clone() };
-        Self::bind_knowing(config, self.hub.relays.clone()).await
+        let listen = SocketAddr::new(self.shared.config.listen.ip(), 0);
+        let config = Config { key, listen, ..self.shared.config.clone() };
+        Self::bind_knowing(config, self.shared.relays.clone()).await
     }
 
     async fn bind_knowing(config: Config, relays: Known) -> Result<Self, BindError> {
@@ -90,11 +90,11 @@ impl Transport {
         };
         let runtime = thread.as_ref().map_or(here, |thread| thread.handle.clone());
         let bound = AbortOnDropHandle::new(runtime.spawn(async {
-            Hub::bind(config, relays, batching).await.inspect(|(hub, _)| tasks::start(hub))
+            Shared::bind(config, relays, batching).await.inspect(|(shared, _)| tasks::start(shared))
         }));
-        let (hub, queues) = bound.await.map_err(|error| BindError::new(listen, &error))??;
+        let (shared, queues) = bound.await.map_err(|error| BindError::new(listen, &error))??;
         Ok(Self {
-            hub,
+            shared,
             queues,
             running: JoinSet::new(),
             calls: HashMap::new(),
@@ -106,12 +106,12 @@ impl Transport {
 
     /// The port that was bound.
     pub fn port(&self) -> u16 {
-        self.hub.socket.port()
+        self.shared.socket.port()
     }
 
     /// Where this machine's interfaces can be dialled at the moment, if anywhere.
     pub fn sockets(&self) -> Vec<SocketAddr> {
-        let Some(endpoint) = self.hub.socket.endpoint() else { return Vec::new() };
+        let Some(endpoint) = self.shared.socket.endpoint() else { return Vec::new() };
         let bound = endpoint.bound_sockets();
         if bound.iter().any(|socket| socket.ip().is_unspecified()) {
             endpoint.addr().ip_addrs().copied().collect()
@@ -122,17 +122,17 @@ impl Transport {
 
     /// The relay at which we can be dialled at the moment.
     pub fn relay(&self) -> Option<SocketAddrV4> {
-        relays::home(&self.hub.socket.endpoint()?)
+        relays::home(&self.shared.socket.endpoint()?)
     }
 
     /// The newest notices that we have seen, now and whenever they change.
     pub fn notices(&self) -> watch::Receiver<Notices> {
-        self.hub.relays.changes()
+        self.shared.relays.changes()
     }
 
     /// Takes what is later and authentic in `notices`, and passes it on to all who are connected.
     pub fn learn(&self, notices: &Notices) {
-        self.hub.relays.learn(notices);
+        self.shared.relays.learn(notices);
     }
 
     /// Asks the stable contacts and `peers` for a checkpoint, for a party that has no map. It ends
@@ -141,25 +141,25 @@ impl Transport {
         &self,
         peers: Vec<Peer>,
     ) -> impl Future<Output = Option<Directions>> + use<> {
-        gossip::seek_checkpoint(self.hub.clone(), peers)
+        gossip::seek_checkpoint(self.shared.clone(), peers)
     }
 
     /// Asks a stable contact. The answer is the default if it gives none.
     pub fn ask_contact(&self, contact: String) -> impl Future<Output = Directions> + use<> {
-        let Config { network, listen, .. } = &self.hub.config;
+        let Config { network, listen, .. } = &self.shared.config;
         contacts::ask(network.clone(), contact, listen.ip().is_loopback())
     }
 
     /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.
     pub fn swap_notices(&self, peer: Peer) -> impl Future<Output = bool> + use<> {
-        let swap = gossip::swap(self.hub.clone(), peer);
+        let swap = gossip::swap(self.shared.clone(), peer);
         let swapped = AbortOnDropHandle::new(self.runtime.spawn(swap));
         async { swapped.await.is_ok_and(|has_all| has_all == Some(true)) }
     }
 
     /// Names the members of the node's section, whom no stranger can then crowd out.
     pub fn set_members(&mut self, keys: BTreeSet<PublicKey>) {
-        self.hub.peers.set_members(keys);
+        self.shared.peers.set_members(keys);
     }
 
     /// Starts `op`. It never waits.
@@ -177,9 +177,9 @@ impl Transport {
                 }
             }
             NetOp::Notify { to, note } => {
-                lock(&self.hub.counted).notes += 1;
+                lock(&self.shared.counted).notes += 1;
                 let _runtime = self.runtime.enter();
-                outbound::notify(&self.hub, to, note);
+                outbound::notify(&self.shared, to, note);
             }
         }
     }
@@ -195,9 +195,9 @@ impl Transport {
         reports: Option<Reports>,
         then: impl FnOnce(Response) -> F + Send + 'static,
     ) {
-        lock(&self.hub.counted).calls += 1;
+        lock(&self.shared.counted).calls += 1;
         let watch = reports.map(|reports| Watch::new(id, reports));
-        let called = outbound::call(self.hub.clone(), to, call, timeout, watch);
+        let called = outbound::call(self.shared.clone(), to, call, timeout, watch);
         let called = AbortOnDropHandle::new(self.runtime.spawn(called));
         let finished = async move {
             let Reply { tip, response } = called.await.unwrap_or_else(|error| {
@@ -224,25 +224,25 @@ impl Transport {
 
     /// The counters.
     pub fn stats(&self) -> Stats {
-        self.hub.stats()
+        self.shared.stats()
     }
 
     /// Brings the [`Meter`](crate::Meter) up to date. A node's driver does so every few seconds.
     pub fn read_meter(&self) {
-        self.hub.read_meter();
+        self.shared.read_meter();
     }
 
     /// Lets the last notes out, and tells every peer that we have gone. A node's port is then free.
     pub async fn close(self) {
-        self.hub.notes.close();
-        if timeout(CLOSE_TIMEOUT, self.hub.notes.wait()).await.is_err() {
+        self.shared.notes.close();
+        if timeout(CLOSE_TIMEOUT, self.shared.notes.wait()).await.is_err() {
             debug!("not every last note has arrived");
         }
         self.read_meter();
-        if self.hub.config.role == Role::Node {
+        if self.shared.config.role == Role::Node {
             // A node that rests binds the same port again. iroh's `close` keeps it until the slowest
             // peer has answered or timed out, also if we stop waiting.
-            let sockets = self.hub.socket.retire().await.unwrap_or_default();
+            let sockets = self.shared.socket.retire().await.unwrap_or_default();
             drop(self);
             let freed = async {
                 while sockets.iter().any(|socket| UdpSocket::bind(socket).is_err()) {
@@ -252,7 +252,7 @@ impl Transport {
             if timeout(PORT_TIMEOUT, freed).await.is_err() {
                 debug!("our port is still in use");
             }
-        } else if let Some(endpoint) = self.hub.socket.endpoint()
+        } else if let Some(endpoint) = self.shared.socket.endpoint()
             && timeout(CLOSE_TIMEOUT, endpoint.close()).await.is_err()
         {
             debug!("not every peer has answered our goodbye");
@@ -283,7 +283,7 @@ impl Transport {
         match delivery {
             Delivery::Note(from, note, _room) => Incoming::Note(from, note),
             Delivery::Request(origin, call, asker) => {
-                let mut counted = lock(&self.hub.counted);
+                let mut counted = lock(&self.shared.counted);
                 counted.requests += 1;
                 let id = RequestId(counted.requests);
                 self.askers.insert(id, asker);
@@ -295,6 +295,6 @@ impl Transport {
 
 impl Drop for Transport {
     fn drop(&mut self) {
-        self.hub.scope.end();
+        self.shared.scope.end();
     }
 }

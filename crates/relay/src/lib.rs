@@ -1,4 +1,4 @@
-//! A meeting point for nodes behind NAT: iroh's relay, with a door of our own before it.
+//! A meeting point for nodes behind NAT: iroh's relay, behind our own access control.
 //!
 //! - Over TCP it passes packets between keys. They are encrypted from end to end.
 //! - Over UDP, at the same port, it tells each party its public address, for hole punching.

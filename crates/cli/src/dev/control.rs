@@ -1,4 +1,4 @@
-//! How commands talk to the keeper: one line of JSON each way, over a private Unix socket.
+//! How commands talk to the supervisor: one line of JSON each way, over a private Unix socket.
 
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
@@ -28,14 +28,14 @@ pub enum Request {
     Add { count: usize, zone: Option<Zone>, limits: Limits },
     /// Starts these nodes again, and gives them.
     Restart { indexes: Vec<usize>, wipe: bool },
-    /// Ends every process, and then the keeper.
+    /// Ends every process, and then the supervisor.
     Down,
 }
 
 /// The nodes concerned, or what went wrong.
 pub type Answer = Result<Vec<Node>, String>;
 
-/// The keeper's end. The caller must hold the folder's lock.
+/// The supervisor's end. The caller must hold the folder's lock.
 pub fn listen(home: &Home) -> Result<UnixListener> {
     std::env::set_current_dir(home.path())?;
     if std::fs::exists(SOCKET)? {
@@ -46,7 +46,7 @@ pub fn listen(home: &Home) -> Result<UnixListener> {
     Ok(listener)
 }
 
-/// Has the keeper carry out `request`.
+/// Has the supervisor carry out `request`.
 pub async fn ask(home: &Home, request: &Request) -> Result<Vec<Node>> {
     let Some(mut stream) = connect(home).await? else {
         bail!("the network is not running: start it with `{}`", home.command("dev"));
@@ -58,7 +58,7 @@ pub async fn ask(home: &Home, request: &Request) -> Result<Vec<Node>> {
     exchange.await.context("the network has stopped")?.map_err(|failure| anyhow!(failure))
 }
 
-/// None if no keeper runs. Whoever holds the lock is about to listen or about to end.
+/// None if no supervisor runs. Whoever holds the lock is about to listen or about to end.
 pub async fn connect(home: &Home) -> Result<Option<UnixStream>> {
     let before = std::env::current_dir();
     loop {

@@ -1,15 +1,15 @@
 //! A whole network on loopback, with a process for each node.
 //!
-//! It is founded and joined with the steward's and the volunteer's own code. A [`keeper`]
-//! process runs it; the commands here start the keeper, ask it for things, and wait.
+//! It is founded and joined with the steward's and the volunteer's own code. A [`supervisor`]
+//! process runs it; the commands here start the supervisor, ask it for things, and wait.
 
 mod advice;
 mod control;
-mod keeper;
 mod process;
 mod ready;
 mod roster;
 mod sample;
+mod supervisor;
 mod up;
 
 use std::path::PathBuf;
@@ -108,7 +108,7 @@ impl Args {
                 Ok(())
             }
             Some(Command::Keep { owner, place }) => {
-                keeper::run(Home::open(&place.dir)?, owner).await
+                supervisor::run(Home::open(&place.dir)?, owner).await
             }
         }
     }
@@ -121,14 +121,14 @@ fn report(console: Console, nodes: &[roster::Node]) -> Result<()> {
     console.report(&json!({ "nodes": nodes }), nodes.iter().map(line).collect::<String>())
 }
 
-/// Returns once no process of the network is left, whether or not its keeper was alive.
+/// Returns once no process of the network is left, whether or not its supervisor was alive.
 async fn down(home: &Home) -> Result<()> {
     let _lock = loop {
         if let Some(lock) = home.try_lock()? {
             break lock;
         }
         if let Some(mut stream) = control::connect(home).await? {
-            // The keeper hangs up without an answer, and may be doing so already.
+            // The supervisor hangs up without an answer, and may be doing so already.
             if control::send(&mut stream, &Request::Down).await.is_ok() {
                 stream.readable().await?;
             }

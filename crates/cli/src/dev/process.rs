@@ -70,7 +70,7 @@ pub fn end_children<'a>(children: impl IntoIterator<Item = &'a mut Process>) -> 
     Ok(())
 }
 
-/// Ends whatever has outlived a keeper that was killed.
+/// Ends whatever has outlived a supervisor that was killed.
 pub async fn end_strays(roster: &mut Roster) -> Result<()> {
     let deadline = Instant::now() + DYING;
     while roster.processes().any(|listed| listed.exists()) {

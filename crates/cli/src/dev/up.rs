@@ -60,7 +60,7 @@ impl Up {
         let home = Home::create(&self.place.dir)?;
         let lock = lock(&home).await?;
         self.prepare(&home).await?;
-        let mut keeper = self.start_keeper(&home, lock)?;
+        let mut supervisor = self.start_supervisor(&home, lock)?;
 
         let outcome = tokio::select! {
             outcome = self.attend(&home, console) => match outcome {
@@ -68,9 +68,9 @@ impl Up {
                 failed => failed,
             },
             () = interrupts.next() => self.stopped_early(),
-            () = ended(&mut keeper) => self.stopped_early(),
+            () = ended(&mut supervisor) => self.stopped_early(),
         };
-        let kept_well = stop(&home, keeper).await?;
+        let kept_well = stop(&home, supervisor).await?;
         ensure!(kept_well, "the network has stopped: {}", last_words(&home.log("dev")));
         if outcome.is_ok() && home.roster().exists() {
             note(format_args!("Stopped. To bring it back: {}", home.command("dev")));
@@ -139,7 +139,7 @@ impl Up {
         })
     }
 
-    fn start_keeper(&self, home: &Home, lock: File) -> Result<Child> {
+    fn start_supervisor(&self, home: &Home, lock: File) -> Result<Child> {
         let mut command = process::command(&std::env::current_exe()?, &home.log("dev"))?;
         command.args(["dev", "keep", "--dir"]).arg(home.path()).stdin(lock);
         if !self.detach {
@@ -197,19 +197,19 @@ async fn lock(home: &Home) -> Result<File> {
     })?
 }
 
-async fn ended(keeper: &mut Child) {
-    while let Ok(None) = keeper.try_wait() {
+async fn ended(supervisor: &mut Child) {
+    while let Ok(None) = supervisor.try_wait() {
         sleep(POLL).await;
     }
 }
 
-/// Ends every process of the network, and says whether the keeper did that itself.
-async fn stop(home: &Home, mut keeper: Child) -> Result<bool> {
-    if keeper.try_wait()?.is_none() {
-        signals::send(keeper.id(), Signal::TERM)?;
+/// Ends every process of the network, and says whether the supervisor did that itself.
+async fn stop(home: &Home, mut supervisor: Child) -> Result<bool> {
+    if supervisor.try_wait()?.is_none() {
+        signals::send(supervisor.id(), Signal::TERM)?;
     }
-    let status = keeper.wait()?;
-    // A keeper that the signal itself ends had not yet started anything.
+    let status = supervisor.wait()?;
+    // A supervisor that the signal itself ends had not yet started anything.
     if status.success() || status.signal() == Some(Signal::TERM.as_raw()) {
         return Ok(true);
     }

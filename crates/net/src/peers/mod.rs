@@ -4,16 +4,16 @@
 //! and their own queue to the machine, and their connections are never evicted. So strangers,
 //! however many, can only crowd out strangers; and among those, the greediest source goes first.
 //!
-//! A peer has one [`link`], with a [`line`](mod@line) for each connection. Our handshakes take
-//! turns in the [`dialler`], and others' pass the [`door`]. A peer's messages take [`room`] in its
-//! [`crowd`].
+//! Each peer has a [`session`], which holds its connections ([`conn`]). Our handshakes take turns in
+//! the [`dialler`], and others' must pass the [`handshake_limiter`]. A peer's messages count against
+//! the [`quota`] of its [`group`]: members or strangers.
 
-pub mod crowd;
+pub mod conn;
 pub mod dialler;
-pub mod door;
-pub mod line;
-pub mod link;
-pub mod room;
+pub mod group;
+pub mod handshake_limiter;
+pub mod quota;
+pub mod session;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, Weak};
@@ -22,9 +22,9 @@ use sectionstore_protocol::PublicKey;
 use sectionstore_protocol::io::Source;
 use tokio::sync::mpsc;
 
-use self::crowd::{Crowd, Delivery};
-use self::line::Line;
-use self::link::Link;
+use self::conn::Conn;
+use self::group::{Delivery, PeerGroup};
+use self::session::Session;
 use crate::fault::Fault;
 use crate::sync::lock;
 
@@ -34,10 +34,10 @@ const MAX_STRANGERS: usize = 512;
 const MAX_WIDE_STRANGERS: usize = 16;
 
 /// Room in messages of the largest size. Together they keep a node under 64 MiB.
-const MEMBERS_ROOM: usize = 16;
-const STRANGERS_ROOM: usize = 32;
+const MEMBERS_QUOTA: usize = 16;
+const STRANGERS_QUOTA: usize = 32;
 
-/// The other ends of the crowds' queues.
+/// The other ends of the groups' queues.
 pub struct Queues {
     pub members: mpsc::Receiver<Delivery>,
     pub strangers: mpsc::Receiver<Delivery>,
@@ -45,98 +45,98 @@ pub struct Queues {
 
 pub struct Peers {
     member_keys: Mutex<BTreeSet<PublicKey>>,
-    members: Crowd,
-    strangers: Crowd,
-    links: Mutex<HashMap<PublicKey, Weak<Link>>>,
+    members: PeerGroup,
+    strangers: PeerGroup,
+    sessions: Mutex<HashMap<PublicKey, Weak<Session>>>,
 }
 
 impl Peers {
     pub fn new(max_message_bytes: usize) -> (Self, Queues) {
-        let (members, from_members) = Crowd::new(MEMBERS_ROOM, max_message_bytes);
-        let (strangers, from_strangers) = Crowd::new(STRANGERS_ROOM, max_message_bytes);
-        let (member_keys, links) = Default::default();
+        let (members, from_members) = PeerGroup::new(MEMBERS_QUOTA, max_message_bytes);
+        let (strangers, from_strangers) = PeerGroup::new(STRANGERS_QUOTA, max_message_bytes);
+        let (member_keys, sessions) = Default::default();
         let queues = Queues { members: from_members, strangers: from_strangers };
-        (Self { member_keys, members, strangers, links }, queues)
+        (Self { member_keys, members, strangers, sessions }, queues)
     }
 
-    pub fn link(&self, key: PublicKey) -> Arc<Link> {
-        let mut links = lock(&self.links);
-        if let Some(link) = links.get(&key).and_then(Weak::upgrade) {
-            return link;
+    pub fn session(&self, key: PublicKey) -> Arc<Session> {
+        let mut sessions = lock(&self.sessions);
+        if let Some(session) = sessions.get(&key).and_then(Weak::upgrade) {
+            return session;
         }
-        if links.len() == links.capacity() {
-            links.retain(|_, link| link.strong_count() > 0);
+        if sessions.len() == sessions.capacity() {
+            sessions.retain(|_, session| session.strong_count() > 0);
         }
-        let link = Arc::new(Link::new(key));
-        links.insert(key, Arc::downgrade(&link));
-        link
+        let session = Arc::new(Session::new(key));
+        sessions.insert(key, Arc::downgrade(&session));
+        session
     }
 
     pub fn set_members(&self, keys: BTreeSet<PublicKey>) {
-        let links = keys.iter().filter_map(|key| lock(&self.links).get(key)?.upgrade());
-        links.flat_map(|link| link.lines()).for_each(|line| line.widen());
+        let sessions = keys.iter().filter_map(|key| lock(&self.sessions).get(key)?.upgrade());
+        sessions.flat_map(|session| session.conns()).for_each(|conn| conn.widen());
         *lock(&self.member_keys) = keys;
     }
 
-    /// Gives a stranger's `line` a wide window, if need be in place of one that is idle, or whose
+    /// Gives a stranger's `conn` a wide window, if need be in place of one that is idle, or whose
     /// source has more. An honest peer that is cut off dials again.
-    pub fn widen(&self, line: &Line) -> Result<(), Fault> {
-        if line.is_wide() {
+    pub fn widen(&self, conn: &Conn) -> Result<(), Fault> {
+        if conn.is_wide() {
             return Ok(());
         }
-        let mut wide = self.strangers_lines();
+        let mut wide = self.strangers_conns();
         wide.retain(|other| other.is_wide());
         if wide.len() >= MAX_WIDE_STRANGERS {
-            let own = wide.iter().filter(|o| o.origin.source() == line.origin.source()).count();
+            let own = wide.iter().filter(|o| o.origin.source() == conn.origin.source()).count();
             let idle = wide.iter().filter(|other| other.is_idle()).min_by_key(|o| o.used_at());
             let greedy = most_expendable(&wide).filter(|(_, count)| *count > own + 1);
             idle.or(greedy.map(|(other, _)| other)).ok_or(Fault::Busy)?.close("crowded");
         }
-        line.widen();
+        conn.widen();
         Ok(())
     }
 
     /// If strangers have all the connections that they may, closes one.
     pub fn make_way(&self) {
-        let lines = self.strangers_lines();
-        if lines.len() >= MAX_STRANGERS
-            && let Some((line, _)) = most_expendable(&lines)
+        let conns = self.strangers_conns();
+        if conns.len() >= MAX_STRANGERS
+            && let Some((conn, _)) = most_expendable(&conns)
         {
-            line.close("crowded");
+            conn.close("crowded");
         }
     }
 
     /// The open ones that strangers have dialled.
-    fn strangers_lines(&self) -> Vec<Arc<Line>> {
-        let mut lines = self.lines();
-        lines.retain(|line| !self.is_member(&line.origin.key));
-        lines.retain(|line| line.connection.side().is_server() && line.is_open());
-        lines
+    fn strangers_conns(&self) -> Vec<Arc<Conn>> {
+        let mut conns = self.conns();
+        conns.retain(|conn| !self.is_member(&conn.origin.key));
+        conns.retain(|conn| conn.connection.side().is_server() && conn.is_open());
+        conns
     }
 
     /// The peers that we have a connection with.
     pub fn connected(&self) -> BTreeSet<PublicKey> {
-        self.lines().iter().map(|line| line.origin.key).collect()
+        self.conns().iter().map(|conn| conn.origin.key).collect()
     }
 
-    pub fn lines(&self) -> Vec<Arc<Line>> {
-        let links: Vec<_> = lock(&self.links).values().filter_map(Weak::upgrade).collect();
-        links.iter().flat_map(|link| link.lines()).collect()
+    pub fn conns(&self) -> Vec<Arc<Conn>> {
+        let sessions: Vec<_> = lock(&self.sessions).values().filter_map(Weak::upgrade).collect();
+        sessions.iter().flat_map(|session| session.conns()).collect()
     }
 
     pub fn is_member(&self, key: &PublicKey) -> bool {
         lock(&self.member_keys).contains(key)
     }
 
-    pub fn crowd(&self, key: &PublicKey) -> &Crowd {
+    pub fn group(&self, key: &PublicKey) -> &PeerGroup {
         if self.is_member(key) { &self.members } else { &self.strangers }
     }
 }
 
-/// Of the source with the most `lines`, the one longest unused; and how many that source has.
-fn most_expendable(lines: &[Arc<Line>]) -> Option<(&Arc<Line>, usize)> {
+/// Of the source with the most `conns`, the one longest unused; and how many that source has.
+fn most_expendable(conns: &[Arc<Conn>]) -> Option<(&Arc<Conn>, usize)> {
     let mut counts = BTreeMap::<Source, usize>::new();
-    lines.iter().for_each(|line| *counts.entry(line.origin.source()).or_default() += 1);
-    let counted = lines.iter().map(|line| (line, counts[&line.origin.source()]));
-    counted.max_by_key(|(line, count)| (*count, std::cmp::Reverse(line.used_at())))
+    conns.iter().for_each(|conn| *counts.entry(conn.origin.source()).or_default() += 1);
+    let counted = conns.iter().map(|conn| (conn, counts[&conn.origin.source()]));
+    counted.max_by_key(|(conn, count)| (*count, std::cmp::Reverse(conn.used_at())))
 }

@@ -14,7 +14,7 @@
 //! may always send as fast as the uplink has been [found](super::speed) to be, also when it is new.
 //! One that does not leave the house is then held only by a window.
 //!
-//! Every path also reports to the [`Gauge`].
+//! Every path also reports to the [`UplinkEstimator`].
 
 use std::any::Any;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 use noq_proto::congestion::Bbr3Config;
 
-use super::gauge::{BestTrip, Gauge, NEAR, QUEUED};
+use super::estimator::{BestTrip, NEAR, QUEUED, UplinkEstimator};
 use super::speed::Train;
 
 /// Ten packets, the burst that any QUIC sender may begin with.
@@ -46,14 +46,14 @@ const LOSS_MEMORY_BYTES: f64 = 400_000.0;
 const DELAYED: Duration = Duration::from_millis(80);
 
 /// Makes a controller for each path.
-pub struct Factory(pub Arc<Gauge>);
+pub struct Factory(pub Arc<UplinkEstimator>);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut config = Bbr3Config::default();
         config.initial_window(INITIAL_WINDOW);
         let path = Path {
-            gauge: self.0.clone(),
+            estimator: self.0.clone(),
             in_flight: 0,
             best: BestTrip::new(now),
             is_far: false,
@@ -77,7 +77,7 @@ struct Bbr {
 /// What we know of a path ourselves.
 #[derive(Clone, Debug)]
 struct Path {
-    gauge: Arc<Gauge>,
+    estimator: Arc<UplinkEstimator>,
     in_flight: u64,
     best: BestTrip,
     /// Whether it is known to cross the uplink.
@@ -85,7 +85,7 @@ struct Path {
     /// The bytes of the acknowledgment at hand, and when the first and the last of them left.
     acked: Option<(u64, Instant, Instant)>,
     train: Train,
-    /// The gauge's, as of this burst.
+    /// The estimator's, as of this burst.
     burst_rate: f64,
     loss: f64,
     /// How long the last packets have spent in queues.
@@ -110,10 +110,10 @@ impl Path {
         self.delay = trip - best;
         self.is_far = best >= NEAR;
         if self.is_far {
-            self.gauge.acknowledged(now, bytes, self.delay);
+            self.estimator.acknowledged(now, bytes, self.delay);
             if let Some(sample) = self.train.extend(now, first..=last, bytes) {
-                self.gauge.measured(sample);
-                self.burst_rate = self.gauge.burst_rate();
+                self.estimator.measured(sample);
+                self.burst_rate = self.estimator.burst_rate();
             }
         }
         self.loss /= 1.0 + bytes as f64 / LOSS_MEMORY_BYTES;
@@ -144,7 +144,7 @@ impl Controller for Bbr {
 
     fn on_packet_sent(&mut self, now: Instant, bytes: u16, packet: u64) {
         if self.path.in_flight == 0 {
-            self.path.burst_rate = self.path.gauge.burst_rate();
+            self.path.burst_rate = self.path.estimator.burst_rate();
         }
         self.path.in_flight += u64::from(bytes);
         self.inner.on_packet_sent(now, bytes, packet);
@@ -193,7 +193,7 @@ impl Controller for Bbr {
     fn on_packet_lost(&mut self, bytes: u16, packet: u64, now: Instant) {
         self.path.loss += f64::from(bytes) / LOSS_MEMORY_BYTES;
         if self.path.is_far {
-            self.path.gauge.lost(bytes.into());
+            self.path.estimator.lost(bytes.into());
         }
         self.inner.on_packet_lost(bytes, packet, now);
     }

@@ -12,7 +12,7 @@ use iroh::endpoint::{
 use iroh::{Endpoint, RelayMap, RelayMode};
 
 use super::copies::DATAGRAM_BUFFER_BYTES;
-use super::gauge::Gauge;
+use super::estimator::UplinkEstimator;
 use super::{alpn, congestion};
 use crate::config::{Config, Role};
 use crate::relays::{Known, pin};
@@ -72,7 +72,7 @@ impl BindError {
 pub async fn bind(
     config: &Config,
     relays: &Known,
-    gauge: &Arc<Gauge>,
+    estimator: &Arc<UplinkEstimator>,
 ) -> Result<Endpoint, BindError> {
     let listen = config.listen;
     // Where UDP is blocked, only these probes find a relay.
@@ -87,7 +87,7 @@ pub async fn bind(
         .net_report_config(probes)
         .portmapper_config(mapping)
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
-        .transport_config(quic(config, gauge).initial_rtt(CALLEE_RTT).build())
+        .transport_config(quic(config, estimator).initial_rtt(CALLEE_RTT).build())
         .clear_ip_transports();
     if config.role == Role::Node {
         builder = builder.alpns(alpn::names(config));
@@ -107,11 +107,15 @@ pub async fn bind(
 }
 
 /// The settings of a connection that we dial, and that assumes `rtt` until it has measured one.
-pub fn for_dial(config: &Config, gauge: &Arc<Gauge>, rtt: Duration) -> QuicTransportConfig {
-    quic(config, gauge).initial_rtt(rtt).keep_alive_interval(CALLER_KEEP_ALIVE).build()
+pub fn for_dial(
+    config: &Config,
+    estimator: &Arc<UplinkEstimator>,
+    rtt: Duration,
+) -> QuicTransportConfig {
+    quic(config, estimator).initial_rtt(rtt).keep_alive_interval(CALLER_KEEP_ALIVE).build()
 }
 
-fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfigBuilder {
+fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfigBuilder {
     let (stream_window, window, calls, notes) = match config.role {
         Role::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
         Role::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
@@ -124,7 +128,7 @@ fn quic(config: &Config, gauge: &Arc<Gauge>) -> QuicTransportConfigBuilder {
     // Asking for fewer acknowledgments would save processor time, but noq 1.6 panics when it resends
     // that request in a probe that is too short for it. See journal/packets.md.
     QuicTransportConfig::builder()
-        .congestion_controller_factory(Arc::new(congestion::Factory(gauge.clone())))
+        .congestion_controller_factory(Arc::new(congestion::Factory(estimator.clone())))
         .mtu_discovery_config(Some(probes))
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())

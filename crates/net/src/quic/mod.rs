@@ -1,7 +1,7 @@
 //! iroh, as we set it up and work around it.
 //!
 //! [`endpoint`] has the settings, and [`socket`] replaces an endpoint that is worn out.
-//! [`congestion`] paces each path, and reports to the [`gauge`], which finds the speed of the
+//! [`congestion`] paces each path, and reports to the [`estimator`], which finds the speed of the
 //! uplink. [`speed`] finds how fast a short burst may go.
 //! [`copies`] hides the loss of a request.
 //! [`tail`] makes the loss of a burst's last packet show sooner.
@@ -11,7 +11,7 @@ pub mod alpn;
 mod congestion;
 pub mod copies;
 pub mod endpoint;
-pub mod gauge;
+pub mod estimator;
 pub mod punch;
 pub mod socket;
 mod speed;

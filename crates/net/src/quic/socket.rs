@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
 use super::endpoint::{self, BindError};
-use super::gauge::Gauge;
+use super::estimator::UplinkEstimator;
 use crate::config::Config;
 use crate::relays::Known;
 
@@ -49,20 +49,20 @@ pub struct Socket {
     /// With the port that the first endpoint was given.
     config: Config,
     relays: Known,
-    gauge: Arc<Gauge>,
+    estimator: Arc<UplinkEstimator>,
 }
 
 impl Socket {
     pub async fn bind(
         mut config: Config,
         relays: Known,
-        gauge: Arc<Gauge>,
+        estimator: Arc<UplinkEstimator>,
     ) -> Result<Self, BindError> {
-        let endpoint = endpoint::bind(&config, &relays, &gauge).await?;
+        let endpoint = endpoint::bind(&config, &relays, &estimator).await?;
         let port = endpoint.bound_sockets().first().map_or(0, SocketAddr::port);
         config.listen = SocketAddr::new(config.listen.ip(), port);
         let bound = watch::Sender::new(Some(endpoint.into()));
-        Ok(Self { spoiled: Notify::new(), bound, config, relays, gauge })
+        Ok(Self { spoiled: Notify::new(), bound, config, relays, estimator })
     }
 
     /// The port that it is bound to.
@@ -97,7 +97,7 @@ impl Socket {
         let Some(sockets) = self.retire().await.map(|sockets| sockets.len()) else { return };
         for tries in 0.. {
             sleep(PAUSE * PATIENT_TRIES.min(tries + 1)).await;
-            match endpoint::bind(&self.config, &self.relays, &self.gauge).await {
+            match endpoint::bind(&self.config, &self.relays, &self.estimator).await {
                 Ok(new) if new.bound_sockets().len() < sockets && tries < PATIENT_TRIES => {
                     new.close().await;
                 }

@@ -97,12 +97,12 @@ impl Speed {
 
 #[cfg(test)]
 mod tests {
-    use super::super::gauge::{Gauge, HOME_RATE};
+    use super::super::estimator::{HOME_RATE, UplinkEstimator};
     use super::*;
 
     /// Sends a stripe in `packets` through a `link`, at `pace` but for the first twenty, and has
     /// each five acknowledged.
-    fn burst(gauge: &Gauge, packets: u32, pace: f64, link: f64) {
+    fn burst(estimator: &UplinkEstimator, packets: u32, pace: f64, link: f64) {
         let start = Instant::now();
         let after = |packets: u32, rate| start + Duration::from_secs(1400).div_f64(rate) * packets;
         let mut train = Train::new(start - 2 * GAP, start);
@@ -110,19 +110,23 @@ mod tests {
             let [sent, last] = [first, first + 4].map(|it| after(it.saturating_sub(20), pace));
             let arrived = last.max(after(first + 4, link)) + Duration::from_millis(60);
             let sample = train.extend(arrived, sent..=last, 7000);
-            sample.into_iter().for_each(|sample| gauge.measured(sample));
+            sample.into_iter().for_each(|sample| estimator.measured(sample));
         }
     }
 
-    fn settled_on(link: f64) -> Gauge {
-        let gauge = Gauge::default();
-        (0..30).for_each(|_| burst(&gauge, 90, gauge.burst_rate(), link));
-        gauge
+    fn settled_on(link: f64) -> UplinkEstimator {
+        let estimator = UplinkEstimator::default();
+        (0..30).for_each(|_| burst(&estimator, 90, estimator.burst_rate(), link));
+        estimator
     }
 
     #[track_caller]
-    fn assert_paced_for(gauge: &Gauge, link: f64) {
-        assert!((0.9 * link..1.1 * link).contains(&gauge.burst_rate()), "{}", gauge.burst_rate());
+    fn assert_paced_for(estimator: &UplinkEstimator, link: f64) {
+        assert!(
+            (0.9 * link..1.1 * link).contains(&estimator.burst_rate()),
+            "{}",
+            estimator.burst_rate()
+        );
     }
 
     #[test]
@@ -134,19 +138,19 @@ mod tests {
 
     #[test]
     fn neither_a_slow_sender_nor_some_slow_readers_are_taken_for_a_slow_link() {
-        let gauge = settled_on(HOME_RATE);
-        (0..100).for_each(|_| burst(&gauge, 90, HOME_RATE / 4.0, HOME_RATE));
-        assert_paced_for(&gauge, HOME_RATE);
+        let estimator = settled_on(HOME_RATE);
+        (0..100).for_each(|_| burst(&estimator, 90, HOME_RATE / 4.0, HOME_RATE));
+        assert_paced_for(&estimator, HOME_RATE);
         for reader in [HOME_RATE, HOME_RATE / 10.0].repeat(20) {
-            burst(&gauge, 45, gauge.burst_rate(), reader);
+            burst(&estimator, 45, estimator.burst_rate(), reader);
         }
-        assert_paced_for(&gauge, HOME_RATE);
+        assert_paced_for(&estimator, HOME_RATE);
     }
 
     #[test]
     fn a_link_that_has_become_slower_is_found_out() {
-        let gauge = settled_on(5.0 * HOME_RATE);
-        (0..30).for_each(|_| burst(&gauge, 90, gauge.burst_rate(), HOME_RATE));
-        assert_paced_for(&gauge, HOME_RATE);
+        let estimator = settled_on(5.0 * HOME_RATE);
+        (0..30).for_each(|_| burst(&estimator, 90, estimator.burst_rate(), HOME_RATE));
+        assert_paced_for(&estimator, HOME_RATE);
     }
 }

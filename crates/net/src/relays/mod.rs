@@ -1,9 +1,9 @@
 //! The network's relays, as the newest notice names them.
 //!
-//! The [`lookout`] knows which of them are alive, [`sources`] asks them where a relayed peer really
+//! [`monitor`] knows which of them are alive, [`sources`] asks them where a relayed peer really
 //! is, and [`pin`] trusts them for their keys.
 
-pub mod lookout;
+pub mod monitor;
 pub mod pin;
 pub mod sources;
 

@@ -19,13 +19,13 @@ use tracing::debug;
 
 use super::{gossip, serve};
 use crate::config::Role;
-use crate::hub::Hub;
 use crate::meter::HANDSHAKE_BYTES;
-use crate::peers::line::Line;
-use crate::peers::link::Link;
+use crate::peers::conn::Conn;
+use crate::peers::session::Session;
 use crate::quic::endpoint::{EAGER_RTT, for_dial};
 use crate::quic::socket::Bound;
 use crate::quic::{alpn, punch};
+use crate::shared::Shared;
 use crate::sync::lock;
 
 /// A live peer acknowledges a packet within a few round trips and this much.
@@ -35,122 +35,127 @@ const SILENCE: Duration = Duration::from_millis(500);
 const AT_HOME_ONLY: Duration = Duration::from_millis(400);
 
 /// Starts a dial, which outlives its caller.
-pub fn start(hub: &Arc<Hub>, link: &Arc<Link>, reach: &Arc<Reach>) {
-    let (dialler, link, reach) = (hub.clone(), link.clone(), reach.clone());
-    hub.scope.spawn(async move {
-        dial(&dialler, &link, &reach).await;
-        link.dial_ended(&reach);
+pub fn start(shared: &Arc<Shared>, session: &Arc<Session>, reach: &Arc<Reach>) {
+    let (dialler, session, reach) = (shared.clone(), session.clone(), reach.clone());
+    shared.scope.spawn(async move {
+        dial(&dialler, &session, &reach).await;
+        session.dial_ended(&reach);
     });
 }
 
-/// Closes `line` if it proves dead. `heard` is its count from before something was sent.
+/// Closes `conn` if it proves dead. `heard` is its count from before something was sent.
 pub async fn watch(
-    hub: &Arc<Hub>,
-    link: &Arc<Link>,
+    shared: &Arc<Shared>,
+    session: &Arc<Session>,
     reach: &Arc<Reach>,
-    line: &Arc<Line>,
+    conn: &Arc<Conn>,
     heard: u64,
 ) {
-    let rtt = line.rtt();
+    let rtt = conn.rtt();
     loop {
-        let silence = SILENCE + 3 * rtt.max(2 * hub.dialler.usual());
+        let silence = SILENCE + 3 * rtt.max(2 * shared.dialler.usual());
         // Checking the relays costs no handshake with the peer, so that need not wait as long.
         let quiet = SILENCE + 3 * rtt;
         for pause in [quiet, silence - quiet] {
             sleep(pause).await;
-            if line.heard() != heard {
+            if conn.heard() != heard {
                 return;
             }
-            hub.relays.request_check();
+            shared.relays.request_check();
         }
         // While a connection is open, iroh sends a new dial only along its path.
         let moved = !reach.sockets.is_empty()
-            && line.remote.is_some_and(|remote| !reach.sockets.contains(&remote));
-        let redialled = link.line(Some(line), reach, || start(hub, link, reach));
-        let gives_up = match (moved, hub.relays.list().is_empty()) {
+            && conn.remote.is_some_and(|remote| !reach.sockets.contains(&remote));
+        let redialled = session.conn(Some(conn), reach, || start(shared, session, reach));
+        let gives_up = match (moved, shared.relays.list().is_empty()) {
             (true, _) => true,
             (false, true) => redialled.await.is_ok(),
             // It may be the path that has died, while a relay has another.
             (false, false) => !matches!(timeout(silence, redialled).await, Ok(Err(_))),
         };
         if gives_up {
-            if line.heard() == heard {
-                line.close("silent");
+            if conn.heard() == heard {
+                conn.close("silent");
             }
             return;
         }
     }
 }
 
-/// Tries to give `link` a new line.
-async fn dial(hub: &Arc<Hub>, link: &Link, reach: &Reach) {
-    let key = link.key;
-    let local = hub.config.listen.ip().is_loopback();
+/// Tries to give `session` a new connection.
+async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
+    let key = session.key;
+    let local = shared.config.listen.ip().is_loopback();
     let sockets = reach.sockets.iter().filter(|socket| !local || socket.ip().is_loopback());
     let Ok(id) = EndpointId::from_bytes(&key.0) else {
         return debug!(peer = ?key, "not dialling a key that nobody can have");
     };
-    let named = hub.relays.list();
+    let named = shared.relays.list();
     if reach.relay.is_some_and(|home| named.iter().all(|relay| relay.socket != home))
-        && let Some(peer) = hub.peers.connected().first()
+        && let Some(peer) = shared.peers.connected().first()
     {
-        gossip::begin(hub, *peer);
+        gossip::begin(shared, *peer);
     }
     let at = |relays: Vec<RelayUrl>| {
         let relays = relays.into_iter().map(TransportAddr::Relay);
         EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
     };
     // A reader waits for a client's dial. Through a relay, punching holes is what makes it direct.
-    let is_eager = hub.config.role == Role::Client || reach.is_behind_nat();
-    let rtt = if is_eager { EAGER_RTT } else { hub.dialler.patient_rtt().max(EAGER_RTT) };
-    let settings = for_dial(&hub.config, &hub.gauge, rtt);
-    lock(&hub.counted).dials += 1;
+    let is_eager = shared.config.role == Role::Client || reach.is_behind_nat();
+    let rtt = if is_eager { EAGER_RTT } else { shared.dialler.patient_rtt().max(EAGER_RTT) };
+    let settings = for_dial(&shared.config, &shared.estimator, rtt);
+    lock(&shared.counted).dials += 1;
     loop {
-        let Bound { endpoint, retired } = hub.socket.bound().await;
+        let Bound { endpoint, retired } = shared.socket.bound().await;
         let everywhere = async {
             if named.is_empty() {
                 return pending().await;
             }
-            sleep(AT_HOME_ONLY + hub.dialler.usual()).await;
-            hub.relays.request_check();
-            alpn::connect(&hub.config, &endpoint, at(hub.lookout.everywhere()), settings.clone())
-                .await
+            sleep(AT_HOME_ONLY + shared.dialler.usual()).await;
+            shared.relays.request_check();
+            alpn::connect(
+                &shared.config,
+                &endpoint,
+                at(shared.relay_monitor.everywhere()),
+                settings.clone(),
+            )
+            .await
         };
-        let handshake = hub.dialler.run(|| link.is_awaited(), async {
-            let home = hub.lookout.at_home(reach.relay);
-            if hub.config.role == Role::Client
+        let handshake = shared.dialler.run(|| session.is_awaited(), async {
+            let home = shared.relay_monitor.at_home(reach.relay);
+            if shared.config.role == Role::Client
                 && reach.is_behind_nat()
                 && let (Some(home), Some(ours)) = (home.clone(), punch::public_socket(&endpoint))
             {
                 let request = punch::request(endpoint.clone(), id, home, ours);
-                hub.scope.spawn(retired.clone().run_until_cancelled_owned(request));
+                shared.scope.spawn(retired.clone().run_until_cancelled_owned(request));
                 sleep(punch::HEAD_START).await;
             }
             let at_home = at(Vec::from_iter(home));
             tokio::select! {
-                connected = alpn::connect(&hub.config, &endpoint, at_home, settings.clone()) => connected,
+                connected = alpn::connect(&shared.config, &endpoint, at_home, settings.clone()) => connected,
                 connected = everywhere => connected,
             }
         });
         let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
         match outcome {
-            Some(Ok(connection)) => return adopt(hub, key, connection, retired),
+            Some(Ok(connection)) => return adopt(shared, key, connection, retired),
             Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
             None => debug!(peer = ?key, "a dial got no answer"),
         }
-        return hub.config.meter.count(None, HANDSHAKE_BYTES);
+        return shared.config.meter.count(None, HANDSHAKE_BYTES);
     }
 }
 
-fn adopt(hub: &Arc<Hub>, key: PublicKey, connection: Connection, retired: CancellationToken) {
+fn adopt(shared: &Arc<Shared>, key: PublicKey, connection: Connection, retired: CancellationToken) {
     // Nobody dials a client, so it must ask even if it has no notices.
-    let is_client = hub.config.role == Role::Client;
+    let is_client = shared.config.role == Role::Client;
     if is_client {
         // For the one call that a client takes: a later notice, while it can still hear it.
         connection.set_max_concurrent_bi_streams(1u32.into());
     }
-    serve::adopt(hub, connection, retired, None);
-    if is_client || hub.relays.latest().versions() != Default::default() {
-        gossip::begin(hub, key);
+    serve::adopt(shared, connection, retired, None);
+    if is_client || shared.relays.latest().versions() != Default::default() {
+        gossip::begin(shared, key);
     }
 }

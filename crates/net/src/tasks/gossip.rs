@@ -20,7 +20,7 @@ use tracing::debug;
 use super::outbound;
 use crate::config::Role;
 use crate::contacts;
-use crate::hub::Hub;
+use crate::shared::Shared;
 
 /// A lost swap is made up for by the next connection's.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,35 +36,35 @@ const GRACE: Duration = Duration::from_secs(1);
 const ENOUGH: usize = 3;
 
 /// Our side of a swap that a peer has begun.
-pub fn answer(hub: &Hub, theirs: &Swap) -> Swap {
-    hub.relays.learn(&theirs.gives);
-    hub.relays.latest().swap(theirs.pulls.then_some(theirs))
+pub fn answer(shared: &Shared, theirs: &Swap) -> Swap {
+    shared.relays.learn(&theirs.gives);
+    shared.relays.latest().swap(theirs.pulls.then_some(theirs))
 }
 
 /// Swaps with `key` in the background, on an open connection.
-pub fn begin(hub: &Arc<Hub>, key: PublicKey) {
-    let swapped = swap(hub.clone(), Peer { key, reach: Arc::default() });
-    hub.scope.spawn(hub.notes.track_future(swapped));
+pub fn begin(shared: &Arc<Shared>, key: PublicKey) {
+    let swapped = swap(shared.clone(), Peer { key, reach: Arc::default() });
+    shared.scope.spawn(shared.notes.track_future(swapped));
 }
 
 /// Brings both parties to the newest notices, and says whether `peer` then has ours and all lists.
-pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
-    let ours = || hub.relays.latest();
-    let mut theirs = call(&hub, &peer, ours().swap(None)).await?;
+pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
+    let ours = || shared.relays.latest();
+    let mut theirs = call(&shared, &peer, ours().swap(None)).await?;
     if theirs.has.is_ahead_of(ours().versions()) {
-        let _turn = hub.pulls.acquire().await;
+        let _turn = shared.pulls.acquire().await;
         if theirs.has.is_ahead_of(ours().versions()) {
-            theirs = call(&hub, &peer, pull(&hub, &ours())).await?;
+            theirs = call(&shared, &peer, pull(&shared, &ours())).await?;
         }
     }
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
     for _ in 0..=ours().since(Default::default()).missing().count() {
         let offer = ours().swap(Some(&theirs));
-        let pushes = hub.config.role == Role::Client || offer.has.is_ahead_of(theirs.has);
+        let pushes = shared.config.role == Role::Client || offer.has.is_ahead_of(theirs.has);
         if !pushes || offer.gives == Notices::default() {
             break;
         }
-        theirs = call(&hub, &peer, offer).await?;
+        theirs = call(&shared, &peer, offer).await?;
     }
     Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_none())
 }
@@ -74,21 +74,21 @@ pub async fn swap(hub: Arc<Hub>, peer: Peer) -> Option<bool> {
 /// A party that took a proof from the genesis first could be shown any past by the founder alone,
 /// whom old tickets name. No checkpoint would move it afterwards. So the peers' word is enough only
 /// if the contacts are slow or down.
-pub async fn seek_checkpoint(hub: Arc<Hub>, peers: Vec<Peer>) -> Option<Directions> {
-    let (network, is_local) = (&hub.config.network, hub.config.listen.ip().is_loopback());
+pub async fn seek_checkpoint(shared: Arc<Shared>, peers: Vec<Peer>) -> Option<Directions> {
+    let (network, is_local) = (&shared.config.network, shared.config.listen.ip().is_loopback());
     let ask = |contact| contacts::ask(network.clone(), contact, is_local);
-    let named = hub.relays.latest().root().contacts.clone();
+    let named = shared.relays.latest().root().contacts.clone();
     let mut answers = FuturesUnordered::from_iter(named.into_iter().map(ask));
     let mut first = pin!(async {
         while let Some(answer) = answers.next().await {
             if !answer.peers.is_empty() {
-                hub.relays.learn(&answer.notices);
+                shared.relays.learn(&answer.notices);
                 return Some(answer);
             }
         }
         None
     });
-    let mut from_peers = pin!(ask_for_checkpoint(&hub, peers));
+    let mut from_peers = pin!(ask_for_checkpoint(&shared, peers));
     tokio::select! {
         answer = &mut first => {
             if answer.is_none() {
@@ -101,10 +101,10 @@ pub async fn seek_checkpoint(hub: Arc<Hub>, peers: Vec<Peer>) -> Option<Directio
 }
 
 /// Ends once there is a checkpoint, or it seems that the network has none.
-async fn ask_for_checkpoint(hub: &Arc<Hub>, peers: Vec<Peer>) {
+async fn ask_for_checkpoint(shared: &Arc<Shared>, peers: Vec<Peer>) {
     let ask = async |peer| {
-        let ours = pull(hub, &hub.relays.latest());
-        call(hub, &peer, ours).await.is_some()
+        let ours = pull(shared, &shared.relays.latest());
+        call(shared, &peer, ours).await.is_some()
     };
     let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
     let (mut deadline, mut answered) = (Instant::now() + FIRST_WAIT, 0);
@@ -117,41 +117,41 @@ async fn ask_for_checkpoint(hub: &Arc<Hub>, peers: Vec<Peer>) {
             }
         }
     };
-    let mut changes = hub.relays.changes();
+    let mut changes = shared.relays.changes();
     let has_one = async { drop(changes.wait_for(|n| n.service().checkpoint.is_some()).await) };
     tokio::select! { biased; () = has_one => {}, () = all_lack_one => {} }
 }
 
 /// Tells all who are connected of each later notice, until the transport ends.
-pub async fn spread(hub: Arc<Hub>) {
-    let mut changes = hub.relays.changes();
+pub async fn spread(shared: Arc<Shared>) {
+    let mut changes = shared.relays.changes();
     let mut told = changes.borrow_and_update().versions();
     while changes.changed().await.is_ok() {
         let versions = changes.borrow_and_update().versions();
         if std::mem::replace(&mut told, versions) != versions {
-            hub.peers.connected().into_iter().for_each(|key| begin(&hub, key));
+            shared.peers.connected().into_iter().for_each(|key| begin(&shared, key));
         }
     }
 }
 
 /// Asks one connected peer after another for the pieces that are missing, until the transport ends.
-pub async fn fetch_lists(hub: Arc<Hub>) {
-    let (mut changes, mut pause, mut turn) = (hub.relays.changes(), RETRY.0, 0);
+pub async fn fetch_lists(shared: Arc<Shared>) {
+    let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, 0);
     loop {
-        let ask = pull(&hub, &changes.borrow_and_update());
+        let ask = pull(&shared, &changes.borrow_and_update());
         if ask.lacks.is_none() {
             _ = changes.changed().await;
             continue;
         }
         // A node's other peers are mostly readers, which have no lists.
-        let mut peers = hub.peers.connected();
-        if peers.iter().any(|key| hub.peers.is_member(key)) {
-            peers.retain(|key| hub.peers.is_member(key));
+        let mut peers = shared.peers.connected();
+        if peers.iter().any(|key| shared.peers.is_member(key)) {
+            peers.retain(|key| shared.peers.is_member(key));
         }
         // All nodes go through their peers in the same order, so each starts at another.
-        let at = (usize::from(hub.key.0[0]) + turn) % peers.len().max(1);
+        let at = (usize::from(shared.key.0[0]) + turn) % peers.len().max(1);
         if let Some(key) = peers.into_iter().nth(at) {
-            call(&hub, &Peer { key, reach: Arc::default() }, ask).await;
+            call(&shared, &Peer { key, reach: Arc::default() }, ask).await;
         }
         if timeout(pause, changes.changed()).await.is_ok() {
             pause = RETRY.0;
@@ -162,19 +162,19 @@ pub async fn fetch_lists(hub: Arc<Hub>) {
 }
 
 /// Asks for later notices than `ours`, or else for a piece that this party needs.
-fn pull(hub: &Hub, ours: &Notices) -> Swap {
-    let lacks = match hub.config.role {
+fn pull(shared: &Shared, ours: &Notices) -> Swap {
+    let lacks = match shared.config.role {
         Role::Node => ours.missing().next(),
         Role::Client => ours.missing_for_client(),
     };
     Swap { pulls: true, lacks, ..ours.swap(None) }
 }
 
-async fn call(hub: &Arc<Hub>, peer: &Peer, ours: Swap) -> Option<Swap> {
+async fn call(shared: &Arc<Shared>, peer: &Peer, ours: Swap) -> Option<Swap> {
     let call = Call { known: Default::default(), request: Request::Notices(ours.into()) };
-    match outbound::call(hub.clone(), peer.clone(), call, TIMEOUT, None).await {
+    match outbound::call(shared.clone(), peer.clone(), call, TIMEOUT, None).await {
         Ok(Reply { response: Response::Notices(theirs), .. }) => {
-            hub.relays.learn(&theirs.gives);
+            shared.relays.learn(&theirs.gives);
             Some(*theirs)
         }
         other => {

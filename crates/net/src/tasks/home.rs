@@ -8,9 +8,9 @@ use iroh::Endpoint;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
-use crate::hub::Hub;
 use crate::relays;
-use crate::relays::lookout::Home;
+use crate::relays::monitor::Home;
+use crate::shared::Shared;
 
 /// Bounds what silent peers cost the relays.
 const CHECK_AT_MOST_EVERY: Duration = Duration::from_secs(1);
@@ -20,30 +20,34 @@ const REHOME_AFTER: Duration = Duration::from_secs(6);
 const REPLACE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 
 /// Runs until the transport ends.
-pub async fn keep(hub: Arc<Hub>) {
+pub async fn keep(shared: Arc<Shared>) {
     let mut not_before = Instant::now();
     loop {
-        let bound = hub.socket.bound().await;
+        let bound = shared.socket.bound().await;
         let watched = bound.retired.run_until_cancelled(async {
-            let dead = until_one_dies(&hub, &bound.endpoint, not_before).await;
-            let handshake = hub.dialler.usual();
+            let dead = until_one_dies(&shared, &bound.endpoint, not_before).await;
+            let handshake = shared.dialler.usual();
             warn!(relay = %dead, ?handshake, "a relay does not answer, so the others take its place");
             not_before = Instant::now() + REPLACE_AT_MOST_EVERY;
-            hub.socket.spoiled.notify_one();
+            shared.socket.spoiled.notify_one();
             std::future::pending::<()>().await;
         });
         watched.await;
-        hub.lookout.forget_used();
+        shared.relay_monitor.forget_used();
     }
 }
 
-async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant) -> SocketAddrV4 {
-    let (lookout, mut changes) = (&hub.lookout, hub.relays.changes());
-    let (mut check_requests, mut named) = (hub.relays.check_requests(), hub.relays.list());
+async fn until_one_dies(
+    shared: &Arc<Shared>,
+    endpoint: &Endpoint,
+    not_before: Instant,
+) -> SocketAddrV4 {
+    let (relay_monitor, mut changes) = (&shared.relay_monitor, shared.relays.changes());
+    let (mut check_requests, mut named) = (shared.relays.check_requests(), shared.relays.list());
     let mut home = Home { socket: None, since: Instant::now() };
-    lookout.settle(endpoint, &mut home, None).await;
+    relay_monitor.settle(endpoint, &mut home, None).await;
     loop {
-        if let Some(dead) = lookout.check(&hub.sources, hub.dialler.usual()).await {
+        if let Some(dead) = relay_monitor.check(&shared.sources, shared.dialler.usual()).await {
             sleep_until(not_before).await;
             return dead;
         }
@@ -57,12 +61,12 @@ async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant
             let is_requested = tokio::select! {
                 is_requested = requested => is_requested,
                 _ = changes.changed() => {
-                    if named == hub.relays.list() {
+                    if named == shared.relays.list() {
                         continue;
                     }
-                    named = hub.relays.list();
-                    info!(relays = ?hub.relays.ranked(), "the network has named other relays");
-                    lookout.settle(endpoint, &mut home, None).await;
+                    named = shared.relays.list();
+                    info!(relays = ?shared.relays.ranked(), "the network has named other relays");
+                    relay_monitor.settle(endpoint, &mut home, None).await;
                     break;
                 }
             };
@@ -70,7 +74,7 @@ async fn until_one_dies(hub: &Arc<Hub>, endpoint: &Endpoint, not_before: Instant
                 home.since = Instant::now();
             } else if home.since.elapsed() >= REHOME_AFTER {
                 let last = home.socket;
-                lookout.settle(endpoint, &mut home, last).await;
+                relay_monitor.settle(endpoint, &mut home, last).await;
                 break;
             }
             if is_requested {

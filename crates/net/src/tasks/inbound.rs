@@ -14,15 +14,15 @@ use tracing::debug;
 use super::gossip;
 use crate::fault::{BUSY, Fault};
 use crate::frame::{Frame, Header, Message, SMALL_BYTES};
-use crate::hub::Hub;
 use crate::parity::Encoder;
-use crate::peers::crowd::{Crowd, Delivery};
-use crate::peers::line::{InUse, Line};
-use crate::peers::link::Link;
-use crate::peers::room::Claim;
+use crate::peers::conn::{Conn, InUse};
+use crate::peers::group::{Delivery, PeerGroup};
+use crate::peers::quota::Claim;
+use crate::peers::session::Session;
 use crate::quic::copies::Copies;
 use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
-use crate::quic::gauge::NEAR;
+use crate::quic::estimator::NEAR;
+use crate::shared::Shared;
 use crate::stream::{Receiver, Sender};
 use crate::sync::lock;
 use crate::turns::Initiator;
@@ -31,12 +31,12 @@ use crate::turns::Initiator;
 /// 20 KB/s, and an honest caller gives up sooner.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(180);
 
-/// Serves `line` until it closes.
-pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
+/// Serves `conn` until it closes.
+pub async fn serve(shared: &Arc<Shared>, session: &Arc<Session>, conn: &Arc<Conn>) {
     let caller = || Caller {
-        hub: hub.clone(),
-        link: link.clone(),
-        line: line.enter(),
+        shared: shared.clone(),
+        session: session.clone(),
+        conn: conn.enter(),
         evict: CancellationToken::new(),
     };
     // QUIC frees a note's stream once it is read, so those that wait for the machine count here.
@@ -48,14 +48,14 @@ pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
             Some(_) = calls.join_next() => {}
             Some(_) = notes.join_next() => {}
             // Before the streams, so that a copy is found by the stream that came with it.
-            Ok(datagram) = line.connection.read_datagram() => copies.keep(&datagram),
-            next = line.connection.accept_uni(), if notes.len() < NOTE_STREAMS as usize => {
+            Ok(datagram) = conn.connection.read_datagram() => copies.keep(&datagram),
+            next = conn.connection.accept_uni(), if notes.len() < NOTE_STREAMS as usize => {
                 match next {
                     Ok(stream) => caller().begin_note(stream, &mut notes),
                     Err(error) => break error,
                 }
             }
-            next = line.connection.accept_bi(), if calls.len() < CALL_STREAMS as usize => {
+            next = conn.connection.accept_bi(), if calls.len() < CALL_STREAMS as usize => {
                 match next {
                     Ok((to, from)) => {
                         let from = Receiver::new(from, copies.take(to.id()));
@@ -68,16 +68,16 @@ pub async fn serve(hub: &Arc<Hub>, link: &Arc<Link>, line: &Arc<Line>) {
         // Refusing never waits, and a flood must not keep the other connections from their turn.
         tokio::task::coop::consume_budget().await;
     };
-    debug!(peer = ?link.key, "a connection has ended: {error}");
+    debug!(peer = ?session.key, "a connection has ended: {error}");
     // A peer that stops cleanly may have had a last thing to say.
     notes.join_all().await;
 }
 
 /// The peer in one exchange.
 struct Caller {
-    hub: Arc<Hub>,
-    link: Arc<Link>,
-    line: InUse,
+    shared: Arc<Shared>,
+    session: Arc<Session>,
+    conn: InUse,
     /// Cancelled if another peer has a better right to the exchange's room.
     evict: CancellationToken,
 }
@@ -99,12 +99,12 @@ impl Caller {
 
     async fn note(self, mut from: Receiver, _task: Claim) {
         let delivered = async {
-            let header = from.header(self.hub.max_message_bytes).await?;
+            let header = from.header(self.shared.max_message_bytes).await?;
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
             let (note, room) = self.receive(&mut from, header).await?;
-            self.deliver(room, |room| (Delivery::Note(self.link.key, note, room), ())).await
+            self.deliver(room, |room| (Delivery::Note(self.session.key, note, room), ())).await
         };
         if let Err(fault) =
             self.evict.run_until_cancelled(delivered).await.unwrap_or(Err(Fault::Busy))
@@ -116,18 +116,19 @@ impl Caller {
     async fn call(self, mut to: Sender, mut from: Receiver, _task: Claim) {
         let ended = to.ended();
         let answered = async {
-            let header = from.header(self.hub.max_message_bytes).await?;
+            let header = from.header(self.shared.max_message_bytes).await?;
             let frame = self.request(&mut from, header).await?;
             let _room = self.claim_bytes(frame.header)?;
             let sent = async {
-                let is_near = self.line.rtt() < NEAR;
-                let pacer = if is_near { &self.hub.upload } else { &self.hub.uplink };
-                let is_far_reader = self.line.is_far_reader(header.priority);
-                let loss = if is_far_reader { self.line.loss(self.hub.gauge.loss()) } else { 0.0 };
+                let is_near = self.conn.rtt() < NEAR;
+                let pacer = if is_near { &self.shared.upload } else { &self.shared.uplink };
+                let is_far_reader = self.conn.is_far_reader(header.priority);
+                let loss =
+                    if is_far_reader { self.conn.loss(self.shared.estimator.loss()) } else { 0.0 };
                 let reply = Encoder::new(&frame, loss);
                 to.send_reply(frame.header, &reply, pacer, self.initiator()).await?;
                 if is_far_reader && reply.parity_bytes == 0 {
-                    self.line.tail.expect();
+                    self.conn.tail.expect();
                 }
                 // QUIC holds the bytes until the caller has them.
                 to.ended().await
@@ -140,7 +141,7 @@ impl Caller {
             () = self.evict.cancelled() => Err(Fault::Busy),
         };
         if let Err(fault) = outcome {
-            self.line.count_failed_call();
+            self.conn.count_failed_call();
             self.fail(to, from, fault);
         }
     }
@@ -151,19 +152,19 @@ impl Caller {
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
         }
-        let mut origin = self.line.origin;
-        match (&call.request, self.line.relay) {
+        let mut origin = self.conn.origin;
+        match (&call.request, self.conn.relay) {
             (Request::Notices(theirs), _) => {
-                let response = Response::Notices(gossip::answer(&self.hub, theirs).into());
+                let response = Response::Notices(gossip::answer(&self.shared, theirs).into());
                 return Ok(Frame::new(
-                    self.line.protocol,
+                    self.conn.protocol,
                     header.priority,
                     Reply { tip: call.known, response },
                 ));
             }
-            // A zone is recorded for good, and the line may be from before the node was removed.
+            // A zone is recorded for good, and the connection may be from before the node was removed.
             (Request::Join(_), Some(relay)) => {
-                origin.ip = self.hub.sources.ask(relay, origin.key).await.or(origin.ip);
+                origin.ip = self.shared.sources.ask(relay, origin.key).await.or(origin.ip);
                 // The applicant asks again, by when the relay may answer.
                 origin.ip.ok_or(Fault::Busy)?;
             }
@@ -173,12 +174,12 @@ impl Caller {
         let reply = answer.await?.await.map_err(|_| Fault::Abandoned)?;
         // Only now is its length known. And "not here" is of more use to a reader than "busy".
         if let Some(bytes) = read_bytes(&reply.response)
-            && !self.hub.peers.is_member(&origin.key)
-            && !self.hub.config.meter.give(origin.source(), bytes)
+            && !self.shared.peers.is_member(&origin.key)
+            && !self.shared.config.meter.give(origin.source(), bytes)
         {
             return Err(Fault::Busy);
         }
-        Ok(Frame::new(self.line.protocol, header.priority, reply))
+        Ok(Frame::new(self.conn.protocol, header.priority, reply))
     }
 
     /// Makes room for the message that `header` announces, and reads it.
@@ -189,10 +190,11 @@ impl Caller {
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
-            self.hub.peers.widen(&self.line)?;
+            self.shared.peers.widen(&self.conn)?;
         }
         Ok((
-            from.message(self.line.protocol, header, &self.hub.download, self.initiator()).await?,
+            from.message(self.conn.protocol, header, &self.shared.download, self.initiator())
+                .await?,
             room,
         ))
     }
@@ -204,12 +206,12 @@ impl Caller {
         room: Option<Claim>,
         wrap: impl FnOnce(Option<Claim>) -> (Delivery, T),
     ) -> Result<T, Fault> {
-        let _of_key = self.link.turn.lock().await;
-        let _of_source = match self.hub.peers.is_member(&self.link.key) {
+        let _of_key = self.session.turn.lock().await;
+        let _of_source = match self.shared.peers.is_member(&self.session.key) {
             true => None,
-            false => Some(self.line.turn.lock().await),
+            false => Some(self.conn.turn.lock().await),
         };
-        let place = self.crowd().queue.reserve().await.map_err(|_| Fault::Abandoned)?;
+        let place = self.group().queue.reserve().await.map_err(|_| Fault::Abandoned)?;
         room.iter().try_for_each(Claim::settle)?;
         let (delivery, rest) = wrap(room);
         place.send(delivery);
@@ -217,22 +219,22 @@ impl Caller {
     }
 
     fn claim_task(&self) -> Result<Claim, Fault> {
-        self.crowd().tasks.claim(self.line.origin, Priority::Agreement, 1, &self.evict)
+        self.group().tasks.claim(self.conn.origin, Priority::Agreement, 1, &self.evict)
     }
 
     /// Small frames are bounded by the number of tasks.
     fn claim_bytes(&self, header: Header) -> Result<Option<Claim>, Fault> {
-        let (room, origin) = (&self.crowd().bytes, self.line.origin);
+        let (room, origin) = (&self.group().bytes, self.conn.origin);
         let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
         (header.len() > SMALL_BYTES).then(claim).transpose()
     }
 
     fn initiator(&self) -> Initiator {
-        Initiator::new(self.line.origin, self.hub.peers.is_member(&self.link.key))
+        Initiator::new(self.conn.origin, self.shared.peers.is_member(&self.session.key))
     }
 
-    fn crowd(&self) -> &Crowd {
-        self.hub.peers.crowd(&self.link.key)
+    fn group(&self) -> &PeerGroup {
+        self.shared.peers.group(&self.session.key)
     }
 
     fn fail(&self, mut to: Sender, mut from: Receiver, fault: Fault) {
@@ -244,10 +246,10 @@ impl Caller {
     }
 
     fn count(&self, fault: Fault) {
-        debug!(peer = ?self.link.key, "a peer's message came to nothing: {fault}");
+        debug!(peer = ?self.session.key, "a peer's message came to nothing: {fault}");
         match fault {
-            Fault::Busy => lock(&self.hub.counted).refused += 1,
-            Fault::Malformed => lock(&self.hub.counted).malformed += 1,
+            Fault::Busy => lock(&self.shared.counted).refused += 1,
+            Fault::Malformed => lock(&self.shared.counted).malformed += 1,
             _ => {}
         }
     }

@@ -13,12 +13,12 @@ use tracing::debug;
 
 use super::serve;
 use crate::config::Role;
-use crate::hub::Hub;
 use crate::meter::HANDSHAKE_BYTES;
-use crate::peers::door::{Door, Verdict};
+use crate::peers::handshake_limiter::{HandshakeLimiter, Verdict};
 use crate::quic::punch;
 use crate::quic::socket::Bound;
 use crate::relays;
+use crate::shared::Shared;
 
 /// Handshakes that others may have under way. Beyond half, they must prove their address first.
 const MAX_HANDSHAKES: usize = 128;
@@ -28,55 +28,63 @@ const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
 const UNPROVED: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
 
 /// Takes others' dials until the transport is closed.
-pub async fn listen(hub: Arc<Hub>) {
-    let mut door = Door::new();
+pub async fn listen(shared: Arc<Shared>) {
+    let mut handshake_limiter = HandshakeLimiter::new();
     loop {
-        let bound = hub.socket.bound().await;
+        let bound = shared.socket.bound().await;
         tokio::select! {
-            worn = accept(&hub, bound, &mut door) => match worn {
+            worn = accept(&shared, bound, &mut handshake_limiter) => match worn {
                 Some(()) => sleep(LAST_HANDSHAKES).await,
                 None => return,
             },
-            () = hub.socket.spoiled.notified() => {}
+            () = shared.socket.spoiled.notified() => {}
         }
-        hub.socket.replace().await;
+        shared.socket.replace().await;
     }
 }
 
 /// Begins as many handshakes as one endpoint may. None if it is closed first.
-async fn accept(hub: &Arc<Hub>, bound: Bound, door: &mut Door) -> Option<()> {
+async fn accept(
+    shared: &Arc<Shared>,
+    bound: Bound,
+    handshake_limiter: &mut HandshakeLimiter,
+) -> Option<()> {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     let mut begun = 0;
-    while begun < hub.config.handshakes {
+    while begun < shared.config.handshakes {
         let incoming = bound.endpoint.accept().await?;
-        if hub.config.role == Role::Client {
+        if shared.config.role == Role::Client {
             // Only the packets with which nodes open their routers come here.
             incoming.ignore();
             continue;
         }
-        let caller = Caller::of(&incoming, hub);
-        let verdict = caller.knock(hub, door, handshakes.available_permits() < MAX_HANDSHAKES / 2);
+        let caller = Caller::of(&incoming, shared);
+        let verdict = caller.knock(
+            shared,
+            handshake_limiter,
+            handshakes.available_permits() < MAX_HANDSHAKES / 2,
+        );
         if verdict == Verdict::Retry {
-            caller.challenge(hub, incoming);
+            caller.challenge(shared, incoming);
         } else if verdict == Verdict::Admit
             && let Ok(permit) = handshakes.clone().try_acquire_owned()
         {
             begun += 1;
-            let (host, retired) = (hub.clone(), bound.retired.clone());
+            let (host, retired) = (shared.clone(), bound.retired.clone());
             if let IncomingAddr::Relay { endpoint_id, .. } = incoming.remote_addr()
                 && let Some(socket) = punch::requested(&incoming)
             {
                 incoming.refuse();
-                caller.charge(hub);
+                caller.charge(shared);
                 // From loopback, only loopback is dialled.
-                if socket.ip().is_loopback() == hub.config.listen.ip().is_loopback() {
+                if socket.ip().is_loopback() == shared.config.listen.ip().is_loopback() {
                     let punched = punch::punch(bound.endpoint.clone(), endpoint_id, socket);
                     let punched = async move { (punched.await, permit) };
-                    hub.scope.spawn(retired.run_until_cancelled_owned(punched));
+                    shared.scope.spawn(retired.run_until_cancelled_owned(punched));
                 }
                 continue;
             }
-            hub.scope.spawn(retired.clone().run_until_cancelled_owned(async move {
+            shared.scope.spawn(retired.clone().run_until_cancelled_owned(async move {
                 let handshake = timeout(host.dialler.patience(), incoming);
                 match tokio::join!(handshake, caller.relayed_from(&host)) {
                     (Ok(Ok(connection)), from) => serve::adopt(&host, connection, retired, from),
@@ -103,14 +111,14 @@ enum Caller {
 }
 
 impl Caller {
-    fn of(incoming: &Incoming, hub: &Hub) -> Self {
+    fn of(incoming: &Incoming, shared: &Shared) -> Self {
         let unknown = Self::Direct { ip: None, is_proved: incoming.remote_addr_validated() };
         match incoming.remote_addr() {
             IncomingAddr::Ip(socket) => {
                 Self::Direct { ip: Some(socket.ip()), is_proved: incoming.remote_addr_validated() }
             }
             IncomingAddr::Relay { url, endpoint_id } => match PublicKey(*endpoint_id.as_bytes()) {
-                key if hub.peers.is_member(&key) => Self::RelayedMember,
+                key if shared.peers.is_member(&key) => Self::RelayedMember,
                 key => relays::socket(&url)
                     .map_or(unknown, |relay| Self::RelayedStranger { relay, key }),
             },
@@ -119,53 +127,58 @@ impl Caller {
     }
 
     /// Its address, and whether that is proved. None for one that is known to be a member.
-    fn address(self, hub: &Hub) -> Option<(Option<IpAddr>, bool)> {
+    fn address(self, shared: &Shared) -> Option<(Option<IpAddr>, bool)> {
         match self {
             Self::Direct { ip, is_proved } => Some((ip, is_proved)),
             Self::RelayedMember => None,
             Self::RelayedStranger { key, .. } => {
-                let ip = hub.sources.known(&key);
+                let ip = shared.sources.known(&key);
                 Some((ip, ip.is_some()))
             }
         }
     }
 
     /// Counts a handshake that has come to no connection.
-    fn charge(self, hub: &Hub) {
+    fn charge(self, shared: &Shared) {
         let payer = |(ip, is_proved)| Source::of(if is_proved { ip } else { UNPROVED });
-        hub.config.meter.count(self.address(hub).map(payer), HANDSHAKE_BYTES);
+        shared.config.meter.count(self.address(shared).map(payer), HANDSHAKE_BYTES);
     }
 
-    fn knock(self, hub: &Hub, door: &mut Door, is_crowded: bool) -> Verdict {
-        let Some((ip, is_proved)) = self.address(hub) else { return Verdict::Admit };
-        let is_shut_out = |ip| hub.config.meter.shuts_out(Source::of(ip));
+    fn knock(
+        self,
+        shared: &Shared,
+        handshake_limiter: &mut HandshakeLimiter,
+        is_crowded: bool,
+    ) -> Verdict {
+        let Some((ip, is_proved)) = self.address(shared) else { return Verdict::Admit };
+        let is_shut_out = |ip| shared.config.meter.shuts_out(Source::of(ip));
         if !is_proved && (is_crowded || is_shut_out(UNPROVED)) {
             Verdict::Retry
-        } else if ip == Some(hub.config.listen.ip()) {
+        } else if ip == Some(shared.config.listen.ip()) {
             // A local network's nodes all have this one address.
             Verdict::Admit
         } else if is_shut_out(ip) {
             Verdict::Ignore
         } else {
-            door.knock(Source::of(ip), is_proved)
+            handshake_limiter.knock(Source::of(ip), is_proved)
         }
     }
 
     /// Gets proof of its address, in time for its next packet.
-    fn challenge(self, hub: &Arc<Hub>, incoming: Incoming) {
+    fn challenge(self, shared: &Arc<Shared>, incoming: Incoming) {
         let Self::RelayedStranger { key, .. } = self else {
             return incoming.retry().unwrap_or_else(|error| error.into_incoming().ignore());
         };
         incoming.ignore();
-        if !hub.sources.was_asked(&key) {
-            let asker = hub.clone();
-            hub.scope.spawn(async move { self.relayed_from(&asker).await });
+        if !shared.sources.was_asked(&key) {
+            let asker = shared.clone();
+            shared.scope.spawn(async move { self.relayed_from(&asker).await });
         }
     }
 
     /// Members are not counted by source, so no relay is asked about them.
-    async fn relayed_from(self, hub: &Hub) -> Option<IpAddr> {
+    async fn relayed_from(self, shared: &Shared) -> Option<IpAddr> {
         let Self::RelayedStranger { relay, key } = self else { return None };
-        hub.sources.ask(relay, key).await
+        shared.sources.ask(relay, key).await
     }
 }

@@ -1,4 +1,4 @@
-//! All that runs. Only these modules use the [`Hub`].
+//! All that runs. Only these modules use the [`Shared`].
 //!
 //! | for | ours | others' |
 //! |---|---|---|
@@ -19,22 +19,22 @@ mod serve;
 
 use std::sync::Arc;
 
-use crate::hub::Hub;
+use crate::shared::Shared;
 
 /// Starts those that run for as long as the transport does.
-pub fn start(hub: &Arc<Hub>) {
-    hub.scope.spawn(listen::listen(hub.clone()));
-    hub.scope.spawn(home::keep(hub.clone()));
-    hub.scope.spawn(gossip::spread(hub.clone()));
-    hub.scope.spawn(read_meter(hub.clone()));
-    if hub.config.fetches_lists {
-        hub.scope.spawn(gossip::fetch_lists(hub.clone()));
+pub fn start(shared: &Arc<Shared>) {
+    shared.scope.spawn(listen::listen(shared.clone()));
+    shared.scope.spawn(home::keep(shared.clone()));
+    shared.scope.spawn(gossip::spread(shared.clone()));
+    shared.scope.spawn(read_meter(shared.clone()));
+    if shared.config.fetches_lists {
+        shared.scope.spawn(gossip::fetch_lists(shared.clone()));
     }
 }
 
-async fn read_meter(hub: Arc<Hub>) {
+async fn read_meter(shared: Arc<Shared>) {
     loop {
-        hub.config.meter.reading_due().await;
-        hub.read_meter();
+        shared.config.meter.reading_due().await;
+        shared.read_meter();
     }
 }

@@ -18,12 +18,12 @@ use tracing::debug;
 use super::dial;
 use crate::fault::Fault;
 use crate::frame::{Frame, SMALL_BYTES};
-use crate::hub::Hub;
-use crate::peers::crowd::Delivery;
-use crate::peers::line::Line;
-use crate::peers::link::Link;
+use crate::peers::conn::Conn;
+use crate::peers::group::Delivery;
+use crate::peers::session::Session;
 use crate::progress::Watch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
+use crate::shared::Shared;
 use crate::stream::{ReplyReceiver, Sender};
 use crate::sync::lock;
 use crate::turns::Initiator;
@@ -35,7 +35,7 @@ const CONNECTIONS_TRIED: usize = 3;
 
 /// Makes a call. The `watch` follows it if it is a far reader's.
 pub async fn call(
-    hub: Arc<Hub>,
+    shared: Arc<Shared>,
     to: Peer,
     call: Call,
     limit: Duration,
@@ -43,13 +43,13 @@ pub async fn call(
 ) -> CallResult {
     let tip = call.known;
     let replied = async {
-        if to.key == hub.key {
+        if to.key == shared.key {
             let (request, answer) =
-                Delivery::request(Origin { key: hub.key, ip: None }, call, None);
-            deliver_own(&hub, request).await?;
+                Delivery::request(Origin { key: shared.key, ip: None }, call, None);
+            deliver_own(&shared, request).await?;
             answer.await.map_err(|_| Fault::Abandoned)
         } else {
-            call_peer(&hub, &to, call, watch.as_ref()).await
+            call_peer(&shared, &to, call, watch.as_ref()).await
         }
     };
     match timeout(limit, replied).await.unwrap_or(Err(Fault::Slow)) {
@@ -63,24 +63,26 @@ pub async fn call(
 }
 
 async fn call_peer(
-    hub: &Arc<Hub>,
+    shared: &Arc<Shared>,
     to: &Peer,
     call: Call,
     watch: Option<&Watch>,
 ) -> Result<Reply, Fault> {
     let glances = is_glance(&call.request);
     let (call, priority, len) = (&call, call.request.priority(), codec::encoded_len(&call));
-    let link = hub.peers.link(to.key);
-    link.is_worth_keeping.fetch_or(!glances && !hub.config.scanning.is_on(), Relaxed);
+    let session = shared.peers.session(to.key);
+    session.is_worth_keeping.fetch_or(!glances && !shared.config.scanning.is_on(), Relaxed);
     let mut turns = Vec::new();
     if priority != Priority::Agreement {
         if len > SMALL_BYTES {
-            turns.push(link.window.acquire_many(NODE_STREAM_WINDOW.min(len as u32)).await);
+            turns.push(session.window.acquire_many(NODE_STREAM_WINDOW.min(len as u32)).await);
         }
-        turns.push(link.streams.acquire().await);
+        turns.push(session.streams.acquire().await);
     }
-    exchange(hub, &link, to, |line| async move { converse(hub, &line, call.clone(), watch).await })
-        .await
+    exchange(shared, &session, to, |conn| async move {
+        converse(shared, &conn, call.clone(), watch).await
+    })
+    .await
 }
 
 fn is_glance(request: &Request) -> bool {
@@ -94,32 +96,32 @@ fn is_glance(request: &Request) -> bool {
 }
 
 async fn converse(
-    hub: &Hub,
-    line: &Line,
+    shared: &Shared,
+    conn: &Conn,
     call: Call,
     watch: Option<&Watch>,
 ) -> Result<Reply, Fault> {
-    let frame = &Frame::new(line.protocol, call.request.priority(), call);
-    let (to, from) = line.connection.open_bi().await.map_err(|_| Fault::Lost)?;
-    let (priority, us) = (frame.header.priority, Initiator::Member(hub.key));
-    let is_far_reader = line.is_far_reader(priority);
+    let frame = &Frame::new(conn.protocol, call.request.priority(), call);
+    let (to, from) = conn.connection.open_bi().await.map_err(|_| Fault::Lost)?;
+    let (priority, us) = (frame.header.priority, Initiator::Member(shared.key));
+    let is_far_reader = conn.is_far_reader(priority);
     let watch = watch.filter(|_| is_far_reader).inspect(|watch| watch.start());
     let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from, watch));
     if !is_far_reader {
-        to.send(frame, &hub.upload, us).await?;
-    } else if !to.send_with_copies(frame, &hub.upload, us, &line.connection).await? {
-        line.tail.expect();
+        to.send(frame, &shared.upload, us).await?;
+    } else if !to.send_with_copies(frame, &shared.upload, us, &conn.connection).await? {
+        conn.tail.expect();
     }
-    let _batching = is_far_reader.then(|| hub.batching.begin());
-    let reply = from.reply(line.protocol, priority, hub.max_message_bytes, &hub.download, us);
-    let followed = OptionFuture::from(watch.map(|watch| watch.follow(line.rtt())));
+    let _batching = is_far_reader.then(|| shared.batching.begin());
+    let reply = from.reply(conn.protocol, priority, shared.max_message_bytes, &shared.download, us);
+    let followed = OptionFuture::from(watch.map(|watch| watch.follow(conn.rtt())));
     let reply = tokio::select! {
         biased;
         reply = reply => reply?,
         Some(never) = followed => match never {},
     };
     watch.inspect(|watch| watch.report());
-    from.drain(&hub.scope);
+    from.drain(&shared.scope);
     // A peer may answer a long call that it never reads, and we would keep its bytes.
     if frame.header.len() <= SMALL_BYTES {
         to.answered();
@@ -128,15 +130,15 @@ async fn converse(
 }
 
 /// Sends a note in the background, or drops it if too many wait for that peer.
-pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
-    let link = hub.peers.link(to.key);
-    let Ok(turn) = link.notes.clone().try_acquire_owned() else {
-        lock(&hub.counted).refused += 1;
+pub fn notify(shared: &Arc<Shared>, to: Peer, note: Note) {
+    let session = shared.peers.session(to.key);
+    let Ok(turn) = session.notes.clone().try_acquire_owned() else {
+        lock(&shared.counted).refused += 1;
         return;
     };
-    let sender = hub.clone();
-    hub.scope.spawn(hub.notes.track_future(async move {
-        let sent = timeout(NOTE_TIMEOUT, notify_peer(&sender, &link, &to, note)).await;
+    let sender = shared.clone();
+    shared.scope.spawn(shared.notes.track_future(async move {
+        let sent = timeout(NOTE_TIMEOUT, notify_peer(&sender, &session, &to, note)).await;
         if let Err(fault) = sent.unwrap_or(Err(Fault::Slow)) {
             debug!(peer = ?to.key, "a note is lost: {fault}");
         }
@@ -144,44 +146,52 @@ pub fn notify(hub: &Arc<Hub>, to: Peer, note: Note) {
     }));
 }
 
-async fn notify_peer(hub: &Arc<Hub>, link: &Arc<Link>, to: &Peer, note: Note) -> Result<(), Fault> {
-    if to.key == hub.key {
-        return deliver_own(hub, Delivery::Note(hub.key, note, None)).await;
+async fn notify_peer(
+    shared: &Arc<Shared>,
+    session: &Arc<Session>,
+    to: &Peer,
+    note: Note,
+) -> Result<(), Fault> {
+    if to.key == shared.key {
+        return deliver_own(shared, Delivery::Note(shared.key, note, None)).await;
     }
     let note = &note;
-    link.is_worth_keeping.store(true, Relaxed);
-    exchange(hub, link, to, |line| async move {
-        let frame = &Frame::new(line.protocol, Priority::Agreement, note.clone());
-        let mut to = Sender::new(line.connection.open_uni().await.map_err(|_| Fault::Lost)?);
-        to.send(frame, &hub.upload, Initiator::Member(hub.key)).await?;
+    session.is_worth_keeping.store(true, Relaxed);
+    exchange(shared, session, to, |conn| async move {
+        let frame = &Frame::new(conn.protocol, Priority::Agreement, note.clone());
+        let mut to = Sender::new(conn.connection.open_uni().await.map_err(|_| Fault::Lost)?);
+        to.send(frame, &shared.upload, Initiator::Member(shared.key)).await?;
         to.ended().await
     })
     .await
 }
 
 /// Queues a message from the machine to itself.
-async fn deliver_own(hub: &Hub, delivery: Delivery) -> Result<(), Fault> {
-    hub.peers.crowd(&hub.key).queue.send(delivery).await.map_err(|_| Fault::Abandoned)
+async fn deliver_own(shared: &Shared, delivery: Delivery) -> Result<(), Fault> {
+    shared.peers.group(&shared.key).queue.send(delivery).await.map_err(|_| Fault::Abandoned)
 }
 
 /// Runs `attempt` on a connection to `to`, and again on another if that one is lost.
 async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
-    hub: &Arc<Hub>,
-    link: &Arc<Link>,
+    shared: &Arc<Shared>,
+    session: &Arc<Session>,
     to: &Peer,
-    attempt: impl Fn(Arc<Line>) -> F,
+    attempt: impl Fn(Arc<Conn>) -> F,
 ) -> Result<T, Fault> {
     for _ in 0..CONNECTIONS_TRIED {
-        let line = link.line(None, &to.reach, || dial::start(hub, link, &to.reach)).await?.enter();
-        let heard = line.heard();
+        let conn = session
+            .conn(None, &to.reach, || dial::start(shared, session, &to.reach))
+            .await?
+            .enter();
+        let heard = conn.heard();
         let watched = async {
-            dial::watch(hub, link, &to.reach, &line, heard).await;
+            dial::watch(shared, session, &to.reach, &conn, heard).await;
             pending().await
         };
         let outcome = tokio::select! {
-            outcome = attempt(line.clone()) => outcome,
+            outcome = attempt(conn.clone()) => outcome,
             never = watched => never,
-            () = line.retire() => Err(Fault::Lost),
+            () = conn.retire() => Err(Fault::Lost),
         };
         if !matches!(outcome, Err(Fault::Lost)) {
             return outcome;

@@ -12,10 +12,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::inbound;
 use crate::config::Role;
-use crate::hub::Hub;
-use crate::peers::line::Line;
-use crate::peers::link::Link;
+use crate::peers::conn::Conn;
+use crate::peers::session::Session;
 use crate::quic::alpn;
+use crate::shared::Shared;
 use crate::sync::lock;
 
 /// A node closes an unused connection that it dialled after this long, as each costs keep-alives.
@@ -30,62 +30,62 @@ const SCAN_LINGER: Duration = Duration::from_secs(1);
 /// Closing is left to the side that dialled. This is for one that never does.
 const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
 
-/// Makes a new connection a line of its peer's link, and serves it in the background.
+/// Adds a new connection to its peer's session, and serves it in the background.
 pub fn adopt(
-    hub: &Arc<Hub>,
+    shared: &Arc<Shared>,
     connection: Connection,
     retired: CancellationToken,
     relayed_from: Option<IpAddr>,
 ) {
-    let Some(protocol) = alpn::protocol(&connection).filter(|it| hub.config.release.speaks(*it))
+    let Some(protocol) = alpn::protocol(&connection).filter(|it| shared.config.release.speaks(*it))
     else {
-        lock(&hub.counted).older_peers += 1;
+        lock(&shared.counted).older_peers += 1;
         return connection.close(alpn::TOO_OLD, b"upgrade sectionstore");
     };
-    let link = hub.peers.link(PublicKey(*connection.remote_id().as_bytes()));
-    let (dialled, is_node) = (connection.side().is_client(), hub.config.role == Role::Node);
-    let preferred = dialled == (hub.key < link.key);
-    // Nobody asks a client anything, so its lines share no turns. It may have 25,000 to list.
-    let others = if is_node { hub.peers.lines() } else { Vec::new() };
-    let line = Arc::new(Line::new(connection, protocol, retired, preferred, relayed_from, &others));
-    if is_node && (dialled || hub.peers.is_member(&link.key)) {
-        line.widen();
+    let session = shared.peers.session(PublicKey(*connection.remote_id().as_bytes()));
+    let (dialled, is_node) = (connection.side().is_client(), shared.config.role == Role::Node);
+    let preferred = dialled == (shared.key < session.key);
+    // Nobody asks a client anything, so its connections share no turns. It may have 25,000 to list.
+    let others = if is_node { shared.peers.conns() } else { Vec::new() };
+    let conn = Arc::new(Conn::new(connection, protocol, retired, preferred, relayed_from, &others));
+    if is_node && (dialled || shared.peers.is_member(&session.key)) {
+        conn.widen();
     }
     if !dialled {
-        lock(&hub.counted).accepted += 1;
-        hub.peers.make_way();
+        lock(&shared.counted).accepted += 1;
+        shared.peers.make_way();
     }
     if is_node {
-        hub.meter_line(&line);
+        shared.meter_conn(&conn);
     }
-    link.add(line.clone());
-    hub.scope.spawn(serve(hub.clone(), link, line));
+    session.add(conn.clone());
+    shared.scope.spawn(serve(shared.clone(), session, conn));
 }
 
-/// Serves `line` until it closes, and closes it once it is unused.
-async fn serve(hub: Arc<Hub>, link: Arc<Link>, line: Arc<Line>) {
-    let dialled = line.connection.side().is_client();
-    let linger = || match (link.is_worth_keeping.load(Relaxed), hub.config.role) {
+/// Serves `conn` until it closes, and closes it once it is unused.
+async fn serve(shared: Arc<Shared>, session: Arc<Session>, conn: Arc<Conn>) {
+    let dialled = conn.connection.side().is_client();
+    let linger = || match (session.is_worth_keeping.load(Relaxed), shared.config.role) {
         _ if !dialled => ACCEPTED_LINGER,
         (true, Role::Node) => NODE_LINGER,
         (true, Role::Client) => CLIENT_LINGER,
-        (false, _) if hub.config.scanning.is_on() => SCAN_LINGER,
+        (false, _) if shared.config.scanning.is_on() => SCAN_LINGER,
         (false, _) => GLANCE_LINGER,
     };
     let unused = async {
-        while line.used_at().elapsed() < linger() {
-            sleep_until(line.used_at() + linger()).await;
+        while conn.used_at().elapsed() < linger() {
+            sleep_until(conn.used_at() + linger()).await;
         }
     };
     tokio::select! {
-        () = inbound::serve(&hub, &link, &line) => {}
-        () = unused => line.close("unused"),
-        () = line.retire() => {}
-        never = line.tail.follow(&line.connection) => match never {},
+        () = inbound::serve(&shared, &session, &conn) => {}
+        () = unused => conn.close("unused"),
+        () = conn.retire() => {}
+        never = conn.tail.follow(&conn.connection) => match never {},
     }
-    link.remove(&line);
-    hub.meter_line(&line);
-    let mut counted = lock(&hub.counted);
-    counted.add_traffic(&line.connection);
-    counted.newer_peers += u64::from(alpn::was_too_old(&line.connection));
+    session.remove(&conn);
+    shared.meter_conn(&conn);
+    let mut counted = lock(&shared.counted);
+    counted.add_traffic(&conn.connection);
+    counted.newer_peers += u64::from(alpn::was_too_old(&conn.connection));
 }

@@ -144,7 +144,7 @@ async fn under_load_a_relayed_stranger_gets_in_once_the_relay_has_named_its_sour
     until(|| node.transport.relay().is_some()).await;
     let reach = Arc::new(Reach { sockets: vec![], relay: node.transport.relay() });
     let peer = Peer { reach, ..node.serve() };
-    // The door takes 128 in ten seconds without proof.
+    // The handshake limiter takes 128 in ten seconds without proof.
     for number in 1..=140 {
         party(number, &relays).await.ping(&peer).await;
     }

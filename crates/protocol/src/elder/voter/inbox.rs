@@ -1,4 +1,4 @@
-//! The door of a height: it checks what other elders send, and lets each thing in once.
+//! The input filter of a height: it checks what other elders send, and lets each thing in once.
 //!
 //! What gets in waits here until the engine may run. That is bounded, as an elder has two votes
 //! and two proposals for a round, and a far round takes the word of more than f elders.

@@ -26,7 +26,7 @@ use crate::sync::lock;
 /// silence is noticed, that is well under the five after which an elder is removed.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 
-pub struct Lookout {
+pub struct RelayMonitor {
     relays: Known,
     seen: Mutex<Seen>,
 }
@@ -39,7 +39,7 @@ struct Seen {
     used: BTreeSet<SocketAddrV4>,
 }
 
-impl Lookout {
+impl RelayMonitor {
     pub fn new(relays: Known) -> Self {
         Self { relays, seen: Mutex::default() }
     }

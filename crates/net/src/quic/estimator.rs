@@ -58,7 +58,7 @@ const LOSS_MEMORY_BYTES: f64 = 4_000_000.0;
 
 /// What all connections of one party know of its uplink.
 #[derive(Debug)]
-pub struct Gauge(Mutex<State>);
+pub struct UplinkEstimator(Mutex<State>);
 
 #[derive(Debug)]
 struct State {
@@ -115,7 +115,7 @@ struct Look {
     is_queued: bool,
 }
 
-impl Default for Gauge {
+impl Default for UplinkEstimator {
     fn default() -> Self {
         let (last, look) = (Look::default(), Count::new(Instant::now()));
         let (rate, least_rate) = (HOME_RATE, 0.0);
@@ -127,7 +127,7 @@ impl Default for Gauge {
     }
 }
 
-impl Gauge {
+impl UplinkEstimator {
     /// In bytes a second.
     pub fn rate(&self) -> f64 {
         lock(&self.0).rate
@@ -258,28 +258,28 @@ mod tests {
         trains: false,
     };
 
-    /// Sends at the gauge's rate for a minute. Gives the share of the link that was used in the
+    /// Sends at the estimator's rate for a minute. Gives the share of the link that was used in the
     /// last 20 s, and the longest queue then.
     fn fill(way: Way) -> (f64, Duration) {
-        let (gauge, start) = (Gauge::default(), Instant::now());
+        let (estimator, start) = (UplinkEstimator::default(), Instant::now());
         let (mut best, mut under_way) = (BestTrip::new(start), VecDeque::new());
         let (mut queued, mut used, mut longest) = (0.0, 0.0, Duration::ZERO);
         let mut train = Train::new(start, start);
         for step in 0..6000 {
             let link = (way.link)(step);
-            queued += gauge.rate() * STEP.as_secs_f64();
+            queued += estimator.rate() * STEP.as_secs_f64();
             let passed = f64::min(queued, link * STEP.as_secs_f64());
             let lost = f64::max(0.0, queued - passed - link * way.buffer.as_secs_f64());
             queued -= passed + lost;
-            gauge.lost(lost as u64);
+            estimator.lost(lost as u64);
             let (now, wait) = (start + STEP * step, Duration::from_secs_f64(queued / link));
             under_way.push_back((passed, now - wait - (way.delay)(step)));
             let due = under_way.len().saturating_sub(6).min((way.acks)(step));
             for (bytes, sent) in under_way.drain(..due) {
                 let trip = now - sent;
-                gauge.acknowledged(now, bytes as u64, trip - best.after(now, trip));
+                estimator.acknowledged(now, bytes as u64, trip - best.after(now, trip));
                 let sample = train.extend(now, sent..=sent, bytes as u64).filter(|_| way.trains);
-                sample.into_iter().for_each(|sample| gauge.measured(sample));
+                sample.into_iter().for_each(|sample| estimator.measured(sample));
             }
             if step >= 4000 {
                 (used, longest) = (used + passed / link / 20.0, longest.max(wait));

@@ -7,28 +7,28 @@ use sectionstore_protocol::io::Origin;
 use sectionstore_protocol::wire::{Call, Note, Reply};
 use tokio::sync::{mpsc, oneshot};
 
-use super::room::{Claim, Room};
+use super::quota::{Claim, Quota};
 
 /// One gateway may be most of a node's load, but must leave some room for the others.
-const PEER_ROOM: usize = 24;
+const PEER_QUOTA: usize = 24;
 /// Exchanges under way, with members and with strangers each. One takes a few KiB.
 const MAX_TASKS: usize = 2048;
 /// Messages that wait for the machine, from members and from strangers each.
 const QUEUE_LEN: usize = 64;
 
 /// Members, or strangers.
-pub struct Crowd {
-    pub bytes: Arc<Room>,
-    pub tasks: Arc<Room>,
+pub struct PeerGroup {
+    pub bytes: Arc<Quota>,
+    pub tasks: Arc<Quota>,
     pub queue: mpsc::Sender<Delivery>,
 }
 
-impl Crowd {
+impl PeerGroup {
     /// With room for so many `messages` of `max_bytes`. Also gives the other end of its queue.
     pub fn new(messages: usize, max_bytes: usize) -> (Self, mpsc::Receiver<Delivery>) {
         let (queue, receiver) = mpsc::channel(QUEUE_LEN);
-        let bytes = Room::new(messages * max_bytes, PEER_ROOM * max_bytes);
-        (Self { bytes, tasks: Room::new(MAX_TASKS, MAX_TASKS), queue }, receiver)
+        let bytes = Quota::new(messages * max_bytes, PEER_QUOTA * max_bytes);
+        (Self { bytes, tasks: Quota::new(MAX_TASKS, MAX_TASKS), queue }, receiver)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The process that runs a local network.
 //!
-//! The keeper is the parent of every node and gateway, so it learns at once when one is killed
+//! The supervisor is the parent of every node and gateway, so it learns at once when one is killed
 //! or paused, and none lingers as a zombie. It restarts nothing unasked. It alone writes
 //! `dev.json`, and it carries out commands one at a time, so they may overlap.
 //!
@@ -30,12 +30,12 @@ use crate::{gateway, secret};
 
 /// A copy of the ticket works until all of these are gone. Each adds 64 letters to it.
 const TICKET_PEERS: usize = 16;
-/// How soon the keeper notices what sends it no signal: new members, and reasons to end.
+/// How soon the supervisor notices what sends it no signal: new members, and reasons to end.
 const TICK: Duration = Duration::from_millis(250);
 /// How long a command that has been paused in mid-sentence may hold up the others.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-struct Keeper {
+struct Supervisor {
     home: Home,
     /// This program. Asking again later fails once a new build has replaced it.
     program: PathBuf,
@@ -54,19 +54,19 @@ pub async fn run(home: Home, owner: Option<u32>) -> Result<()> {
     let roster = Roster::load(&home)?;
     steward.ticket = roster.ticket.parse()?;
     let program = std::env::current_exe()?;
-    let mut keeper = Keeper { home, program, steward, saved: roster.clone(), roster };
+    let mut supervisor = Supervisor { home, program, steward, saved: roster.clone(), roster };
     let result = tokio::select! {
-        result = keeper.serve(listener, owner) => result,
+        result = supervisor.serve(listener, owner) => result,
         () = interrupts.next() => Ok(()),
     };
-    process::end_children(keeper.roster.processes())?;
-    if keeper.home.roster().exists() {
-        keeper.save()?;
+    process::end_children(supervisor.roster.processes())?;
+    if supervisor.home.roster().exists() {
+        supervisor.save()?;
     }
     result
 }
 
-impl Keeper {
+impl Supervisor {
     async fn serve(&mut self, listener: UnixListener, owner: Option<u32>) -> Result<()> {
         let mut children = signal(SignalKind::child())?;
         // A new network lists no node yet, and has only its founder.
@@ -151,7 +151,7 @@ impl Keeper {
         let invite = if path.exists() {
             Invite { ticket: self.steward.ticket.clone(), ..fs::read_to_string(&path)?.parse()? }
         } else {
-            // The key may have been replaced since the keeper started.
+            // The key may have been replaced since the supervisor started.
             let ticket = self.steward.ticket.clone();
             let steward = Steward { ticket, ..Steward::open(&self.home.steward())? };
             let zone = zone.or(super::zone_of(index, self.roster.settings.zones));
@@ -181,7 +181,7 @@ impl Keeper {
         Ok(node)
     }
 
-    /// The keeper binds each port and hands the socket over, so no other network can take it.
+    /// The supervisor binds each port and hands the socket over, so no other network can take it.
     fn start_gateways(&mut self, collection: Option<&str>) -> Result<()> {
         ensure!(self.roster.gateways.is_empty(), "the gateways have been started already");
         self.save()?;

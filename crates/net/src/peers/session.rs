@@ -9,30 +9,30 @@ use std::sync::atomic::AtomicBool;
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::{Semaphore, watch};
 
-use super::line::{Line, Turn};
+use super::conn::{Conn, Turn};
 use crate::fault::Fault;
 use crate::quic::endpoint::{CALL_STREAMS, NODE_WINDOW};
 
 /// Crossed dials make two, and a restart just then a third. More is abuse.
-const MAX_LINES: usize = 3;
+const MAX_CONNS: usize = 3;
 /// Notes that may wait for one peer. When it is dead, later ones are dropped.
 const MAX_NOTES: usize = 256;
 
 #[derive(Default)]
 struct State {
-    lines: Vec<Arc<Line>>,
+    conns: Vec<Arc<Conn>>,
     dialling: Vec<Arc<Reach>>,
 }
 
 impl State {
-    fn best(&self, except: Option<&Arc<Line>>) -> Option<Arc<Line>> {
-        let others = self.lines.iter().filter(|line| except.is_none_or(|e| !Arc::ptr_eq(e, line)));
-        others.filter(|line| line.is_open()).max_by_key(|line| line.rank).cloned()
+    fn best(&self, except: Option<&Arc<Conn>>) -> Option<Arc<Conn>> {
+        let others = self.conns.iter().filter(|conn| except.is_none_or(|e| !Arc::ptr_eq(e, conn)));
+        others.filter(|conn| conn.is_open()).max_by_key(|conn| conn.rank).cloned()
     }
 }
 
 /// One peer. It lives while a connection, a dial or a message needs it.
-pub struct Link {
+pub struct Session {
     pub key: PublicKey,
     pub turn: Turn,
     /// Our calls to it, but for agreement's, which so always find a stream free.
@@ -46,7 +46,7 @@ pub struct Link {
     state: watch::Sender<State>,
 }
 
-impl Link {
+impl Session {
     pub fn new(key: PublicKey) -> Self {
         Self {
             key,
@@ -59,8 +59,8 @@ impl Link {
         }
     }
 
-    pub fn lines(&self) -> Vec<Arc<Line>> {
-        self.state.borrow().lines.clone()
+    pub fn conns(&self) -> Vec<Arc<Conn>> {
+        self.state.borrow().conns.clone()
     }
 
     /// Whether some message waits for a dial.
@@ -68,27 +68,27 @@ impl Link {
         self.state.receiver_count() > 0
     }
 
-    pub fn add(&self, line: Arc<Line>) {
+    pub fn add(&self, conn: Arc<Conn>) {
         self.state.send_modify(|state| {
-            state.lines.push(line);
-            if let Some(surplus) = state.lines.iter().rev().nth(MAX_LINES) {
+            state.conns.push(conn);
+            if let Some(surplus) = state.conns.iter().rev().nth(MAX_CONNS) {
                 surplus.close("replaced");
             }
         });
     }
 
-    pub fn remove(&self, line: &Arc<Line>) {
-        self.state.send_modify(|state| state.lines.retain(|other| !Arc::ptr_eq(other, line)));
+    pub fn remove(&self, conn: &Arc<Conn>) {
+        self.state.send_modify(|state| state.conns.retain(|other| !Arc::ptr_eq(other, conn)));
     }
 
-    /// An open line but `except`. If there is none and `reach` is not being dialled, it calls `dial`,
+    /// An open connection but `except`. If there is none and `reach` is not being dialled, it calls `dial`,
     /// which must lead to [`Self::dial_ended`].
-    pub async fn line(
+    pub async fn conn(
         &self,
-        except: Option<&Arc<Line>>,
+        except: Option<&Arc<Conn>>,
         reach: &Arc<Reach>,
         dial: impl Fn(),
-    ) -> Result<Arc<Line>, Fault> {
+    ) -> Result<Arc<Conn>, Fault> {
         let best = || self.state.borrow().best(except).ok_or(Fault::Unreachable);
         let settled = |s: &State| s.best(except).is_some() || !s.dialling.contains(reach);
         // Another's dial may have been about to fail, so it does not count as our try.

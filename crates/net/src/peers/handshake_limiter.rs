@@ -27,14 +27,14 @@ pub enum Verdict {
 }
 
 /// The handshakes of this period.
-pub struct Door {
+pub struct HandshakeLimiter {
     since: Instant,
     total: usize,
     /// Only the proved ones, or anyone could use up another's share.
     proved: BTreeMap<Source, usize>,
 }
 
-impl Door {
+impl HandshakeLimiter {
     pub fn new() -> Self {
         Self { since: Instant::now(), total: 0, proved: BTreeMap::new() }
     }
@@ -64,15 +64,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_flood_uses_up_only_its_own_sources_share() {
         let [flood, honest] = [1, 2].map(|last| Source::of(Some([10, 0, 0, last].into())));
-        let mut door = Door::new();
+        let mut handshake_limiter = HandshakeLimiter::new();
         let mut admitted = |source, is_proved| {
-            (0..10_000).filter(|_| door.knock(source, is_proved) == Verdict::Admit).count()
+            (0..10_000)
+                .filter(|_| handshake_limiter.knock(source, is_proved) == Verdict::Admit)
+                .count()
         };
         // The first flood forges the honest peer's address.
         assert_eq!([admitted(honest, false), admitted(flood, true)], [CALM, 47]);
-        assert_eq!(door.knock(honest, false), Verdict::Retry);
-        assert_eq!(door.knock(honest, true), Verdict::Admit);
+        assert_eq!(handshake_limiter.knock(honest, false), Verdict::Retry);
+        assert_eq!(handshake_limiter.knock(honest, true), Verdict::Admit);
         tokio::time::advance(PERIOD).await;
-        assert_eq!(door.knock(flood, false), Verdict::Admit);
+        assert_eq!(handshake_limiter.knock(flood, false), Verdict::Admit);
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::quic::endpoint::NODE_WINDOW;
-use crate::quic::gauge::NEAR;
+use crate::quic::estimator::NEAR;
 use crate::quic::tail::Tail;
 use crate::relays;
 use crate::sync::lock;
@@ -37,7 +37,7 @@ pub type Turn = tokio::sync::Mutex<()>;
 
 /// One connection.
 #[derive(Debug)]
-pub struct Line {
+pub struct Conn {
     pub connection: Connection,
     /// The newest that both ends speak.
     pub protocol: u32,
@@ -46,7 +46,7 @@ pub struct Line {
     /// The relay that it began at, if it did.
     pub relay: Option<SocketAddrV4>,
     pub origin: Origin,
-    /// Shared by all lines of its source.
+    /// Shared by all connections of its source.
     pub turn: Arc<Turn>,
     pub tail: Tail,
     /// Its endpoint's.
@@ -55,16 +55,16 @@ pub struct Line {
     failed_calls: AtomicUsize,
     /// The bytes and the packets that the meter has been told of.
     metered: [AtomicU64; 2],
-    /// Of a peer's lines, the one with the latest rank is used.
+    /// Of a peer's connections, the one with the latest rank is used.
     pub rank: Instant,
     /// The exchanges on it now, and when the last one ended.
     usage: Mutex<(usize, Instant)>,
 }
 
-/// Keeps a [`Line`] from being closed as unused.
-pub struct InUse(Arc<Line>);
+/// Keeps a [`Conn`] from being closed as unused.
+pub struct InUse(Arc<Conn>);
 
-impl Line {
+impl Conn {
     /// `preferred` must be the same at both ends, and differ between crossed connections.
     /// `relayed_from` is where a relay says that the peer is.
     pub fn new(
@@ -194,9 +194,9 @@ impl Line {
 }
 
 impl Deref for InUse {
-    type Target = Arc<Line>;
+    type Target = Arc<Conn>;
 
-    fn deref(&self) -> &Arc<Line> {
+    fn deref(&self) -> &Arc<Conn> {
         &self.0
     }
 }

@@ -1,4 +1,4 @@
-//! What all of a transport's tasks share. Each part has its own state, and none knows of the hub.
+//! What all of a transport's tasks share. Each part has its own state, and none knows of the others.
 
 use std::sync::{Arc, Mutex};
 
@@ -10,27 +10,27 @@ use tokio_util::task::TaskTracker;
 use crate::config::Config;
 use crate::meter::RELAY_BYTES;
 use crate::pacer::Pacer;
+use crate::peers::conn::Conn;
 use crate::peers::dialler::Dialler;
-use crate::peers::line::Line;
 use crate::peers::{Peers, Queues};
 use crate::quic::endpoint::BindError;
-use crate::quic::gauge::Gauge;
+use crate::quic::estimator::UplinkEstimator;
 use crate::quic::socket::Socket;
 use crate::relays::Known;
-use crate::relays::lookout::Lookout;
+use crate::relays::monitor::RelayMonitor;
 use crate::relays::sources::Sources;
 use crate::stats::Stats;
 use crate::sync::{Scope, lock};
 use crate::thread::Batching;
 
-pub struct Hub {
+pub struct Shared {
     pub config: Config,
     pub key: PublicKey,
     pub max_message_bytes: usize,
     pub socket: Socket,
     pub peers: Peers,
     pub dialler: Dialler,
-    pub gauge: Arc<Gauge>,
+    pub estimator: Arc<UplinkEstimator>,
     pub upload: Pacer,
     /// The same, for replies that leave the house.
     pub uplink: Pacer,
@@ -38,7 +38,7 @@ pub struct Hub {
     pub relays: Known,
     /// Turns to fetch a later notice. Many peers show the same one at once.
     pub pulls: Semaphore,
-    pub lookout: Lookout,
+    pub relay_monitor: RelayMonitor,
     pub sources: Sources,
     pub batching: Batching,
     pub scope: Scope,
@@ -49,28 +49,28 @@ pub struct Hub {
     meter_read_at: Mutex<Instant>,
 }
 
-impl Hub {
+impl Shared {
     pub async fn bind(
         config: Config,
         relays: Known,
         batching: Batching,
     ) -> Result<(Arc<Self>, Queues), BindError> {
-        let gauge = Arc::<Gauge>::default();
-        let socket = Socket::bind(config.clone(), relays.clone(), gauge.clone()).await?;
+        let estimator = Arc::<UplinkEstimator>::default();
+        let socket = Socket::bind(config.clone(), relays.clone(), estimator.clone()).await?;
         let max_message_bytes = wire::max_message_bytes(config.network.params());
         let (peers, queues) = Peers::new(max_message_bytes);
         let upload = Pacer::new(config.upload).metered(&config.meter);
-        let hub = Self {
+        let shared = Self {
             key: config.key.public(),
             max_message_bytes,
             socket,
             peers,
             dialler: Dialler::new(config.role),
-            uplink: upload.clone().yielding(gauge.clone()),
-            gauge,
+            uplink: upload.clone().yielding(estimator.clone()),
+            estimator,
             upload,
             download: Pacer::new(config.download).metered(&config.meter),
-            lookout: Lookout::new(relays.clone()),
+            relay_monitor: RelayMonitor::new(relays.clone()),
             sources: Sources::new(relays.clone()),
             relays,
             pulls: Semaphore::new(2),
@@ -81,34 +81,34 @@ impl Hub {
             meter_read_at: Mutex::new(Instant::now()),
             config,
         };
-        Ok((hub.into(), queues))
+        Ok((shared.into(), queues))
     }
 
     /// Brings the meter up to date.
     pub fn read_meter(&self) {
-        self.peers.lines().iter().for_each(|line| self.meter_line(line));
+        self.peers.conns().iter().for_each(|conn| self.meter_conn(conn));
         let since = std::mem::replace(&mut *lock(&self.meter_read_at), Instant::now()).elapsed();
         let rate = RELAY_BYTES * self.relays.list().len() as u64;
         self.config.meter.count(None, (rate as f64 * since.as_secs_f64()) as u64);
         self.config.meter.end_reading();
     }
 
-    /// Counts what `line` has moved since the last time, and closes it if its source has had too much.
-    pub fn meter_line(&self, line: &Line) {
-        let stranger = (!self.peers.is_member(&line.origin.key)).then(|| line.origin.source());
-        self.config.meter.count(stranger, line.take_wire_bytes());
+    /// Counts what `conn` has moved since the last time, and closes it if its source has had too much.
+    pub fn meter_conn(&self, conn: &Conn) {
+        let stranger = (!self.peers.is_member(&conn.origin.key)).then(|| conn.origin.source());
+        self.config.meter.count(stranger, conn.take_wire_bytes());
         if stranger.is_some_and(|source| self.config.meter.shuts_out(source)) {
-            line.close("your address has had its share of this hour");
+            conn.close("your address has had its share of this hour");
         }
     }
 
     pub fn stats(&self) -> Stats {
         let (messages_sent, messages_received) = (self.upload.tally(), self.download.tally());
         let mut stats = Stats { messages_sent, messages_received, ..*lock(&self.counted) };
-        for line in self.peers.lines() {
-            stats.add_traffic(&line.connection);
+        for conn in self.peers.conns() {
+            stats.add_traffic(&conn.connection);
             stats.connections += 1;
-            stats.relayed += u64::from(line.is_relayed());
+            stats.relayed += u64::from(conn.is_relayed());
         }
         stats
     }

@@ -18,7 +18,7 @@ use crate::sync::lock;
 
 /// An amount that peers share.
 #[derive(Debug)]
-pub struct Room {
+pub struct Quota {
     size: usize,
     /// The most for one key.
     each: usize,
@@ -54,14 +54,14 @@ struct Part {
 
 type ClaimId = (Source, PublicKey, u64);
 
-/// A part of a [`Room`], given back when dropped.
+/// A part of a [`Quota`], given back when dropped.
 #[derive(Debug)]
 pub struct Claim {
-    room: Arc<Room>,
+    quota: Arc<Quota>,
     id: ClaimId,
 }
 
-impl Room {
+impl Quota {
     pub fn new(size: usize, each: usize) -> Arc<Self> {
         Arc::new(Self { size, each, ledger: Mutex::default() })
     }
@@ -88,7 +88,7 @@ impl Room {
             ledger.remove(victim).and_then(|part| part.evict).inspect(|evict| evict.cancel());
         }
         let id = ledger.insert(source, by.key, Part { amount, evict: Some(evict.clone()) });
-        Ok(Claim { room: self.clone(), id })
+        Ok(Claim { quota: self.clone(), id })
     }
 }
 
@@ -146,7 +146,7 @@ impl Ledger {
 impl Claim {
     /// Puts it beyond eviction, unless that has come first.
     pub fn settle(&self) -> Result<(), Fault> {
-        let ((source, key, number), mut ledger) = (self.id, lock(&self.room.ledger));
+        let ((source, key, number), mut ledger) = (self.id, lock(&self.quota.ledger));
         let claims = ledger.sources.get_mut(&source).and_then(|keys| keys.parts.get_mut(&key));
         claims.and_then(|claims| claims.parts.get_mut(&number)).ok_or(Fault::Busy)?.evict = None;
         Ok(())
@@ -155,7 +155,7 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        lock(&self.room.ledger).remove(self.id);
+        lock(&self.quota.ledger).remove(self.id);
     }
 }
 
@@ -168,18 +168,18 @@ mod tests {
     }
 
     /// Claims of 10 until one is refused.
-    fn fill(room: &Arc<Room>, by: Origin, priority: Priority) -> Vec<(Claim, CancellationToken)> {
+    fn fill(quota: &Arc<Quota>, by: Origin, priority: Priority) -> Vec<(Claim, CancellationToken)> {
         let claim = || {
             let evict = CancellationToken::new();
-            Some((room.claim(by, priority, 10, &evict).ok()?, evict))
+            Some((quota.claim(by, priority, 10, &evict).ok()?, evict))
         };
         std::iter::from_fn(claim).collect()
     }
 
     #[test]
     fn lower_priorities_leave_room() {
-        let room = Room::new(80, 80);
-        let fill = |priority| fill(&room, origin(0, 0), priority);
+        let quota = Quota::new(80, 80);
+        let fill = |priority| fill(&quota, origin(0, 0), priority);
         let held = [Priority::Spare, Priority::Reader, Priority::Agreement].map(fill);
         assert_eq!(held.each_ref().map(Vec::len), [4, 3, 1]);
         drop(held);
@@ -188,19 +188,19 @@ mod tests {
 
     #[test]
     fn sources_share_equally_however_many_keys_they_make_up() {
-        let room = Room::new(80, 80);
+        let quota = Quota::new(80, 80);
         let held = [(1, 1), (2, 2), (1, 3), (1, 4), (1, 5)]
-            .map(|(source, key)| fill(&room, origin(source, key), Priority::Agreement));
+            .map(|(source, key)| fill(&quota, origin(source, key), Priority::Agreement));
         let kept = held.each_ref().map(|c| c.iter().filter(|c| !c.1.is_cancelled()).count());
         assert_eq!(kept, [1, 4, 1, 1, 1]);
     }
 
     #[test]
     fn what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it() {
-        let room = Room::new(80, 80);
-        let greedy = fill(&room, origin(1, 1), Priority::Agreement);
+        let quota = Quota::new(80, 80);
+        let greedy = fill(&quota, origin(1, 1), Priority::Agreement);
         greedy[1..].iter().for_each(|(claim, _)| claim.settle().unwrap());
-        assert_eq!(fill(&room, origin(2, 2), Priority::Agreement).len(), 1);
+        assert_eq!(fill(&quota, origin(2, 2), Priority::Agreement).len(), 1);
         assert_eq!(greedy[0].0.settle(), Err(Fault::Busy));
     }
 }
