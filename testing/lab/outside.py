@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Checks the promises that `lab run` does not, as a user would: with the commands and HTTP alone.
 
-    outside.py run BINARY OUT SEED    makes OUT/record, and judges it
-    outside.py judge OUT/record       judges it again
-    outside.py doctor OUT/record      spoils a good record once for each check, which must then fail
+    outside.py run BINARY OUT SEED [STORM_S]    makes OUT/record, and judges it
+    outside.py judge OUT/record                 judges it again
+    outside.py doctor OUT/record                spoils a good record once for each check, which must then fail
 
 Folders are put, and read by path, by range, slowly and with `get`, while nodes with unequal disks
 are killed, paused, wiped and rolled back. It shares no code with the system. See docs/checker.md.
@@ -266,7 +266,7 @@ class Run:
             self.note("broke", now(), error=repr(error))
             raise
 
-    def run(self):
+    def run(self, storm):
         def get_some(rng):
             self.get(rng.choice(self.saved)[0])
             self.status()
@@ -277,7 +277,7 @@ class Run:
         threads = [threading.Thread(target=self.repeat, args=(s, i)) for i, s in enumerate(steps)]
         for thread in threads:
             thread.start()
-        rng, end = random.Random(self.seed), now() + STORM_S
+        rng, end = random.Random(self.seed), now() + storm
         while now() < end:
             for kind in rng.sample(FAULTS, len(FAULTS)):
                 self.fault(kind, rng)
@@ -294,13 +294,13 @@ class Run:
         self.note("audit", start, code=done.returncode, said=done.stdout[-600:] + done.stderr[-300:])
 
 
-def run(binary, out, seed):
+def run(binary, out, seed, storm):
     out.mkdir()
     with tempfile.TemporaryDirectory() as work:
         this = Run(binary, out, seed, Path(work))
         try:
             this.start()
-            this.run()
+            this.run(storm)
         finally:
             this.calm.set()
             if hasattr(this, "gateway"):
@@ -414,7 +414,7 @@ def doctor(events):
 def main(verb, *words):
     record = Path(words[0])
     if verb == "run":
-        run(record.resolve(), Path(words[1]), int(words[2]))
+        run(record.resolve(), Path(words[1]), int(words[2]), int(words[3]) if words[3:] else STORM_S)
         record = Path(words[1], "record")
     events = [json.loads(line) for line in record.read_text().splitlines()]
     if verb == "doctor":

@@ -13,7 +13,8 @@ use std::sync::Arc;
 use clap::Parser;
 use sectionstore_checker::judge::{Check, REPAIR_MS, judge, measure};
 use sectionstore_checker::record::{
-    self, Acknowledgment, Answer, Census, Disk, Event, Fault, Kind, Proof, Read, Span, Written,
+    self, Acknowledgment, Answer, Census, Disk, Event, Fault, Kind, Notice, Order, Proof, Read,
+    Span, Written,
 };
 use sectionstore_lab::kit::Kit;
 use sectionstore_lab::plan::Plan;
@@ -137,6 +138,33 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         let write = last_write(events);
         (write.due, write.outcome) = (true, Err("no quorum".into()));
     }),
+    (Check::Recovery, "is no member", |events| {
+        always(events, Kind::Night, BTreeSet::new());
+        census(events).disks.values_mut().next().unwrap().key.0 = [0; 32];
+    }),
+    (Check::Recovery, "disks are full", |events| {
+        let write = last_write(events);
+        (write.due, write.outcome) = (true, Err("the holders' disks are full".into()));
+    }),
+    (Check::Capacity, "of 1", |events| {
+        census(events).disks.values_mut().for_each(|disk| disk.capacity = Some(1));
+    }),
+    (Check::Notices, "never withdrawn", |events| last_read(events).answer = Answer::TakenDown),
+    (Check::Notices, "but given back", |events| {
+        order(events, Order::Withdraw);
+        let read = order(events, Order::Undo);
+        (read.due, read.answer) = (true, Answer::TakenDown);
+    }),
+    (Check::Notices, "served, but withdrawn", |events| order(events, Order::Withdraw).due = true),
+    (Check::Notices, "served, but withdrawn", |events| {
+        let read = order(events, Order::Withdraw);
+        (read.by_gateway, read.due) = (true, false);
+        let span = Span { start: 0, end: 0 };
+        let refused = Read { answer: Answer::TakenDown, span, ..read.clone() };
+        events.push(Event::Read(refused));
+    }),
+    (Check::Notices, "still has the purged", |events| _ = order(events, Order::Purge)),
+    (Check::Notices, "a revoked grant", |events| _ = order(events, Order::Revoke)),
     (Check::Conduct, "aborted", |events| {
         events.push(Event::Crashed { who: "node 1".into(), at: 0, how: "aborted".into() });
     }),
@@ -394,6 +422,13 @@ fn a_signer(events: &mut [Event]) -> BTreeSet<Address> {
     let Certified { header, certificate, .. } = &*entry(events).certified;
     let seats = certificate.precommits.keys().take(1);
     seats.map(|seat| header.authority.seats[usize::from(*seat)].address).collect()
+}
+
+/// Adds an order from before the run for the chunk of the last read, and gives that read.
+fn order(events: &mut Vec<Event>, order: Order) -> &mut Read {
+    let (seed, span) = (last_read(events).seed, Span { start: 0, end: 0 });
+    events.push(Event::Notice(Notice { seed, order, span }));
+    last_read(events)
 }
 
 /// Adds a fault that is in force from first to last.

@@ -85,6 +85,30 @@ pub enum Event {
     Holdings(Holdings),
     Changed(names::Changed),
     Fetched(names::Fetched),
+    Notice(Notice),
+}
+
+/// What the steward has ordered for the chunk of `seed`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Notice {
+    pub seed: u64,
+    pub order: Order,
+    /// From the first try at the command until one succeeded.
+    pub span: Span,
+}
+
+/// What a notice orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Readers are refused the chunk.
+    Withdraw,
+    /// They get it again.
+    Undo,
+    /// Nodes delete it.
+    Purge,
+    /// The only grant under which it will be written is revoked.
+    Revoke,
 }
 
 /// How the names of a running node's chunk files have changed since the last look, a second ago.
@@ -180,6 +204,7 @@ pub enum Answer {
     },
     NotFound,
     Error(String),
+    TakenDown,
 }
 
 /// A node has logged that it accepted an entry.
@@ -257,6 +282,12 @@ pub enum Kind {
     /// Done from outside, on separate machines: a power cut, a partition
     #[value(skip)]
     Outside,
+    /// A node is off for the night, which lasts beyond the calm
+    #[value(skip)]
+    Night,
+    /// More than f of a section's elders are killed, and come back only after its re-founding
+    #[value(skip)]
+    Refounding,
 }
 
 /// The disks of one machine's running nodes, after the faults have stopped.
@@ -276,6 +307,8 @@ pub struct Disk {
     pub key: PublicKey,
     /// The most that the node says it may store.
     pub capacity: Option<u64>,
+    /// The bytes of the blocks that the files take.
+    pub used: u64,
     /// Those whose bytes hash to their names.
     pub sound: BTreeSet<Address>,
     pub damaged: BTreeSet<Address>,

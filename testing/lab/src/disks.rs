@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -62,7 +63,10 @@ pub fn census(round: u32, dirs: impl IntoIterator<Item = PathBuf>) -> Result<Cen
     for dir in dirs {
         let Some(status) = Status::read(&dir).filter(Status::is_running) else { continue };
         let (mut sound, mut damaged) = (BTreeSet::new(), BTreeSet::new());
-        for (chunk, path) in files(&dir)? {
+        // It lists first and measures afterwards, so all that it counts was there at one moment.
+        let files = files(&dir)?;
+        let used = files.values().flat_map(fs::metadata).map(|file| 512 * file.blocks()).sum();
+        for (chunk, path) in files {
             match fs::read(&path) {
                 Ok(file) if content::is_in(&chunk, &file) => sound.insert(chunk),
                 Ok(_) => damaged.insert(chunk),
@@ -73,7 +77,7 @@ pub fn census(round: u32, dirs: impl IntoIterator<Item = PathBuf>) -> Result<Cen
         let address = status.address.parse().ok().context("a status has a malformed address")?;
         disks.insert(
             address,
-            Disk { key: status.key()?, capacity: status.capacity, sound, damaged },
+            Disk { key: status.key()?, capacity: status.capacity, used, sound, damaged },
         );
     }
     Ok(Census { round, span: Span::since(start), disks })

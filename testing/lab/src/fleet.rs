@@ -20,6 +20,7 @@ use crate::kit::Kit;
 use crate::logs::Follower;
 use crate::process::{Child, output};
 use crate::recorder::Recorder;
+use crate::town::Town;
 
 /// The size of a node's own disk, of which a run fills a small part.
 pub const DISK_BYTES: u64 = 1 << 30;
@@ -73,6 +74,8 @@ pub struct Fleet {
     /// What new nodes get in their invites.
     pub ticket: Ticket,
     pub site: Site,
+    /// Where each node gets a machine of its own.
+    pub town: Option<Arc<Town>>,
     recorder: Recorder,
     next_port: u16,
     /// After `nodes`, so that it reads their last lines.
@@ -84,7 +87,16 @@ impl Fleet {
         fs::create_dir_all(site.out.join("logs"))?;
         let (follower, ticket) = (Follower::start(recorder.clone()), kit.ticket.clone());
         let next_port = site.first_port;
-        Ok(Self { nodes: BTreeMap::new(), kit, ticket, site, recorder, next_port, follower })
+        Ok(Self {
+            nodes: BTreeMap::new(),
+            kit,
+            ticket,
+            site,
+            town: None,
+            recorder,
+            next_port,
+            follower,
+        })
     }
 
     pub fn node(&mut self, index: usize) -> &mut Node {
@@ -128,7 +140,11 @@ impl Fleet {
         let mut command = Command::new(node.liar.as_ref().map_or(honest, |l| &l.0));
         let socket = SocketAddr::new(self.site.ip, node.port).to_string();
         command.args(node.liar.iter().map(|(_, kind)| kind)).arg("node");
-        command.args(["--listen", &socket, "--advertise", &socket, "--dir"]).arg(node.dir());
+        command.args(["--listen", &socket, "--dir"]).arg(node.dir());
+        // A home does not know its public address.
+        if self.town.is_none() {
+            command.args(["--advertise", &socket]);
+        }
         let flags = self.site.flags.iter().cycle().nth(index);
         command.args(flags.into_iter().flat_map(|flags| flags.split_whitespace()));
         if index != 0 && Status::read(&node.dir()).is_none() {
@@ -139,6 +155,9 @@ impl Fleet {
             command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", clock);
             let on = ["FAKETIME_DONT_FAKE_MONOTONIC", "FAKETIME_DISABLE_SHM", "NO_FAKE_STAT"];
             command.envs(on.map(|name| (name, "1"))).env("FAKETIME_CACHE_DURATION", "1");
+        }
+        if let Some(town) = &self.town {
+            command = town.enter(node.port, command.current_dir("."));
         }
         let log = File::options().append(true).open(&node.log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

@@ -22,6 +22,8 @@ pub const PARAMETERS: &str = "--elders 7 --split-at 12 --merge-at 10";
 /// A founded network. To use it on other machines, copy its folder there.
 pub struct Kit {
     pub(crate) dir: PathBuf,
+    /// The `sectionstore` that founded it, if that was in this process.
+    pub(crate) binary: PathBuf,
     pub(crate) network: Network,
     pub(crate) ticket: Ticket,
     pub(crate) grant: Grant,
@@ -40,10 +42,7 @@ impl Kit {
     ) -> Result<Self> {
         fs::create_dir_all(dir)?;
         let binary = fs::canonicalize(binary).with_context(|| format!("no binary {binary:?}"))?;
-        let steward = |line: &str| {
-            let words = line.split_whitespace();
-            output(Command::new(&binary).current_dir(dir).arg("steward").args(words))
-        };
+        let steward = |line: &str| steward(&binary, dir, line);
         let mut init = format!("init --address {founder} --zone 0 {parameters}");
         if !parameters.contains("--chunk-kib") {
             init += &format!(" --chunk-kib {CHUNK_KIB}");
@@ -56,7 +55,12 @@ impl Kit {
         let mut zones: Vec<_> = zones.iter().map(|zone| zone.lines()).collect();
         let in_turn: Vec<_> = (0..).map_while(|i| zones[i % ZONES].next()).collect();
         fs::write(dir.join("invites"), in_turn.join("\n"))?;
-        Self::open(dir)
+        Ok(Self { binary, ..Self::open(dir)? })
+    }
+
+    /// Runs one of the steward's commands, and gives what it printed.
+    pub(crate) fn steward(&self, line: &str) -> Result<String> {
+        steward(&self.binary, &self.dir, line)
     }
 
     /// The network that was founded in `dir`.
@@ -65,6 +69,7 @@ impl Kit {
         let ticket: Ticket = read("ticket")?.trim().parse()?;
         Ok(Self {
             dir: dir.into(),
+            binary: "sectionstore".into(),
             network: Network::new(ticket.genesis.clone())?,
             ticket,
             grant: read("grant")?.trim().parse()?,
@@ -99,4 +104,10 @@ impl Kit {
             _ => self.invites[index].invitation().address(&self.network),
         }
     }
+}
+
+fn steward(binary: &Path, dir: &Path, line: &str) -> Result<String> {
+    let mut command = Command::new(binary);
+    command.current_dir(dir).env("SECTIONSTORE_MAP_DIR", "map");
+    output(command.arg("steward").args(line.split_whitespace()))
 }

@@ -30,6 +30,7 @@ mod recorder;
 pub mod routers;
 pub mod run;
 pub mod s3;
+mod town;
 pub mod wait;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -37,7 +37,8 @@ impl Namespace {
 
     /// `command`, but in here, and with only those variables that were set for it.
     pub fn enter(&self, command: &Command) -> Command {
-        let mut entered = Command::new("nsenter");
+        // With a whole path it is spawned without a fork, which is slow in a large process.
+        let mut entered = Command::new("/usr/bin/nsenter");
         entered.args(["--net", "--target", &self.id().to_string()]);
         entered.arg(command.get_program()).args(command.get_args()).stdin(Stdio::null());
         entered

@@ -13,7 +13,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -22,20 +22,23 @@ use sectionstore_checker::judge::{self, REPAIR_MS};
 use sectionstore_checker::record::{Event, Kind, Millis, now};
 use sectionstore_client::Client;
 use sectionstore_protocol::Ticket;
+use sectionstore_protocol::history::Section;
 use sectionstore_protocol::release::PROTOCOL;
 use tokio::runtime::{Handle, Runtime};
 
 use crate::faults::wire::{self, Ports, Wire};
-use crate::faults::{Faults, needs_isolation};
+use crate::faults::{Faults, needs_isolation, victims};
 use crate::fleet::{Fleet, Site, free_port};
 use crate::gateway::GatewayProcess;
 use crate::kit::{self, Kit};
 use crate::load::files::{CACHE_MIB, Files};
 use crate::load::names::Names;
+use crate::load::notices::Notices;
 use crate::load::recorded::{CLIENTS, RecordedLoad};
 use crate::observer::Observer;
 use crate::recorder::Recorder;
-use crate::{disks, process};
+use crate::town::Town;
+use crate::{disks, process, wait_until};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const TICK: Duration = Duration::from_millis(200);
@@ -49,6 +52,8 @@ const NAMES_AHEAD_MS: Millis = 8000;
 const TRIALS: [Kind; 2] = [Kind::StalledDisk, Kind::LostQuorum];
 /// Time for a new node to find its elders, and for them to get past f+1 dead proposers.
 const TRIAL: Duration = Duration::from_secs(20);
+/// Longer than `steward refound` takes, so that none is under way when the old elders return.
+const REFOUND_MS: Millis = 45_000;
 const BETWEEN_CENSUSES: Duration = Duration::from_secs(2);
 
 /// What to run.
@@ -90,6 +95,18 @@ pub struct Options {
     /// Further commands each second, or pairs of them, that change and fetch named collections
     #[arg(long, default_value_t = 0)]
     pub name_rate: u32,
+    /// The steward withdraws, gives back and purges chunks, and revokes grants, during the storms
+    #[arg(long)]
+    pub notices: bool,
+    /// A third of the nodes go off during every other storm, and come back during the next
+    #[arg(long)]
+    pub nights: bool,
+    /// In each storm one section loses its quorum, and is re-founded. Give the nodes --refound-after
+    #[arg(long, conflicts_with = "notices")]
+    pub refound: bool,
+    /// Put the nodes behind NAT and the links of mixed homes, with two relays. At most 248 can ever start
+    #[arg(long, requires = "isolate")]
+    pub homes: bool,
     /// A node that has finished leaving takes its disk with it, and a new one joins
     #[arg(long)]
     pub leavers_stay_away: bool,
@@ -110,6 +127,10 @@ pub struct Options {
     /// How many nodes lie, of at most a fifth [default: a tenth]
     #[arg(long)]
     pub liar_count: Option<usize>,
+    /// The liars join at addresses that get them f seats in each section, and three of a chunk's
+    /// holders. In each round they all tell the same lie, and the kinds take turns
+    #[arg(long, requires = "liars")]
+    pub collude: bool,
     /// The binary of the next release. Nodes are restarted with it during the storms
     #[arg(long, conflicts_with = "liars")]
     pub upgrade_to: Option<PathBuf>,
@@ -123,8 +144,10 @@ pub struct Options {
 
 impl Options {
     fn kinds(&self) -> Result<Vec<Kind>> {
-        let is_possible = |kind: &Kind| self.isolate || !needs_isolation(*kind);
-        ensure!(self.faults.iter().all(is_possible), "some of those faults need --isolate");
+        let is_possible = |kind: &Kind| {
+            (self.isolate || !needs_isolation(*kind)) && !(self.homes && *kind == Kind::Delay)
+        };
+        ensure!(self.faults.iter().all(is_possible), "some need --isolate, and delay no --homes");
         let is_chosen = |kind: &Kind| self.faults.is_empty() || self.faults.contains(kind);
         Ok(Kind::value_variants().iter().copied().filter(is_possible).filter(is_chosen).collect())
     }
@@ -140,6 +163,7 @@ struct Run<'a> {
     load: Arc<RecordedLoad>,
     files: Option<Arc<Files>>,
     names: Option<Arc<Names>>,
+    notices: Option<Arc<Notices>>,
     observer: Observer,
     recorder: Recorder,
 }
@@ -168,15 +192,20 @@ impl<'a> Run<'a> {
     fn start(options: &'a Options, data: PathBuf) -> Result<Self> {
         let (kinds, recorder) = (options.kinds()?, Recorder::open(&options.out)?);
         // Below the ports that the system hands out, so that a killed node's stays free.
-        let first_port = free_port(LOOPBACK, 10_000 + fastrand::u16(..40) * 500)?;
-        let founder = (LOOPBACK, first_port).into();
-        let kit = Kit::found(
+        let port = free_port(LOOPBACK, 10_000 + fastrand::u16(..40) * 500)?;
+        let town = options.homes.then(Town::new).transpose()?;
+        let (founder, ip) = match town {
+            Some(_) => (Town::founder(), Ipv4Addr::UNSPECIFIED.into()),
+            None => ((LOOPBACK, port).into(), LOOPBACK),
+        };
+        let mut kit = Kit::found(
             &options.binary,
             &data.join("kit"),
             founder,
             &options.parameters,
             kit::INVITES,
         )?;
+        town.iter().try_for_each(|town| town.start_relays(&mut kit, &options.out))?;
         let kit = Arc::new(kit);
         let reshapes = [Kind::Join, Kind::Leave].iter().all(|kind| kinds.contains(kind));
         let must_reshape = reshapes && options.nodes >= 200;
@@ -187,22 +216,27 @@ impl<'a> Run<'a> {
         let script = data.join("rules");
         let (binary, out, own_disks) =
             (options.binary.clone(), options.out.clone(), options.isolate);
-        let (ip, flags) = (LOOPBACK, options.node_flags.clone());
+        let (first_port, flags) = (founder.port(), options.node_flags.clone());
         let site = Site { binary, data, out, ip, first_port, own_disks, faketime, flags };
         let mut fleet = Fleet::new(site, kit.clone(), recorder.clone())?;
+        fleet.town.clone_from(&town);
         let (client, spared) = connect(options, &kit.ticket)?;
         let observer = Observer::start(client, kit.ticket.clone(), recorder.clone());
-        grow(&mut fleet, &observer, options.nodes)?;
+        grow(&mut fleet, &observer, &Vec::from_iter(0..options.nodes))?;
 
         let ticket = observer.ticket();
         let clients = (0..CLIENTS).map(|_| connect(options, &ticket));
-        let (clients, ports) = clients.collect::<Result<(Vec<_>, Vec<_>)>>()?;
+        let (clients, mut ports) = clients.collect::<Result<(Vec<_>, Vec<_>)>>()?;
+        if town.is_some() {
+            // The clients share a machine, so it is the relays that get caught on the wrong side.
+            ports = Town::relay_ports().map(|port| Ports::from([port])).into();
+        }
         let gateway =
             GatewayProcess::start(&options.binary, &options.out, "map", &ticket, &kit.grant)?;
         let mut rng = fastrand::Rng::with_seed(options.seed);
         let load =
             RecordedLoad::new(clients, gateway, kit.grant.clone(), recorder.clone(), rng.u64(..));
-        let (wire, seed) = (Wire::new(spared, script), rng.u64(..));
+        let (wire, seed) = (Wire::new(spared, script, town), rng.u64(..));
         let mut faults = Faults::new(fleet, wire, ports, observer.clone(), recorder.clone(), seed);
         faults.leavers_stay_away = options.leavers_stay_away;
         let Options { binary, out, .. } = options;
@@ -214,6 +248,11 @@ impl<'a> Run<'a> {
         let names = (options.name_rate > 0)
             .then(|| Names::new(binary, &kit, load.clone(), observer.clone(), recorder.clone()));
         let names = names.transpose()?;
+        let notices = options.notices.then(|| {
+            let (load, observer, recorder) = (load.clone(), observer.clone(), recorder.clone());
+            let (withdrawn, revoked) = Default::default();
+            Arc::new(Notices { kit, load, observer, recorder, withdrawn, revoked })
+        });
         Ok(Self {
             options,
             kinds,
@@ -223,6 +262,7 @@ impl<'a> Run<'a> {
             load,
             files,
             names,
+            notices,
             observer,
             recorder,
         })
@@ -230,16 +270,18 @@ impl<'a> Run<'a> {
 
     fn rounds(mut self) -> Result<()> {
         let (options, runtime) = (self.options, Handle::current());
-        if !options.liars.is_empty() {
-            let count = options.liar_count.unwrap_or(options.nodes / 10);
-            self.faults.plant_liars(&options.liar_binary, &options.liars, count)?;
-        }
+        let coalition = self.choose_liars()?;
         // So that the first storm meets names that have versions.
         if let Some(names) = self.names.clone() {
             runtime.block_on(names.run(options.name_rate, now() + NAMES_AHEAD_MS, self.rng.fork()));
         }
         for round in 1..=options.rounds {
             let is_last = round == options.rounds;
+            if let Some(kind) = options.liars.chunks(1).cycle().nth(round as usize - 1)
+                && options.collude
+            {
+                self.faults.plant_liars(&options.liar_binary, kind, &coalition, false)?;
+            }
             self.load.start(options.rate, self.observer.clone());
             let filing = self.files.clone().map(|files| {
                 let until = now() + options.storm * 1000;
@@ -248,6 +290,9 @@ impl<'a> Run<'a> {
             let naming = self.names.clone().map(|names| {
                 let until = now() + options.storm * 1000;
                 runtime.spawn(names.run(options.name_rate, until, self.rng.fork()))
+            });
+            let ordering = self.notices.clone().map(|notices| {
+                runtime.spawn(notices.run(now() + options.storm * 1000, self.rng.fork()))
             });
             self.storm(round)?;
             self.load.stop();
@@ -261,6 +306,10 @@ impl<'a> Run<'a> {
             runtime.block_on(self.load.drain());
             filing.map(|filing| runtime.block_on(filing)).transpose()?;
             naming.map(|naming| runtime.block_on(naming)).transpose()?;
+            if let Some((ordering, notices)) = ordering.zip(self.notices.as_ref()) {
+                runtime.block_on(ordering)??;
+                runtime.block_on(notices.sweep());
+            }
             if let Some(names) = self.names.as_ref().filter(|_| is_last) {
                 runtime.block_on(names.sweep(&mut self.rng));
             }
@@ -276,6 +325,40 @@ impl<'a> Run<'a> {
         }
         self.trials()?;
         runtime.block_on(self.observer.finish());
+        Ok(())
+    }
+
+    /// Plants the liars, elders first. If they collude it only says who they are, and waits for their seats.
+    fn choose_liars(&mut self) -> Result<Vec<usize>> {
+        let Options { liars, liar_binary, liar_count, nodes, collude, .. } = self.options;
+        let count = liar_count.unwrap_or(nodes / 10);
+        if *collude {
+            let mut coalition = victims::coalition(&self.faults.fleet, count);
+            grow(&mut self.faults.fleet, &self.observer, &coalition)?;
+            let params = *self.faults.fleet.kit.network.params();
+            let is_due = |section: &Section| section.due_handover(&params).is_some();
+            wait_until("the liars' seats", || Ok(!self.observer.sections().iter().any(is_due)))?;
+            coalition.extend(self.faults.liars_zone().0.into_iter().filter(|index| index < nodes));
+            return Ok(coalition);
+        } else if !liars.is_empty() {
+            let (seated, others) = self.faults.liars_zone();
+            let nodes = Vec::from_iter(seated.into_iter().chain(others).take(count));
+            self.faults.plant_liars(liar_binary, liars, &nodes, true)?;
+        }
+        Ok(Vec::new())
+    }
+
+    /// Takes a section's quorum away until `end`, and has the steward re-found it in the background.
+    fn refound(&mut self, end: Millis) -> Result<()> {
+        let Some(prefix) = self.faults.behead(end)? else { return Ok(()) };
+        let (kit, observer) = (self.faults.fleet.kit.clone(), self.observer.clone());
+        let attempt =
+            move || kit.steward(&format!("refound /{prefix} --yes --ticket {}", observer.ticket()));
+        thread::spawn(move || {
+            while now() + REFOUND_MS < end && attempt().is_err() {
+                sleep(TICK);
+            }
+        });
         Ok(())
     }
 
@@ -295,7 +378,21 @@ impl<'a> Run<'a> {
     fn storm(&mut self, round: u32) -> Result<()> {
         let end = now() + self.options.storm * 1000;
         let mut next = now();
+        if self.options.refound {
+            self.refound(end)?;
+        }
         while now() < end {
+            if self.options.nights {
+                // Dusk and dawn take the first four fifths of a storm.
+                let third = self.options.nodes / 3;
+                let left = end.saturating_sub(now() + self.options.storm * 200) as usize;
+                let waiting = third * left / (self.options.storm as usize * 800);
+                self.faults.sleep_towards(if round % 2 == 1 {
+                    third - waiting
+                } else {
+                    waiting
+                })?;
+            }
             if now() >= next {
                 if self.deck.is_empty() {
                     self.deck.clone_from(&self.kinds);
@@ -373,20 +470,24 @@ fn connect(options: &Options, ticket: &Ticket) -> Result<(Client, Ports)> {
     })
 }
 
-fn grow(fleet: &mut Fleet, observer: &Observer, nodes: usize) -> Result<()> {
-    for first in (0..nodes).step_by(WAVE) {
+fn grow(fleet: &mut Fleet, observer: &Observer, nodes: &[usize]) -> Result<()> {
+    for wave in nodes.chunks(WAVE) {
         fleet.ticket = observer.ticket();
-        (first..nodes.min(first + WAVE)).try_for_each(|index| fleet.add(index))?;
+        wave.iter().try_for_each(|index| fleet.add(*index))?;
         let deadline = now() + WAVE_MS;
         while !fleet.nodes.values().all(|node| node.stands_as("Adult") || node.stands_as("Elder"))
             || observer.adults() < fleet.nodes.len()
         {
             fleet.reap()?;
             ensure!(fleet.running().count() == fleet.nodes.len(), "a node has ended: see its log");
-            ensure!(now() < deadline, "the first {} nodes do not all become adults", first + WAVE);
+            ensure!(
+                now() < deadline,
+                "the first {} nodes do not all become adults",
+                fleet.nodes.len()
+            );
             sleep(TICK);
         }
     }
-    eprintln!("{nodes} nodes are adults, in {} sections", observer.sections().len());
+    eprintln!("{} nodes are adults, in {} sections", fleet.nodes.len(), observer.sections().len());
     Ok(())
 }

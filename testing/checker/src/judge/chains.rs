@@ -29,6 +29,14 @@ impl Chains {
         let mut entries: Vec<_> = facts.entries.iter().collect();
         entries.sort_by_key(|(_, entry)| entry.header().generation);
         for (hash, entry) in &entries {
+            if let Some(state) = entry.refounded() {
+                // It follows from no entry, and ends every chain under its prefix.
+                let ended = sections.values_mut().filter(|old| old.next.is_empty());
+                let ended = ended.filter(|old| old.prefix.overlaps(state.prefix()));
+                ended.for_each(|old| old.next.push(**hash));
+                sections.insert((**hash, state.prefix()), Section::founded(&state));
+                continue;
+            }
             let parents = parents(entry);
             let Some(parent) = sections.get(&parents[0]) else { continue };
             let sealed = parents.get(1).and_then(|head| sections.get(head));
@@ -99,6 +107,11 @@ impl Chains {
             let name =
                 format!("/{prefix} {generation} ({}, {hash:?})", facts.clock(self.born[hash]));
             let mut violate = |check, what| verdict.violate(check, format!("{name}: {what}"));
+            if entry.refounded().is_some() {
+                check_refounding(facts, entry, self.born[hash], &mut violate);
+                verdict.count("entries under faults: re-founding", 1);
+                continue;
+            }
             let Some(parent) = self.sections.get(&parents(entry)[0]) else {
                 violate(Check::Chain, "it does not descend from the genesis".into());
                 continue;
@@ -177,6 +190,23 @@ pub fn parents(entry: &Entry) -> Vec<Head> {
         parents.push((sealed.head(), sealed.prefix()));
     }
     parents
+}
+
+/// The root must have signed it, and the run must have asked for it.
+fn check_refounding(
+    facts: &Facts,
+    entry: &Entry,
+    born: Millis,
+    violate: &mut impl FnMut(Check, String),
+) {
+    let prefix = entry.header().authority.prefix;
+    let is_ordered = facts.faults.iter().any(|(fault, _)| {
+        let is_there = fault.nodes.iter().all(|node| prefix.covers(node));
+        fault.kind == Kind::Refounding && fault.span.start < born && is_there
+    });
+    if !is_ordered || entry.verify(&facts.network).is_err() {
+        violate(Check::Authority, "nobody has ordered this re-founding".into());
+    }
 }
 
 fn check_certificate(
@@ -277,8 +307,11 @@ pub fn kind(change: &Change) -> &'static str {
 fn count(facts: &Facts, entry: &Entry, parent: &Section, verdict: &mut Verdict) {
     verdict.count(format!("entries under faults: {}", kind(&entry.change)), 1);
     let liars = parent.seats.iter().filter(|(address, _)| facts.liars.contains(address)).count();
-    if liars > (parent.seats.len() - 1) / 3 {
+    let f = (parent.seats.len() - 1) / 3;
+    if liars > f {
         verdict.count("OUTSIDE THE ASSUMPTIONS: entries with more than f liars seated", 1);
+    } else if liars == f && f > 0 {
+        verdict.count("entries with f liars seated", 1);
     }
     if let Change::Batch(batch) = &*entry.change {
         let found =

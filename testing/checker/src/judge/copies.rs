@@ -15,7 +15,10 @@ use super::facts::Facts;
 use super::section::Section;
 use super::{Check, HOLDERS, RECEIPTS, REPAIR_MS, Verdict};
 use crate::content;
-use crate::record::{Census, Fault, Kind, Millis, Span, Written};
+use crate::record::{Census, Disk, Fault, Kind, Millis, Span, Written};
+
+/// A node whose own copies take less of its capacity than this may not refuse a publisher.
+const FULL_PERCENT: u64 = 80;
 
 struct Scene<'a> {
     facts: &'a Facts<'a>,
@@ -34,7 +37,9 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
         verdict.violate(Check::Vacuity, format!("{name}: that census is too late"));
     }
     let lasts = |(fault, undone): &&(&Fault, Span)| {
-        fault.kind != Kind::Liar && fault.span.end <= time && time < undone.start
+        // Neither of these excuses anything.
+        let is_usual = matches!(fault.kind, Kind::Liar | Kind::Night);
+        !is_usual && fault.span.end <= time && time < undone.start
     };
     let lasting = facts.faults.iter().filter(lasts).map(|(fault, _)| *fault).collect();
     let lost = facts.lost.iter().filter(|lost| lost.is_unseen_by(census));
@@ -72,6 +77,11 @@ pub fn check(facts: &Facts, chains: &Chains, census: &Census, verdict: &mut Verd
             }
         }
     }
+    for (node, Disk { used, capacity, .. }) in &census.disks {
+        if let Some(capacity) = capacity.filter(|capacity| used > capacity) {
+            verdict.violate(Check::Capacity, format!("{name}: {node} uses {used} of {capacity}"));
+        }
+    }
     for node in scene.strays(&sections) {
         verdict.violate(Check::Recovery, format!("{name}: {node} runs, but is no member"));
     }
@@ -89,6 +99,20 @@ pub fn copies(facts: &Facts, census: &Census) -> HashMap<Address, usize> {
         *copies.entry(*chunk).or_default() += 1;
     }
     copies
+}
+
+/// Whether the census before `write` shows that its holders cannot give four receipts.
+pub fn lacks_room(facts: &Facts, chains: &Chains, write: &Written) -> bool {
+    let (chunk, time) = (content::address(write.seed), write.span.start);
+    let census = facts.censuses.values().rfind(|census| census.span.start < time);
+    let is_full = |holder: &Address| {
+        let disk = census.and_then(|census| census.disks.get(holder));
+        disk.is_some_and(|d| d.capacity.is_some_and(|most| d.used >= most / 100 * FULL_PERCENT))
+    };
+    let mut sections = chains.at(time).into_iter().filter(|section| section.prefix.covers(&chunk));
+    sections.any(|section| {
+        section.order(&chunk).into_iter().take(HOLDERS).filter(is_full).count() > HOLDERS - RECEIPTS
+    })
 }
 
 impl Scene<'_> {

@@ -8,7 +8,7 @@ use sectionstore_protocol::{Address, Hash, Network};
 
 use super::shares::Lost;
 use crate::content;
-use crate::record::{Accepted, Census, Event, Fault, Kind, Millis, Span, Written};
+use crate::record::{Accepted, Census, Event, Fault, Kind, Millis, Notice, Order, Span, Written};
 
 pub struct Facts<'a> {
     pub events: &'a [Event],
@@ -19,10 +19,11 @@ pub struct Facts<'a> {
     pub accepted: Vec<&'a Accepted>,
     /// When the first of them accepted each entry.
     pub first_accepted: BTreeMap<Hash, Span>,
-    /// The first acknowledged write of each seed, and its chunk.
+    /// The first acknowledged write of each seed that is never purged, and its chunk.
     pub saved: BTreeMap<u64, (&'a Written, Address)>,
     /// Each fault, and when it was undone.
     pub faults: Vec<(&'a Fault, Span)>,
+    pub notices: Vec<&'a Notice>,
     pub liars: BTreeSet<Address>,
     /// Those of them that prove no chunk.
     pub withholders: BTreeSet<Address>,
@@ -41,7 +42,7 @@ pub struct Facts<'a> {
 impl<'a> Facts<'a> {
     pub fn gather(events: &'a [Event], skew: Millis) -> Result<Self> {
         let (mut genesis, mut trials, mut end) = (None, Millis::MAX, None);
-        let (mut accepted, mut faults) = (Vec::new(), Vec::new());
+        let (mut accepted, mut faults, mut notices) = (Vec::new(), Vec::new(), Vec::new());
         let (mut entries, mut undone) = (BTreeMap::new(), BTreeMap::new());
         let (mut saved, mut censuses) = (BTreeMap::new(), BTreeMap::new());
         let (mut withholders, mut unreliable) = (BTreeSet::new(), BTreeSet::new());
@@ -54,6 +55,7 @@ impl<'a> Facts<'a> {
                 Event::Withholds(node) => withholders.extend([*node]),
                 Event::Unreliable(node) => unreliable.extend([*node]),
                 Event::Fault(fault) => faults.push(fault),
+                Event::Notice(notice) => notices.push(notice),
                 Event::Entry(entry) => drop(entries.insert(entry.header().hash(), entry)),
                 Event::Undone(id, span) => drop(undone.insert(id, *span)),
                 Event::Write(write) if write.outcome.is_ok() => {
@@ -69,6 +71,7 @@ impl<'a> Facts<'a> {
                 _ => {}
             }
         }
+        saved.retain(|seed, _| !notices.iter().any(|n| n.seed == *seed && n.order == Order::Purge));
         let liars = faults.iter().filter(|fault| fault.kind == Kind::Liar);
         let liars: BTreeSet<_> = liars.flat_map(|fault| fault.nodes.clone()).collect();
         accepted.retain(|accepted| !liars.contains(&accepted.node));
@@ -90,6 +93,7 @@ impl<'a> Facts<'a> {
                 .zip(chunks)
                 .map(|((seed, w), chunk)| (seed, (w, chunk)))
                 .collect(),
+            notices,
             liars,
             withholders,
             unreliable,

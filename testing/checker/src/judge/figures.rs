@@ -77,6 +77,7 @@ fn figure(event: &Event) -> Option<String> {
             match &read.answer {
                 Answer::Bytes { cut: false, .. } => format!("reads by the {by}: bytes"),
                 Answer::Bytes { cut: true, .. } => format!("reads by the {by}: cut short"),
+                Answer::TakenDown => format!("reads by the {by}: taken down"),
                 Answer::NotFound => format!("reads by the {by}: not found"),
                 Answer::Error(error) => format!("reads by the {by}: error: {error:.60}"),
             }

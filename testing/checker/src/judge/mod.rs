@@ -7,6 +7,7 @@ mod facts;
 mod figures;
 mod measures;
 mod names;
+mod notices;
 mod operations;
 mod outages;
 mod repair;
@@ -58,7 +59,11 @@ pub enum Check {
     Placement,
     /// A name's versions form one chain, which has every one that was announced, as it was asked for.
     Versions,
-    /// After the faults, every node is a member and every section takes writes.
+    /// Only what is withdrawn is refused, what is purged is gone, and a revoked grant writes nothing.
+    Notices,
+    /// No node stores more than its capacity.
+    Capacity,
+    /// After the faults, every node is a member and every section that has room takes writes.
     Recovery,
     /// No node ends by itself, and no honest one is banned.
     Conduct,
@@ -110,7 +115,9 @@ pub fn judge(events: &[Event], skew: Millis) -> Result<Verdict> {
     for census in facts.censuses.values() {
         copies::check(&facts, &chains, census, &mut verdict);
         deletions::check(&facts, &chains, census, &mut verdict);
+        notices::check_purges(&facts, census, &mut verdict);
     }
+    notices::check(&facts, &mut verdict);
     operations::check(&facts, &chains, &mut verdict);
     names::check(&facts, &mut verdict);
     shares::check(&facts, &mut verdict);
@@ -124,6 +131,7 @@ pub fn is_settled(events: &[Event], census: &Census) -> bool {
         let mut verdict = Verdict::default();
         let chains = Chains::replay(&facts);
         copies::check(&facts, &chains, census, &mut verdict);
+        notices::check_purges(&facts, census, &mut verdict);
         verdict.violations.is_empty() && chains.are_still(&facts, census.span.start)
     })
 }

@@ -7,7 +7,7 @@ use sectionstore_protocol::wire::Confirmation;
 use sectionstore_protocol::{Address, history};
 
 use super::chains::Chains;
-use super::copies::{copies, is_excused};
+use super::copies::{copies, is_excused, lacks_room};
 use super::facts::Facts;
 use super::section::Section;
 use super::{Check, HOLDERS, RECEIPTS, Verdict};
@@ -42,9 +42,19 @@ pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
                     if !nonces.insert(proof.receipt.nonce) {
                         violate(Check::Currency, "its nonce is not fresh".into());
                     }
+                    let signers = proof.holders.keys();
+                    if signers.filter(|holder| facts.liars.contains(holder)).count() >= RECEIPTS - 1
+                    {
+                        verdict.count("writes: with three receipts or more from liars", 1);
+                    }
                 }
                 None => violate(Check::Currency, "its generation is in no chain".into()),
             },
+            Err(error)
+                if write.due && error.contains("full") && lacks_room(facts, chains, write) =>
+            {
+                verdict.count("writes: rightly refused after the faults, for lack of room", 1);
+            }
             Err(error) if write.due => violate(Check::Recovery, error.clone()),
             Ok(Acknowledgment::Link | Acknowledgment::Bulk | Acknowledgment::Planted) | Err(_) => {}
         }
@@ -143,7 +153,7 @@ fn check_read(
         }
         Answer::NotFound if saved.is_some() => (Check::Denial, "not found, but saved".into()),
         Answer::Error(error) if read.due => (Check::Survival, error.clone()),
-        Answer::NotFound | Answer::Error(_) => return,
+        Answer::NotFound | Answer::Error(_) | Answer::TakenDown => return,
     };
     if check != Check::Bytes && saved.into_iter().flatten().any(is_lost) {
         return verdict.count("OUTSIDE THE ASSUMPTIONS: reads of chunks that were lost", 1);

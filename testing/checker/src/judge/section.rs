@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::crypto::Statement;
-use sectionstore_protocol::history::{Batch, Change, Intent, Observation, Ready, Report, Slot};
+use sectionstore_protocol::history::{
+    self, Batch, Change, Intent, Observation, Ready, Report, Role, Slot,
+};
 use sectionstore_protocol::{Address, Hash, Network, Prefix, PublicKey, Radius, Signature, codec};
 
 /// A section at one generation: the entry that made it, and its prefix.
@@ -52,16 +54,21 @@ pub struct Section {
 
 impl Section {
     pub fn genesis(network: &Network) -> Self {
-        let (address, key) = (network.founder(), network.genesis().founder);
+        Self::founded(&history::Section::genesis(network))
+    }
+
+    /// A state that follows from no entry: the genesis, or a re-founding.
+    pub fn founded(state: &history::Section) -> Self {
+        let member = |&history::Member { key, role, radius, since, .. }| {
+            let radius = greatest_distance(steps(radius));
+            Member { key, is_adult: role == Role::Adult, radius, since }
+        };
         Self {
-            prefix: Prefix::ROOT,
-            generation: 0,
-            slot: sectionstore_protocol::history::Section::genesis(network).slot(),
-            seats: vec![(address, key)],
-            members: BTreeMap::from([(
-                address,
-                Member { key, is_adult: true, radius: u64::MAX, since: 0 },
-            )]),
+            prefix: state.prefix(),
+            generation: state.generation,
+            slot: state.slot(),
+            seats: state.authority.seats.iter().map(|seat| (seat.address, seat.key)).collect(),
+            members: state.members.iter().map(|(address, m)| (*address, member(m))).collect(),
             is_sealed: false,
             next: Vec::new(),
         }
@@ -182,7 +189,7 @@ impl Section {
                 self.unready(network, ready, &children)
             }
             Change::PrepareMerge { .. } => None,
-            Change::Refound { .. } => Some("a re-founding, which no run orders".into()),
+            Change::Refound { .. } => Some("a re-founding without a mandate".into()),
             Change::Seal { reports } => unreported(reports, Observation::SiblingWaits),
             Change::CommitMerge { sealed, reports } => {
                 unreported(reports, Observation::SiblingSealed(sealed.head()))
@@ -265,7 +272,7 @@ impl Section {
 #[cfg(test)]
 mod tests {
     use sectionstore_protocol::Params;
-    use sectionstore_protocol::history::{self, Seat};
+    use sectionstore_protocol::history::Seat;
     use sectionstore_protocol::testing::Cast;
 
     use super::*;

@@ -2,10 +2,10 @@
 
 mod disk;
 pub mod timeline;
-mod victims;
+pub(crate) mod victims;
 pub(crate) mod wire;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -13,9 +13,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sectionstore_checker::record::{Event, Fault, Kind, Millis, Span, now};
-use sectionstore_protocol::{Address, PublicKey};
+use sectionstore_protocol::{Address, Prefix, PublicKey};
 
-use self::victims::Victims;
+use self::victims::{LIARS_ZONE, Victims};
 use self::wire::{Ports, Rule, Wire};
 use crate::disks::Status;
 use crate::fleet::Fleet;
@@ -55,6 +55,8 @@ pub(crate) struct Faults {
     active: Vec<Active>,
     /// Keys that count among the f, and until when.
     spent: BTreeMap<PublicKey, Millis>,
+    /// The nodes that are off for the night, each with its fault's id and its key.
+    asleep: VecDeque<(usize, u64, PublicKey)>,
 }
 
 struct Active {
@@ -86,29 +88,40 @@ impl Faults {
             rng,
             active,
             spent,
+            asleep: VecDeque::new(),
         }
     }
 
-    /// Turns `count` nodes into liars of `kinds` in turn, elders first. They are all of one zone, so
-    /// the cap on a zone's seats keeps them within f.
-    pub fn plant_liars(&mut self, binary: &Path, kinds: &[String], count: usize) -> Result<()> {
-        let (start, sections) = (now(), self.observer.sections());
+    /// The nodes of the liars' zone: those that have a seat, and the others.
+    pub fn liars_zone(&self) -> (Vec<usize>, Vec<usize>) {
+        let sections = self.observer.sections();
         let seats = sections.iter().flat_map(|section| &section.authority.seats);
         let seated: BTreeSet<_> = seats.map(|seat| seat.address).collect();
-        let mut nodes: Vec<_> =
-            self.fleet.nodes.keys().copied().filter(|i| i % ZONES == 1).collect();
-        nodes.sort_by_key(|index| !seated.contains(&self.fleet.kit.address(*index)));
-        nodes.truncate(count);
+        let zone = self.fleet.nodes.keys().filter(|index| *index % ZONES == LIARS_ZONE);
+        zone.partition(|index| seated.contains(&self.fleet.kit.address(**index)))
+    }
+
+    /// Turns `nodes` into liars of `kinds` in turn. Unless that is `for_good`, they may prove chunks
+    /// at other times.
+    pub fn plant_liars(
+        &mut self,
+        binary: &Path,
+        kinds: &[String],
+        nodes: &[usize],
+        for_good: bool,
+    ) -> Result<()> {
+        let start = now();
         for (index, kind) in nodes.iter().zip(kinds.iter().cycle()) {
             self.fleet.node(*index).liar = Some((binary.into(), kind.clone()));
             self.fleet.start(*index)?;
-            if WITHHOLDERS.contains(&kind.as_str()) {
+            let withholds = WITHHOLDERS.contains(&kind.as_str());
+            if withholds && for_good {
                 self.recorder.add(Event::Withholds(self.fleet.kit.address(*index)));
-            } else if UNRELIABLE.contains(&kind.as_str()) {
+            } else if withholds || UNRELIABLE.contains(&kind.as_str()) {
                 self.recorder.add(Event::Unreliable(self.fleet.kit.address(*index)));
             }
         }
-        self.record(fastrand::u64(..), Kind::Liar, &nodes, BTreeSet::new(), start);
+        self.record(fastrand::u64(..), Kind::Liar, nodes, BTreeSet::new(), start);
         Ok(())
     }
 
@@ -121,6 +134,37 @@ impl Faults {
         } else {
             self.inflict(kind, nodes, until)
         }
+    }
+
+    /// Turns one node off for the night, or on again, if that brings the sleepers nearer to `count`.
+    /// Sleeping elders count among the f, as they are not back before the census.
+    pub fn sleep_towards(&mut self, count: usize) -> Result<()> {
+        if self.asleep.len() < count
+            && let [index] = self.victims(Kind::Night)[..]
+        {
+            let node = self.fleet.node(index);
+            let key = Status::read(&node.dir()).context("a victim has no status")?.key()?;
+            node.process = None;
+            let id = self.recorder.began(Kind::Night, [node.address].into(), now());
+            self.spent.insert(key, Millis::MAX);
+            self.asleep.push_back((index, id, key));
+        } else if self.asleep.len() > count
+            && let Some((index, id, key)) = self.asleep.pop_front()
+        {
+            self.spent.remove(&key);
+            self.fleet.start(index)?;
+            self.recorder.undone(id);
+        }
+        Ok(())
+    }
+
+    /// Kills so many of a section's elders `until` then that the rest are no quorum, and says which section.
+    pub fn behead(&mut self, until: Millis) -> Result<Option<Prefix>> {
+        let nodes = self.victims(Kind::Refounding);
+        let address = nodes.first().map(|index| self.fleet.kit.address(*index));
+        let prefixes = self.observer.sections().into_iter().map(|section| section.prefix());
+        let prefix = prefixes.into_iter().find(|p| address.is_some_and(|a| p.covers(&a)));
+        self.inflict(Kind::Refounding, nodes, until).map(|()| prefix)
     }
 
     /// Kills one node that does not run `binary` yet, and has it come back with that at `until`,
@@ -303,9 +347,12 @@ impl Faults {
                 self.recorder.add(Event::Departed(node.address));
                 self.replace(index)
             }
-            Kind::Kill | Kind::Leave | Kind::Zone | Kind::Blackout | Kind::LostQuorum => {
-                self.fleet.start(index)
-            }
+            Kind::Kill
+            | Kind::Leave
+            | Kind::Zone
+            | Kind::Blackout
+            | Kind::LostQuorum
+            | Kind::Refounding => self.fleet.start(index),
             _ => Ok(()),
         }
     }

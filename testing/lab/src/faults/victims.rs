@@ -7,10 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sectionstore_checker::record::Kind;
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::{Address, PublicKey};
+use sectionstore_protocol::{Address, Hash, PublicKey};
 
 use crate::fleet::Fleet;
 use crate::kit::ZONES;
+
+/// Liars are all of one zone, so the cap on a zone's seats keeps them within f.
+pub const LIARS_ZONE: usize = 1;
 
 pub struct Victims<'a> {
     pub rng: &'a mut fastrand::Rng,
@@ -61,6 +64,14 @@ impl Victims<'_> {
                     can && pool.contains(&node.address) && self.rng.u8(..100) < percent
                 });
                 nodes.map(|(index, _)| index).collect()
+            }
+            Kind::Refounding => self.some(&seats, (seats.len() - 1) / 3 + 3),
+            Kind::Night => {
+                let is_sleeper =
+                    |member: &&Address| self.free.get(member).is_some_and(|i| i % 3 == 2);
+                let sleepers = Vec::from_iter(members.iter().filter(is_sleeper).copied());
+                let victims = self.some(&sleepers, 1);
+                self.within_f(section, victims)
             }
             Kind::Liar | Kind::Outside => Vec::new(),
         }
@@ -120,6 +131,17 @@ impl Victims<'_> {
         }
         joiners
     }
+}
+
+/// Unused invites of the liars' zone, as a coalition would pick them from all that it could get: those
+/// that rank high enough for a seat, in threes that are neighbours and so hold the same chunks.
+pub fn coalition(fleet: &Fleet, count: usize) -> Vec<usize> {
+    let mut invites = Vec::from_iter(unused(fleet).filter(|index| index % ZONES == LIARS_ZONE));
+    invites.sort_by_cached_key(|index| Hash::of("rank", &fleet.kit.address(*index)));
+    invites.truncate(invites.len() / 4);
+    invites.sort_by_cached_key(|index| fleet.kit.address(*index));
+    let stretches = invites.chunks(invites.len().div_ceil(count.div_ceil(3)));
+    stretches.flat_map(|stretch| stretch.iter().take(3)).copied().take(count).collect()
 }
 
 /// The invites that no node has.

@@ -2,9 +2,10 @@
 //!
 //! nftables drops packets. To delay one, it sends it to the same port of [`DETOUR`], where we hold
 //! it and send it on from the sender's port of that address, which nftables then puts right.
+//! In a [`Town`], a port stands for its whole machine, and nothing can be delayed.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::Command;
@@ -19,6 +20,7 @@ use tokio::net::UdpSocket;
 
 use crate::lock;
 use crate::process::output;
+use crate::town::Town;
 
 const DETOUR: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// From a home link's round trip to a congested one's.
@@ -39,6 +41,7 @@ pub enum Rule {
 }
 
 pub struct Wire {
+    town: Option<Arc<Town>>,
     /// The observer's ports, which no rule touches.
     spared: Ports,
     rules: BTreeMap<u64, Vec<Rule>>,
@@ -47,28 +50,29 @@ pub struct Wire {
 }
 
 impl Wire {
-    pub fn new(spared: Ports, script: PathBuf) -> Self {
-        Self { spared, rules: BTreeMap::new(), script, detours: Detours::default() }
+    pub fn new(spared: Ports, script: PathBuf, town: Option<Arc<Town>>) -> Self {
+        Self { town, spared, rules: BTreeMap::new(), script, detours: Detours::default() }
     }
 
     /// Replaces the rules of one fault.
     pub fn set(&mut self, fault: u64, rules: Vec<Rule>) -> Result<()> {
         self.rules.insert(fault, rules);
-        let spared = list(&self.spared);
-        let mut drops = format!("ip saddr {DETOUR} ip saddr set 127.0.0.1 accept\n");
-        writeln!(drops, "udp sport {spared} accept\nudp dport {spared} accept")?;
-        let mut delays = String::new();
+        let (mut drops, mut delays) = (String::new(), String::new());
+        let (from, to, list): (_, _, fn(&Ports) -> String) = if self.town.is_some() {
+            ("ip saddr", "ip daddr", |ports| set(ports.iter().copied().map(Town::address)))
+        } else {
+            let spared = list(&self.spared);
+            writeln!(drops, "ip saddr {DETOUR} ip saddr set 127.0.0.1 accept")?;
+            writeln!(drops, "udp sport {spared} accept\nudp dport {spared} accept")?;
+            ("udp sport", "udp dport", list)
+        };
         for rule in self.rules.values().flatten() {
             match rule {
-                Rule::Mute(ports) => {
-                    writeln!(drops, "udp sport {0} udp dport != {0} drop", list(ports))?;
-                }
-                Rule::Deaf(ports) => {
-                    writeln!(drops, "udp dport {0} udp sport != {0} drop", list(ports))?;
-                }
+                Rule::Mute(ports) => writeln!(drops, "{from} {0} {to} != {0} drop", list(ports))?,
+                Rule::Deaf(ports) => writeln!(drops, "{to} {0} {from} != {0} drop", list(ports))?,
                 Rule::Lossy(ports, percent) => {
                     let lose = format!("{} numgen random mod 100 < {percent} drop", list(ports));
-                    writeln!(drops, "udp sport {lose}\nudp dport {lose}")?;
+                    writeln!(drops, "{from} {lose}\n{to} {lose}")?;
                 }
                 Rule::Late(ports) => {
                     ports.iter().try_for_each(|port| self.detours.open(*port).map(drop))?;
@@ -81,13 +85,20 @@ impl Wire {
         let script =
             format!("{table}\ndelete {table}\n{table} {{\nchain incoming {{\n{chain}}}\n}}\n");
         fs::write(&self.script, script)?;
-        output(Command::new("nft").arg("-f").arg(&self.script)).map(drop)
+        match &self.town {
+            Some(town) => town.internet.set(&format!("nft -f {:?}", self.script)),
+            None => output(Command::new("nft").arg("-f").arg(&self.script)).map(drop),
+        }
     }
 }
 
 fn list(ports: &Ports) -> String {
-    // A set may not be empty, and nothing has port 0.
-    ports.iter().fold("{ 0".to_owned(), |list, port| format!("{list}, {port}")) + " }"
+    set(ports.iter())
+}
+
+fn set(items: impl Iterator<Item = impl Display>) -> String {
+    // A set may not be empty, and nothing has the port or the address 0.
+    items.fold("{ 0".to_owned(), |set, item| format!("{set}, {item}")) + " }"
 }
 
 #[derive(Clone, Default)]

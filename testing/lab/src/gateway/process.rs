@@ -89,15 +89,20 @@ impl GatewayProcess {
         Ok(())
     }
 
+    /// The link of the file that is `bytes`.
+    pub async fn link(&self, bytes: &[u8]) -> Result<String> {
+        Ok(Memory::new(self.chunk_bytes).publisher().put_stream(bytes).await?.to_string())
+    }
+
     /// Reads the file that is `bytes`, without having been told its link.
     pub async fn read(&self, bytes: &[u8], range: Option<Range<u32>>) -> Result<Answer> {
-        let link = Memory::new(self.chunk_bytes).publisher().put_stream(bytes).await?;
         let range = range.map(|range| range.start.into()..range.end.into());
-        let request = self.http.read_request(&link.to_string(), range.as_ref())?;
+        let request = self.http.read_request(&self.link(bytes).await?, range.as_ref())?;
         let mut response = timeout(PATIENCE, self.http.send(request, Bytes::new())).await??;
         match response.status() {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => {}
             StatusCode::NOT_FOUND => return Ok(Answer::NotFound),
+            StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS => return Ok(Answer::TakenDown),
             status => bail!("{status}"),
         }
         let mut body = Vec::new();

@@ -8,6 +8,7 @@
 mod collection;
 pub(crate) mod files;
 pub(crate) mod names;
+pub(crate) mod notices;
 pub(crate) mod recorded;
 mod report;
 #[cfg(test)]

@@ -73,6 +73,11 @@ impl RecordedLoad {
         Arc::new(Self { clients, gateway, grant, recorder, chunks, running, under_way })
     }
 
+    /// A busy client.
+    pub fn client(&self) -> &Client {
+        &self.clients[0]
+    }
+
     pub fn gateway(&self) -> Arc<GatewayProcess> {
         lock(&self.gateway).clone()
     }
@@ -199,7 +204,13 @@ impl RecordedLoad {
     }
 
     /// Says whether the chunk was saved.
-    async fn write(&self, client: Option<&Client>, seed: u64, ask_first: bool, due: bool) -> bool {
+    pub async fn write(
+        &self,
+        client: Option<&Client>,
+        seed: u64,
+        ask_first: bool,
+        due: bool,
+    ) -> bool {
         lock(&self.chunks).tried.push(seed);
         let start = now();
         let outcome = match client {
@@ -214,7 +225,7 @@ impl RecordedLoad {
     }
 
     /// Says whether there was an answer.
-    async fn read(
+    pub async fn read(
         &self,
         client: Option<&Client>,
         seed: u64,
@@ -228,6 +239,7 @@ impl RecordedLoad {
                 Ok(got) => {
                     Answer::Bytes { hash: content::hash(&got), length: got.len(), cut: false }
                 }
+                Err(Error::TakenDown(_)) => Answer::TakenDown,
                 Err(Error::Unavailable(_)) => Answer::Error("unavailable".into()),
                 Err(error) => Answer::Error(error.to_string()),
             },

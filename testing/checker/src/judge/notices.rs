@@ -1,0 +1,69 @@
+//! Withdrawals, purges and revoked grants.
+//!
+//! A notice may be slow to reach a party while the faults last, so it binds only the reads that are
+//! due after them, and a gateway that has shown that it knows. A withdrawn chunk is still a saved one,
+//! so the other checks show that it is kept and repaired.
+
+use std::collections::BTreeMap;
+
+use super::facts::Facts;
+use super::{Check, Verdict};
+use crate::content;
+use crate::record::{Answer, Census, Event, Millis, Order, Read};
+
+pub fn check(facts: &Facts, verdict: &mut Verdict) {
+    let reads = facts.events.iter().filter_map(|event| match event {
+        Event::Read(read) => Some(read),
+        _ => None,
+    });
+    let mut first_refused = BTreeMap::new();
+    for read in reads.clone().filter(|r| r.by_gateway && matches!(r.answer, Answer::TakenDown)) {
+        let first: &mut Millis = first_refused.entry(read.seed).or_insert(Millis::MAX);
+        *first = read.span.end.min(*first);
+    }
+    for read in reads {
+        let knows = read.by_gateway
+            && first_refused.get(&read.seed).is_some_and(|first| *first < read.span.start);
+        if let Some(what) = wrong_answer(facts, read, knows) {
+            let (chunk, when) = (content::address(read.seed), facts.clock(read.span.start));
+            verdict.violate(Check::Notices, format!("the read of {chunk} at {when}: {what}"));
+        }
+    }
+    for notice in &facts.notices {
+        verdict.count(format!("notices: {:?}", notice.order), 1);
+        if notice.order == Order::Revoke && facts.saved.contains_key(&notice.seed) {
+            let chunk = content::address(notice.seed);
+            verdict.violate(Check::Notices, format!("a revoked grant has saved {chunk}"));
+        }
+    }
+}
+
+/// With `knows`, the reader has refused this chunk before. No chunk is withdrawn twice.
+fn wrong_answer(facts: &Facts, read: &Read, knows: bool) -> Option<&'static str> {
+    let has_begun = |order| {
+        let mut notices = facts.notices.iter();
+        notices.any(|n| n.seed == read.seed && n.order == order && n.span.start <= read.span.end)
+    };
+    let (is_withdrawn, is_undone) = (has_begun(Order::Withdraw), has_begun(Order::Undo));
+    match read.answer {
+        Answer::TakenDown if !is_withdrawn => Some("refused, but never withdrawn"),
+        Answer::TakenDown if is_undone && read.due => Some("refused, but given back"),
+        Answer::Bytes { length: 1.., .. } if is_withdrawn && !is_undone && (read.due || knows) => {
+            Some("served, but withdrawn")
+        }
+        _ => None,
+    }
+}
+
+pub fn check_purges(facts: &Facts, census: &Census, verdict: &mut Verdict) {
+    let purges = facts.notices.iter().filter(|notice| notice.order == Order::Purge);
+    for purge in purges.filter(|purge| purge.span.end < census.span.start) {
+        let chunk = content::address(purge.seed);
+        for (node, disk) in census.disks.iter().filter(|(node, _)| !facts.liars.contains(node)) {
+            if disk.sound.contains(&chunk) || disk.damaged.contains(&chunk) {
+                let what = format!("round {}: {node} still has the purged {chunk}", census.round);
+                verdict.violate(Check::Notices, what);
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! A fourth load, of what the steward orders: withdrawals, undoings, purges and revocations.
+//!
+//! It saves a chunk, withdraws it, and reads it for a while. Then it gives it back, purges it or leaves
+//! it so. The other loads read and write those chunks too, as they do any.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sectionstore_checker::content;
+use sectionstore_checker::record::{Event, Millis, Notice, Order, Span, Written, now};
+use sectionstore_protocol::Grant;
+use serde_json::Value;
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::kit::Kit;
+use crate::load::recorded::{RecordedLoad, prove};
+use crate::observer::Observer;
+use crate::recorder::Recorder;
+use crate::{lock, wait_for};
+
+/// What the documents' "within seconds" is taken to mean.
+const SPREAD: Duration = Duration::from_secs(20);
+const READ_EVERY: Duration = Duration::from_millis(100);
+/// Each withdrawn chunk is read so many times before the next order.
+const READS: usize = 40;
+
+pub struct Notices {
+    pub kit: Arc<Kit>,
+    pub load: Arc<RecordedLoad>,
+    pub observer: Observer,
+    pub recorder: Recorder,
+    /// The seeds that have been withdrawn.
+    pub withdrawn: Mutex<Vec<u64>>,
+    /// The grants that have been revoked, each with a seed to try it on.
+    pub revoked: Mutex<Vec<(Grant, u64)>>,
+}
+
+impl Notices {
+    /// Gives orders `until` then, and waits for the last to spread.
+    pub async fn run(self: Arc<Self>, until: Millis, mut rng: fastrand::Rng) -> Result<()> {
+        let (load, mut turns) =
+            (&self.load, [Order::Purge, Order::Undo, Order::Revoke].into_iter().cycle());
+        while now() < until {
+            let seed = load.new_seed(&mut rng);
+            if !load.write(Some(load.client()), seed, false, false).await {
+                continue;
+            }
+            let link = load.gateway().link(&content::bytes(seed)).await?;
+            let said = self.order(seed, Order::Withdraw, &format!("withdraw {link} --json"))?;
+            let said: Value = serde_json::from_str(&said)?;
+            let number = said["withdrawals"][0]["number"].as_u64().context("it has no number")?;
+            lock(&self.withdrawn).push(seed);
+            for _ in 0..READS {
+                let earlier =
+                    *rng.choice(lock(&self.withdrawn).iter()).expect("one was just added");
+                for (client, seed) in
+                    [(None, seed), (None, earlier), (Some(load.client()), earlier)]
+                {
+                    let (load, client) = (load.clone(), client.cloned());
+                    tokio::spawn(
+                        async move { load.read(client.as_ref(), seed, None, false).await },
+                    );
+                }
+                sleep(READ_EVERY).await;
+            }
+            match turns.next().expect("they never end") {
+                Order::Purge => self.order(seed, Order::Purge, &format!("purge {number}"))?,
+                Order::Undo => {
+                    self.order(seed, Order::Undo, &format!("withdraw --undo {number}"))?
+                }
+                _ => {
+                    let (grant, seed) = (self.kit.steward("grant")?, load.new_seed(&mut rng));
+                    lock(&self.revoked).push((grant.trim().parse()?, seed));
+                    self.order(seed, Order::Revoke, &format!("revoke {grant}"))?
+                }
+            };
+        }
+        sleep(SPREAD).await;
+        Ok(())
+    }
+
+    /// Once the faults have stopped, every order must be in force.
+    pub async fn sweep(&self) {
+        let (withdrawn, revoked) = (lock(&self.withdrawn).clone(), lock(&self.revoked).clone());
+        for seed in withdrawn {
+            for client in [Some(self.load.client()), None] {
+                self.load.read(client, seed, None, true).await;
+            }
+        }
+        let writes = revoked.into_iter().map(async |(grant, seed)| {
+            let start = now();
+            let outcome = prove(self.load.client(), &grant, seed, false).await;
+            let outcome = outcome.map_err(|error| format!("with a revoked grant: {error:#}"));
+            let span = Span::since(start);
+            self.recorder.add(Event::Write(Written { seed, span, due: false, outcome }));
+        });
+        futures_util::future::join_all(writes).await;
+    }
+
+    /// Repeats a command until it succeeds, as the staff would.
+    fn order(&self, seed: u64, order: Order, line: &str) -> Result<String> {
+        let start = now();
+        let attempt =
+            || self.kit.steward(&format!("{line} --yes --ticket {}", self.observer.ticket()));
+        let said = block_in_place(|| wait_for(line, attempt))?;
+        self.recorder.add(Event::Notice(Notice { seed, order, span: Span::since(start) }));
+        Ok(said)
+    }
+}
