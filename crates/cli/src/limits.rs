@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// What a node may use, in bytes and in bytes each second, and how long it waits for its elders.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Limits of a node")]
-pub struct Limits {
+pub struct LimitFlags {
     /// The most disk for chunks, such as 500GB or 2TiB [default: the last one given, or else 100GB
     /// or half of what is free]
     #[arg(long, value_name = "SIZE", value_parser = size)]
@@ -33,7 +33,7 @@ pub struct Limits {
     pub keep_entries: Option<u32>,
 }
 
-impl Limits {
+impl LimitFlags {
     /// These limits, and `other`'s where these have none.
     pub fn or(self, other: Self) -> Self {
         Self {

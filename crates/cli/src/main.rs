@@ -84,11 +84,11 @@ enum Command {
     /// Save a file or a folder, and print its link
     Put(transfer::Put),
     /// Fetch a file or a folder, and verify every byte
-    Get(transfer::Get),
+    Get(transfer::GetCommand),
     /// List the named collections, or what is in a folder
-    Ls(collection::show::List),
+    Ls(collection::show::ShowList),
     /// List a collection's versions, the newest first
-    Log(collection::show::Log),
+    Log(collection::show::ShowLog),
     /// Show what differs between two versions or folders
     Diff(collection::show::Diff),
     /// Move or rename something in a collection
@@ -106,7 +106,7 @@ enum Command {
     /// Let nodes behind home routers find and reach each other
     Relay(relay::Args),
     /// Show the verified map of all sections
-    Status(status::Status),
+    Status(status::ShowStatus),
     /// Sign a checkpoint every day, from which new readers and nodes can start
     Checkpoint(checkpoint::Args),
     /// Check every section's history and count the copies of chunks

@@ -35,9 +35,9 @@ pub struct Args {
 }
 
 /// The figures of one moment.
-pub struct Page(Registry);
+pub struct MetricsPage(Registry);
 
-impl Page {
+impl MetricsPage {
     pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
         self.0.register(name, help, ConstGauge::new(value.into()));
     }
@@ -54,7 +54,7 @@ impl Args {
         &self,
         role: &'static str,
         look: impl Fn() -> io::Result<T> + Send + Sync + 'static,
-        describe: fn(&T, &mut Page),
+        describe: fn(&T, &mut MetricsPage),
     ) -> Result<()> {
         let Some(socket) = self.metrics else { return Ok(()) };
         let listener = TcpListener::bind(socket).await.with_context(|| {
@@ -62,7 +62,7 @@ impl Args {
         })?;
         info!("metrics are at http://{}/metrics", listener.local_addr()?);
         let render = Arc::new(move || {
-            let mut page = Page(Registry::with_prefix(format!("sectionstore_{role}")));
+            let mut page = MetricsPage(Registry::with_prefix(format!("sectionstore_{role}")));
             describe(&look()?, &mut page);
             let mut text = String::new();
             encode(&mut text, &page.0).map_err(io::Error::other).map(|()| text)

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use sectionstore_protocol::relays::Relay as Named;
 use sectionstore_protocol::{Network, SecretKey, Ticket, codec};
-use sectionstore_relay::{Config, Limits, Relay, Stats};
+use sectionstore_relay::{Config, Limits, RelayServer, Stats};
 
 use crate::console::{Console, note, program};
-use crate::metrics::{self, Page};
+use crate::metrics::{self, MetricsPage};
 use crate::signals::Interrupts;
 use crate::{gateway, limits, secret, words};
 
@@ -63,7 +63,7 @@ impl Args {
         let (named, listen) = (Named { socket: address, key: config.key.public() }, config.listen);
         gateway::allow_many_connections();
         let mut interrupts = Interrupts::catch()?;
-        let bound = Relay::bind(config).await;
+        let bound = RelayServer::bind(config).await;
         let relay = Arc::new(bound.with_context(|| format!("cannot listen on {listen}"))?);
         let counted = relay.clone();
         self.metrics.serve("relay", move || Ok(counted.stats()), describe).await?;
@@ -94,7 +94,7 @@ fn key(dir: &Path) -> Result<SecretKey> {
     Ok(codec::from_word(KEY_WORD, &word.with_context(|| format!("cannot read {path:?}"))?)?)
 }
 
-fn describe(stats: &Stats, page: &mut Page) {
+fn describe(stats: &Stats, page: &mut MetricsPage) {
     page.gauge("guests", "Nodes and clients that are connected", stats.guests);
     page.counter("refused", "Connections that were turned away", stats.refused);
     page.counter("forwarded_bytes", "Bytes passed on", stats.bytes);

@@ -13,7 +13,7 @@ use crate::access::{Access, Unconfirmed, raise_alarm};
 use crate::console::{Console, count};
 
 #[derive(clap::Args)]
-pub struct Status {
+pub struct ShowStatus {
     #[command(flatten)]
     access: Access,
     /// List every member too
@@ -47,7 +47,7 @@ struct Shown {
     remark: &'static str,
 }
 
-impl Status {
+impl ShowStatus {
     pub async fn run(self, console: Console) -> Result<()> {
         let show = async |client: &Client| {
             let shown = if self.fresh_ticket {

@@ -9,13 +9,13 @@ use bytesize::ByteSize;
 use futures_util::TryStreamExt;
 use indicatif::HumanDuration;
 use sectionstore_client::{
-    Client, Error, Link, Progress, Publisher, Reference, Resolved, Root, Version,
+    Client, CollectionVersion, Error, Link, Publisher, Reference, Resolved, Root, TransferProgress,
 };
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
 use crate::access::Access;
-use crate::collection::{Change, Publishing, Target};
+use crate::collection::{CollectionChange, EditTarget, Publishing};
 use crate::console::{self, Console, note, program};
 use crate::last_put::LastPut;
 
@@ -35,7 +35,7 @@ pub struct Put {
     /// Make it this part of a named collection, in a new version. A folder takes the place of what is
     /// there, and a file goes into a folder that is there
     #[arg(long, value_name = "NAME[/PATH]")]
-    into: Option<Target>,
+    into: Option<EditTarget>,
     #[command(flatten)]
     publishing: Publishing,
 }
@@ -47,7 +47,7 @@ impl Put {
                 let own_name = self.path.file_name().and_then(|name| name.to_str());
                 let own_name = own_name.filter(|_| !self.is_stream()).map(str::to_owned);
                 let link = self.save(client, publisher.clone()).await?;
-                Ok(Change::Put { link, to: to.clone(), own_name })
+                Ok(CollectionChange::Put { link, to: to.clone(), own_name })
             };
             return self.publishing.run(console, &to.name, put).await;
         }
@@ -107,7 +107,7 @@ impl FileLimit {
 }
 
 #[derive(clap::Args)]
-pub struct Get {
+pub struct GetCommand {
     /// A link, NAME or NAME@VERSION, each with a /path if need be, or a gateway's URL
     what: Reference,
     /// Where to put the file or folder, or - for standard output
@@ -119,7 +119,7 @@ pub struct Get {
     access: Access,
 }
 
-impl Get {
+impl GetCommand {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { what, output, limit, access } = self;
         let get = async |client: &Client| {
@@ -134,7 +134,7 @@ impl Get {
         let Some(Resolved { link, version }) = access.run(get).await? else { return Ok(()) };
         let (path, bytes) = (output.to_string_lossy(), link.bytes());
         let text = format!("{path}: {}, verified", ByteSize(bytes));
-        let version = version.as_ref().map(Version::number);
+        let version = version.as_ref().map(CollectionVersion::number);
         let json =
             json!({ "path": path, "bytes": bytes, "link": link.to_string(), "version": version });
         console.report(&json, text)
@@ -179,11 +179,11 @@ async fn print(client: &Client, link: &Link) -> Result<()> {
 }
 
 /// Shows a bar on a terminal, and writes a line now and then to a log.
-fn show(doing: &'static str) -> impl Fn(Progress) {
+fn show(doing: &'static str) -> impl Fn(TransferProgress) {
     let template = "{msg} {wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
     let bar = console::progress(template).with_message(doing);
     let lines = AtomicU64::new(0);
-    move |Progress { done_bytes, total_bytes }| {
+    move |TransferProgress { done_bytes, total_bytes }| {
         bar.set_length(total_bytes);
         bar.set_position(done_bytes);
         let due = bar.elapsed().as_secs() / LOG_EVERY_SECONDS;

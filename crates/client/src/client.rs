@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_net::{Config, Scanning, Transport};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{
-    Client as Machine, OpId, Outcome, Proof, ReadError, WriteError, WriteOptions,
+    Client as Machine, OpId, OpOutcome, ReadError, WriteError, WriteOptions, WriteProof,
 };
 use sectionstore_protocol::contact::Book;
 use sectionstore_protocol::history::{Section, Tip};
@@ -29,12 +29,12 @@ use sectionstore_protocol::{
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::driver::{Command, Driver, Work, answer};
+use crate::driver::{CancellableWork, Command, Driver, answer};
 use crate::endpoints::Endpoints;
 use crate::error::blocking;
 use crate::map_file::MapFile;
-use crate::proofs::{Proofs, Remembering};
-use crate::{Error, Publisher, Reader, Sink, Source, Stats};
+use crate::proofs::{ProofLog, Remembering};
+use crate::{ChunkSource, Error, Publisher, Reader, Sink, Stats};
 
 /// Each lookup may open a connection. This many cover 400 sections in a few round trips.
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -107,7 +107,7 @@ impl Client {
         }
         let first_peers = machine.map().is_blank().then(|| ticket.peers[..].into());
         let (commands, queue) = mpsc::unbounded_channel();
-        let (endpoints, proofs) = (Endpoints::new(transports), Proofs::new(network.clone()));
+        let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
         tokio::spawn(Driver::new(machine, endpoints, proofs, map_file).run(queue));
         Ok(Self { network, commands, first_peers, has_asked: Arc::default(), scanning })
     }
@@ -148,7 +148,7 @@ impl Client {
         if !grant.verify(&self.network) {
             return Err(Error::ForeignGrant);
         }
-        Ok(Publisher::new(Arc::new(Granted { client: self.clone(), grant })))
+        Ok(Publisher::new(Arc::new(StampingClient { client: self.clone(), grant })))
     }
 
     /// Saves one chunk, and gives the proof of it. See [`WriteOptions`] for `ask_first`.
@@ -157,7 +157,7 @@ impl Client {
         address: Address,
         chunk: Chunk,
         ask_first: bool,
-    ) -> Result<Proof, Error> {
+    ) -> Result<WriteProof, Error> {
         self.write_with(address, chunk, WriteOptions { ask_first, patient: false }).await
     }
 
@@ -166,9 +166,9 @@ impl Client {
         address: Address,
         chunk: Chunk,
         options: WriteOptions,
-    ) -> Result<Proof, Error> {
+    ) -> Result<WriteProof, Error> {
         match self.op(move |machine, now| machine.write(now, address, chunk, options)).await? {
-            Outcome::Written(result) => result.map_err(Error::NotSaved),
+            OpOutcome::Written(result) => result.map_err(Error::NotSaved),
             other => unreachable!("a write ended in {other:?}"),
         }
     }
@@ -176,7 +176,7 @@ impl Client {
     /// The section of `address`, fetched afresh.
     pub async fn locate(&self, address: Address) -> Result<Section, Error> {
         match self.op(move |machine, now| machine.locate(now, address)).await? {
-            Outcome::Located(result) => result.map_err(Error::Lookup),
+            OpOutcome::Located(result) => result.map_err(Error::Lookup),
             other => unreachable!("a lookup ended in {other:?}"),
         }
     }
@@ -190,13 +190,13 @@ impl Client {
         });
         let (section, is_forked) = known.await?;
         let section = section.ok_or(Error::Lookup(LookupError::Behind))?;
-        Ok((section, !is_forked && matches!(outcome, Outcome::Confirmed(Some(_)))))
+        Ok((section, !is_forked && matches!(outcome, OpOutcome::Confirmed(Some(_)))))
     }
 
     /// Gives the head with which the version's name has reached its number.
     pub(crate) async fn member_request(&self, stamped: StampedVersion) -> Result<Head, Error> {
         match self.op(move |machine, now| machine.publish(now, stamped)).await? {
-            Outcome::Published(result) => result.map_err(Error::NotPublished),
+            OpOutcome::Published(result) => result.map_err(Error::NotPublished),
             other => unreachable!("publishing a version ended in {other:?}"),
         }
     }
@@ -245,7 +245,7 @@ impl Client {
         drop(turn);
         let outcome = if let Ok(outcome) = early { outcome } else { op.await };
         match outcome? {
-            Outcome::Confirmed(tip) => Ok(tip),
+            OpOutcome::Confirmed(tip) => Ok(tip),
             other => unreachable!("a confirmation ended in {other:?}"),
         }
     }
@@ -372,7 +372,7 @@ impl Client {
     async fn op(
         &self,
         op: impl FnOnce(&mut Machine, Time) -> OpId + Send + 'static,
-    ) -> Result<Outcome, Error> {
+    ) -> Result<OpOutcome, Error> {
         self.has_asked.get_or_try_init(|| self.seek_checkpoint()).await?;
         self.work(|driver, done| driver.start(op, done)).await
     }
@@ -386,7 +386,7 @@ impl Client {
     /// Starts work on the driver, and cancels it if this future is dropped.
     async fn work<T: Send + 'static>(
         &self,
-        start: impl FnOnce(&mut Driver, oneshot::Sender<T>) -> Work + Send + 'static,
+        start: impl FnOnce(&mut Driver, oneshot::Sender<T>) -> CancellableWork + Send + 'static,
     ) -> Result<T, Error> {
         let (done, result) = oneshot::channel();
         let work = Arc::new(OnceLock::new());
@@ -416,7 +416,7 @@ impl Client {
 struct CancelOnDrop<'a> {
     client: &'a Client,
     /// The driver fills this in when it starts the work, which is before it can see the cancel.
-    work: Option<Arc<OnceLock<Work>>>,
+    work: Option<Arc<OnceLock<CancellableWork>>>,
 }
 
 impl Drop for CancelOnDrop<'_> {
@@ -428,7 +428,7 @@ impl Drop for CancelOnDrop<'_> {
     }
 }
 
-impl Source for Client {
+impl ChunkSource for Client {
     fn chunk_bytes(&self) -> usize {
         self.network.params().chunk_bytes()
     }
@@ -441,8 +441,8 @@ impl Source for Client {
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             match self.op(move |machine, now| machine.read(now, address, range, len)).await? {
-                Outcome::Read(Ok(bytes)) => Ok(bytes),
-                Outcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
+                OpOutcome::Read(Ok(bytes)) => Ok(bytes),
+                OpOutcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
                 other => unreachable!("a read ended in {other:?}"),
             }
         })
@@ -450,12 +450,12 @@ impl Source for Client {
 }
 
 /// A client that stamps what it writes.
-struct Granted {
+struct StampingClient {
     client: Client,
     grant: Grant,
 }
 
-impl Sink for Granted {
+impl Sink for StampingClient {
     fn chunk_bytes(&self) -> usize {
         self.client.chunk_bytes()
     }

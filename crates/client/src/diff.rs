@@ -4,7 +4,7 @@ use std::cmp::{Ordering, Reverse};
 
 use crate::folder::{MAX_NESTING, Page, Run};
 use crate::reader::walk;
-use crate::{Entry, Error, Flaw, FolderLink, Link, Reader};
+use crate::{Error, Flaw, FolderEntry, FolderLink, Link, Reader};
 
 /// A path that has been added, replaced or removed. A folder that only one side has is one difference.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,14 +18,14 @@ pub struct Difference {
 }
 
 /// Two folders that differ, their path, and how many lie around them.
-type Job = (String, [FolderLink; 2], u32);
+type DiffJob = (String, [FolderLink; 2], u32);
 
 /// What is left of one folder, with the first name last.
-struct Rest(Vec<Item>);
+struct Remaining(Vec<DiffItem>);
 
-enum Item {
+enum DiffItem {
     Run(Run),
-    Entry(Entry),
+    Entry(FolderEntry),
 }
 
 impl Reader {
@@ -42,18 +42,19 @@ impl Reader {
 
     async fn diff_folders(
         &self,
-        (path, folders, nesting): Job,
+        (path, folders, nesting): DiffJob,
         found: &(dyn Fn(Difference) + Sync),
-    ) -> Result<Vec<Job>, Error> {
+    ) -> Result<Vec<DiffJob>, Error> {
         if nesting == MAX_NESTING {
             return Err(Error::Flawed(folders[1].page, Flaw::TooDeep));
         }
-        let [mut old, mut new] = folders.map(|folder| Rest(vec![Item::Run(Run::whole(folder))]));
+        let [mut old, mut new] =
+            folders.map(|folder| Remaining(vec![DiffItem::Run(Run::whole(folder))]));
         let mut jobs = Vec::new();
         loop {
             let order = match (old.0.last(), new.0.last()) {
                 (None, None) => return Ok(jobs),
-                (Some(Item::Run(a)), Some(Item::Run(b))) if a.link == b.link => {
+                (Some(DiffItem::Run(a)), Some(DiffItem::Run(b))) if a.link == b.link => {
                     drop((old.0.pop(), new.0.pop()));
                     continue;
                 }
@@ -77,7 +78,7 @@ fn compare(
     links: [Option<Link>; 2],
     nesting: u32,
     found: &dyn Fn(Difference),
-) -> Option<Job> {
+) -> Option<DiffJob> {
     match links {
         [old, new] if old == new => {}
         [Some(Link::Folder(old)), Some(Link::Folder(new))] => {
@@ -88,7 +89,7 @@ fn compare(
     None
 }
 
-impl Item {
+impl DiffItem {
     /// What to look at first. Of runs that start alike that is the longer, which may have the other in it.
     fn rank(&self) -> (&str, Reverse<Option<u64>>) {
         match self {
@@ -98,14 +99,20 @@ impl Item {
     }
 }
 
-impl Rest {
+impl Remaining {
     /// If it is this side's turn, gives its first entry, or opens its first run.
-    async fn step(&mut self, reader: &Reader, has_turn: bool) -> Result<Option<Entry>, Error> {
+    async fn step(
+        &mut self,
+        reader: &Reader,
+        has_turn: bool,
+    ) -> Result<Option<FolderEntry>, Error> {
         match self.0.pop_if(|_| has_turn) {
-            Some(Item::Entry(entry)) => return Ok(Some(entry)),
-            Some(Item::Run(run)) => match reader.page(&run).await? {
-                Page::Index(runs) => self.0.extend(runs.into_iter().rev().map(Item::Run)),
-                Page::Entries(entries) => self.0.extend(entries.into_iter().rev().map(Item::Entry)),
+            Some(DiffItem::Entry(entry)) => return Ok(Some(entry)),
+            Some(DiffItem::Run(run)) => match reader.page(&run).await? {
+                Page::Index(runs) => self.0.extend(runs.into_iter().rev().map(DiffItem::Run)),
+                Page::Entries(entries) => {
+                    self.0.extend(entries.into_iter().rev().map(DiffItem::Entry))
+                }
             },
             None => {}
         }

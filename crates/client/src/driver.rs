@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use sectionstore_net::{Incoming, Reports};
-use sectionstore_protocol::client::{Client as Machine, OpId, Outcome};
+use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::notice::Takedowns;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::endpoints::Endpoints;
 use crate::map_file::MapFile;
-use crate::proofs::Proofs;
+use crate::proofs::ProofLog;
 
 /// A client that is killed must verify again what it learnt in this time, and no more.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
 
 /// Work that can be cancelled.
 #[derive(Clone, Copy)]
-pub(crate) enum Work {
+pub(crate) enum CancellableWork {
     Op(OpId),
     Call(CallId),
 }
@@ -44,9 +44,9 @@ pub(crate) struct Driver {
     takedowns: Takedowns,
     /// The questions to stable contacts that are under way.
     asking: JoinSet<Directions>,
-    proofs: Proofs,
+    proofs: ProofLog,
     epoch: Instant,
-    ops: HashMap<OpId, oneshot::Sender<Outcome>>,
+    ops: HashMap<OpId, oneshot::Sender<OpOutcome>>,
     calls: HashMap<CallId, oneshot::Sender<CallResult>>,
     reports: (Reports, mpsc::Receiver<(CallId, Progress)>),
     /// Counts down from the top, as the machine's own calls count up.
@@ -63,7 +63,7 @@ impl Driver {
     pub fn new(
         machine: Machine,
         endpoints: Endpoints,
-        proofs: Proofs,
+        proofs: ProofLog,
         map_file: Option<MapFile>,
     ) -> Self {
         Self {
@@ -142,12 +142,12 @@ impl Driver {
     pub fn start(
         &mut self,
         op: impl FnOnce(&mut Machine, Time) -> OpId,
-        done: oneshot::Sender<Outcome>,
-    ) -> Work {
+        done: oneshot::Sender<OpOutcome>,
+    ) -> CancellableWork {
         let now = self.now();
         let id = op(&mut self.machine, now);
         self.ops.insert(id, done);
-        Work::Op(id)
+        CancellableWork::Op(id)
     }
 
     /// Makes a call that the machine knows nothing of.
@@ -157,18 +157,18 @@ impl Driver {
         call: Call,
         timeout: Duration,
         done: oneshot::Sender<CallResult>,
-    ) -> Work {
+    ) -> CancellableWork {
         self.last_call -= 1;
         let id = CallId(self.last_call);
         self.endpoints.execute(NetOp::Call { id, to, call, timeout });
         self.calls.insert(id, done);
-        Work::Call(id)
+        CancellableWork::Call(id)
     }
 
-    pub fn cancel(&mut self, work: Work) {
+    pub fn cancel(&mut self, work: CancellableWork) {
         match work {
-            Work::Op(id) if self.ops.remove(&id).is_some() => self.machine.cancel(id),
-            Work::Call(id) if self.calls.remove(&id).is_some() => {
+            CancellableWork::Op(id) if self.ops.remove(&id).is_some() => self.machine.cancel(id),
+            CancellableWork::Call(id) if self.calls.remove(&id).is_some() => {
                 self.endpoints.execute(NetOp::Cancel(id));
             }
             _ => {}

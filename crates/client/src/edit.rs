@@ -16,7 +16,7 @@ use sectionstore_protocol::{Address, codec};
 use crate::folder::{self, MAX_NESTING, Page, Run, is_safe_name};
 use crate::link::Size;
 use crate::manifest::Manifest;
-use crate::{Entry, Error, Flaw, FolderLink, Link, Reader, Source};
+use crate::{ChunkSource, Error, Flaw, FolderEntry, FolderLink, Link, Reader};
 
 /// A folder of 10 million entries has about 50 index pages, which then take one round trip.
 const PAGES_AT_ONCE: usize = 64;
@@ -24,11 +24,11 @@ const PAGES_AT_ONCE: usize = 64;
 /// A folder with changes that have not been saved. [`Client::publish`](crate::Client::publish) saves them.
 pub struct Edit {
     root: Link,
-    source: Arc<dyn Source>,
-    pages: Arc<Mutex<HashMap<Address, Known>>>,
+    source: Arc<dyn ChunkSource>,
+    pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
 }
 
-struct Known {
+struct CachedManifest {
     bytes: Bytes,
     /// Whether it was read from the network, and not made here.
     is_saved: bool,
@@ -113,10 +113,10 @@ impl Edit {
     ) -> Result<FolderLink, Error> {
         let (chunk_bytes, emit) = (self.source.chunk_bytes(), &mut |page| Ok(self.keep(page)));
         let (old, at) = self.bottom_row(folder, name).await?;
-        let overflows = |entries: &[Entry]| {
+        let overflows = |entries: &[FolderEntry]| {
             entries.iter().map(codec::encoded_len).sum::<usize>() > Manifest::room(chunk_bytes)
         };
-        let before = |entries: &[Entry]| entries.partition_point(|entry| &*entry.name < name);
+        let before = |entries: &[FolderEntry]| entries.partition_point(|entry| &*entry.name < name);
         let (mut loaded, mut entries) = (at..at + 1, self.entries(&old[at]).await?);
         // Where a page ends depends on all that would have fitted it, and on one entry more.
         while loaded.start > 0 && !overflows(&entries[..before(&entries)]) {
@@ -125,7 +125,7 @@ impl Edit {
         }
         entries.retain(|entry| entry.name != name);
         let place = before(&entries);
-        entries.splice(place..place, link.map(|link| Entry { name: name.to_owned(), link }));
+        entries.splice(place..place, link.map(|link| FolderEntry { name: name.to_owned(), link }));
 
         let listed = |run: &Run| (run.first().to_owned(), run.link);
         let mut row = Vec::from_iter(old[..loaded.start].iter().map(listed));
@@ -162,7 +162,7 @@ impl Edit {
         }
     }
 
-    async fn entries(&self, run: &Run) -> Result<Vec<Entry>, Error> {
+    async fn entries(&self, run: &Run) -> Result<Vec<FolderEntry>, Error> {
         match self.overlay(true).page(run).await? {
             Page::Entries(entries) => Ok(entries),
             Page::Index(_) => Err(Error::Flawed(run.link.page, Flaw::Malformed)),
@@ -176,7 +176,7 @@ impl Edit {
 
     fn keep(&self, bytes: Bytes) -> Address {
         let address = Address::of_chunk(&bytes);
-        lock(&self.pages).entry(address).or_insert(Known { bytes, is_saved: false });
+        lock(&self.pages).entry(address).or_insert(CachedManifest { bytes, is_saved: false });
         address
     }
 
@@ -188,13 +188,13 @@ impl Edit {
 
 /// An edit's pages in front of the network's.
 struct Overlay {
-    source: Arc<dyn Source>,
-    pages: Arc<Mutex<HashMap<Address, Known>>>,
+    source: Arc<dyn ChunkSource>,
+    pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
     /// Whether it keeps what it reads. Only the edit's own reads are known to be few.
     remembers: bool,
 }
 
-impl Source for Overlay {
+impl ChunkSource for Overlay {
     fn chunk_bytes(&self) -> usize {
         self.source.chunk_bytes()
     }
@@ -215,7 +215,8 @@ impl Source for Overlay {
             }
             let bytes = self.source.read_manifest(address).await?;
             if self.remembers {
-                lock(&self.pages).insert(address, Known { bytes: bytes.clone(), is_saved: true });
+                lock(&self.pages)
+                    .insert(address, CachedManifest { bytes: bytes.clone(), is_saved: true });
             }
             Ok(bytes)
         })

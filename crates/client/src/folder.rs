@@ -26,14 +26,14 @@ const MAX_LEVELS: u32 = 24;
 
 /// A file or folder within a folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct FolderEntry {
     /// One component of a path: never empty, `.` or `..`, and without `/` or NUL.
     pub name: String,
     /// Its content.
     pub link: Link,
 }
 
-impl Entry {
+impl FolderEntry {
     fn size(&self) -> Size {
         let Size { bytes, entries } = self.link.size();
         Size { bytes, entries: entries.saturating_add(1) }
@@ -57,14 +57,14 @@ pub(crate) struct Run {
 
 /// A page that has been checked.
 pub(crate) enum Page {
-    Entries(Vec<Entry>),
+    Entries(Vec<FolderEntry>),
     Index(Vec<Run>),
 }
 
 impl Page {
     /// The pages directly below it: of the same folder, or the top ones of the folders that it lists.
     pub fn runs(self) -> Vec<Run> {
-        let top = |entry: Entry| match entry.link {
+        let top = |entry: FolderEntry| match entry.link {
             Link::Folder(folder) => Some(Run::whole(folder)),
             Link::File(_) => None,
         };
@@ -143,7 +143,7 @@ fn outline(page: &Manifest) -> Vec<(&str, Size)> {
 
 /// Builds the tree of a folder from its entries, which are in the order of their names.
 pub(crate) fn build(
-    entries: &[Entry],
+    entries: &[FolderEntry],
     chunk_bytes: usize,
     emit: Emit,
 ) -> Result<FolderLink, Error> {
@@ -153,7 +153,7 @@ pub(crate) fn build(
 
 /// Makes one page of the first of `entries`, as [`build`] would if these were all that is left.
 pub(crate) fn take_page(
-    entries: &mut Vec<Entry>,
+    entries: &mut Vec<FolderEntry>,
     chunk_bytes: usize,
     emit: Emit,
 ) -> Result<(String, FolderLink), Error> {

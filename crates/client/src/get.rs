@@ -17,11 +17,11 @@ use sectionstore_protocol::{Address, Hash};
 use crate::error::blocking;
 use crate::file::Span;
 use crate::folder::{MAX_NESTING, Page, Run};
-use crate::names::Names;
-use crate::progress::Meter;
+use crate::names::RequiredPaths;
+use crate::progress::ProgressCounter;
 use crate::reader::walk;
 use crate::window::Window;
-use crate::{Error, FileLink, Flaw, Link, Progress, Reader, scan};
+use crate::{Error, FileLink, Flaw, Link, Reader, TransferProgress, scan};
 
 /// The disk that an entry is reckoned to take beside its bytes, as an empty folder takes a block.
 const ENTRY_BYTES: u64 = 4096;
@@ -44,15 +44,15 @@ impl Reader {
         &self,
         link: &Link,
         target: &Path,
-        progress: impl Fn(Progress) + Send + Sync,
+        progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<(), Error> {
         let target = &std::path::absolute(target).map_err(Error::at(target))?;
         let get = Get {
             reader: self,
             root: link,
             window: self.window(),
-            meter: Meter::new(link.bytes(), &progress),
-            names: Mutex::new(Names::new(target)),
+            meter: ProgressCounter::new(link.bytes(), &progress),
+            names: Mutex::new(RequiredPaths::new(target)),
             left_out: Mutex::default(),
         };
         // A link that leads nowhere should leave nothing behind.
@@ -70,7 +70,7 @@ impl Reader {
     }
 }
 
-enum Job {
+enum GetJob {
     /// Makes this path into that file or folder, which lies within so many folders.
     Entry(PathBuf, Link, u32),
     /// Fetches a run of the entries of a folder that exists.
@@ -78,7 +78,7 @@ enum Job {
 }
 
 /// Makes the folder that the work starts in, and refuses what cannot fit its disk.
-fn first_job(link: Link, target: PathBuf) -> Result<Job, Error> {
+fn first_job(link: Link, target: PathBuf) -> Result<GetJob, Error> {
     let parent = target.parent().unwrap_or(&target);
     fs::create_dir_all(parent).map_err(Error::at(parent))?;
     // Only the whole disk is a sure bound, as an earlier run may have filled most of it.
@@ -92,8 +92,8 @@ fn first_job(link: Link, target: PathBuf) -> Result<Job, Error> {
     }
     Ok(match link {
         // The user named this folder, so it may be reached through a symbolic link.
-        Link::Folder(folder) if target.is_dir() => Job::Run(target, Run::whole(folder), 0),
-        link => Job::Entry(target, link, 0),
+        Link::Folder(folder) if target.is_dir() => GetJob::Run(target, Run::whole(folder), 0),
+        link => GetJob::Entry(target, link, 0),
     })
 }
 
@@ -101,15 +101,15 @@ struct Get<'a> {
     reader: &'a Reader,
     root: &'a Link,
     window: Window,
-    meter: Meter<'a>,
-    names: Mutex<Names>,
+    meter: ProgressCounter<'a>,
+    names: Mutex<RequiredPaths>,
     left_out: Mutex<BTreeSet<PathBuf>>,
 }
 
 impl Get<'_> {
     /// An old version can never be changed, so one record that is taken down must not cost all the others.
-    async fn work_or_leave_out(&self, job: Job) -> Result<Vec<Job>, Error> {
-        let (Job::Entry(path, ..) | Job::Run(path, ..)) = &job;
+    async fn work_or_leave_out(&self, job: GetJob) -> Result<Vec<GetJob>, Error> {
+        let (GetJob::Entry(path, ..) | GetJob::Run(path, ..)) = &job;
         let path = path.clone();
         match self.work(job).await {
             Err(Error::TakenDown(_)) if matches!(self.root, Link::Folder(_)) => {
@@ -120,19 +120,21 @@ impl Get<'_> {
         }
     }
 
-    async fn work(&self, job: Job) -> Result<Vec<Job>, Error> {
+    async fn work(&self, job: GetJob) -> Result<Vec<GetJob>, Error> {
         match job {
-            Job::Entry(path, Link::File(file), _) => self.file(path, file).await.map(|()| vec![]),
-            Job::Entry(_, Link::Folder(folder), MAX_NESTING) => {
+            GetJob::Entry(path, Link::File(file), _) => {
+                self.file(path, file).await.map(|()| vec![])
+            }
+            GetJob::Entry(_, Link::Folder(folder), MAX_NESTING) => {
                 Err(Error::Flawed(folder.page, Flaw::TooDeep))
             }
-            Job::Entry(path, Link::Folder(folder), nesting) => {
+            GetJob::Entry(path, Link::Folder(folder), nesting) => {
                 let path = blocking(|| make_folder(&path).map(|()| path)).await?;
-                Ok(vec![Job::Run(path, Run::whole(folder), nesting)])
+                Ok(vec![GetJob::Run(path, Run::whole(folder), nesting)])
             }
-            Job::Run(folder, run, nesting) => Ok(match self.reader.page(&run).await? {
+            GetJob::Run(folder, run, nesting) => Ok(match self.reader.page(&run).await? {
                 Page::Index(runs) => {
-                    runs.into_iter().map(|run| Job::Run(folder.clone(), run, nesting)).collect()
+                    runs.into_iter().map(|run| GetJob::Run(folder.clone(), run, nesting)).collect()
                 }
                 Page::Entries(mut entries) => {
                     for entry in &mut entries {
@@ -142,7 +144,9 @@ impl Get<'_> {
                     let mut names = self.names.lock().expect("nothing panics under this lock");
                     names.add(&folder, &entries)?;
                     (entries.into_iter())
-                        .map(|entry| Job::Entry(folder.join(entry.name), entry.link, nesting + 1))
+                        .map(|entry| {
+                            GetJob::Entry(folder.join(entry.name), entry.link, nesting + 1)
+                        })
                         .collect()
                 }
             }),

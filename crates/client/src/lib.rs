@@ -36,7 +36,7 @@
 //! need a Tokio runtime.
 //!
 //! A collection that changes has a [`Name`]. [`Client::resolve`] follows one, an [`Edit`] changes a part
-//! of it, and [`Client::publish`] makes that its next [`Version`].
+//! of it, and [`Client::publish`] makes that its next [`CollectionVersion`].
 //!
 //! - Every byte that a reader gives has been verified against the link.
 //! - The same content has the same link in the same network, whoever saves it.
@@ -81,13 +81,13 @@ pub use diff::Difference;
 pub use edit::Edit;
 pub use error::{Error, Flaw};
 pub use file::Span;
-pub use folder::Entry;
+pub use folder::FolderEntry;
 pub use link::{FileLink, FolderLink, Link};
-pub use progress::Progress;
+pub use progress::TransferProgress;
 pub use publisher::{Publisher, Sink};
-pub use reader::{Reader, Source};
+pub use reader::{ChunkSource, Reader};
 pub use reference::{BadReference, Reference, Root, escape};
 pub use sectionstore_protocol::client::Stats;
 pub use sectionstore_protocol::{Grant, Name, Ticket};
-pub use versions::{Resolved, Standing, Version};
+pub use versions::{CollectionVersion, NameStatus, Resolved};
 pub use waits::Wait;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sectionstore_protocol::{Address, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Error, Flaw, FolderLink};
+use crate::{Error, Flaw, FolderEntry, FolderLink};
 
 const VERSION: u8 = 1;
 /// A reader waits for one manifest at each level of a tree. A home uplink sends this in 13 ms.
@@ -19,7 +19,7 @@ pub(crate) enum Manifest {
     /// So many bytes of a file, as chunks or as further manifests.
     File { bytes: u64, children: Vec<Address> },
     /// A run of a folder's entries, in the order of their names.
-    Entries(Vec<Entry>),
+    Entries(Vec<FolderEntry>),
     /// Several such runs, each with its first name.
     Index(Vec<(String, FolderLink)>),
 }

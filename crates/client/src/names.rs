@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::SpooledTempFile;
 
-use crate::{Entry, Error};
+use crate::{Error, FolderEntry};
 
 /// Fewer names than this need no file.
 const SPOOL_BYTES: usize = 1 << 20;
@@ -20,18 +20,18 @@ const SPOOL_BYTES: usize = 1 << 20;
 const CHECKED_AT_ONCE: usize = if cfg!(test) { 1 } else { 100_000 };
 
 /// The paths that must exist in the end, from the target on, each followed by a NUL, which no path contains.
-pub(crate) struct Names {
+pub(crate) struct RequiredPaths {
     target: PathBuf,
     paths: SpooledTempFile,
 }
 
-impl Names {
+impl RequiredPaths {
     /// Its file has no name, and is in `target`: the temporary folder may be in memory.
     pub fn new(target: &Path) -> Self {
         Self { target: target.into(), paths: tempfile::spooled_tempfile_in(SPOOL_BYTES, target) }
     }
 
-    pub fn add(&mut self, folder: &Path, entries: &[Entry]) -> Result<(), Error> {
+    pub fn add(&mut self, folder: &Path, entries: &[FolderEntry]) -> Result<(), Error> {
         let mut paths = Vec::new();
         for entry in entries {
             let path = folder.join(&entry.name);

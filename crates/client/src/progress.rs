@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 /// What a progress callback is told: once at the start, and then after each step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Progress {
+pub struct TransferProgress {
     /// Bytes that are saved, or verified on disk. Those of an earlier run count again.
     pub done_bytes: u64,
     /// The length of all files together.
@@ -12,14 +12,14 @@ pub struct Progress {
 }
 
 /// Counts for a callback.
-pub(crate) struct Meter<'a> {
-    progress: Mutex<Progress>,
-    report: &'a (dyn Fn(Progress) + Sync),
+pub(crate) struct ProgressCounter<'a> {
+    progress: Mutex<TransferProgress>,
+    report: &'a (dyn Fn(TransferProgress) + Sync),
 }
 
-impl<'a> Meter<'a> {
-    pub fn new(total_bytes: u64, report: &'a (dyn Fn(Progress) + Sync)) -> Self {
-        let progress = Progress { done_bytes: 0, total_bytes };
+impl<'a> ProgressCounter<'a> {
+    pub fn new(total_bytes: u64, report: &'a (dyn Fn(TransferProgress) + Sync)) -> Self {
+        let progress = TransferProgress { done_bytes: 0, total_bytes };
         report(progress);
         Self { progress: Mutex::new(progress), report }
     }

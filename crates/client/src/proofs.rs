@@ -37,13 +37,13 @@ impl Scheme for Remembering {
 }
 
 #[derive(Clone)]
-pub(crate) struct Proofs {
+pub(crate) struct ProofLog {
     network: Network,
     /// One for each core, so that the tasks that serve readers keep their share.
     threads: Arc<Semaphore>,
 }
 
-impl Proofs {
+impl ProofLog {
     /// `network` must use [`Remembering`].
     pub fn new(network: Network) -> Self {
         let cores = available_parallelism().map_or(1, usize::from);

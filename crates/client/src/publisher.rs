@@ -20,11 +20,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::blocking;
 use crate::file::{Builder, Shape};
-use crate::progress::Meter;
+use crate::progress::ProgressCounter;
 use crate::scan::Tree;
-use crate::waits::{Patience, Waits};
+use crate::waits::{WaitPolicy, Waits};
 use crate::window::{Permit, Window};
-use crate::{Error, Link, Progress, Wait};
+use crate::{Error, Link, TransferProgress, Wait};
 
 /// A chunk waits for its fourth fastest holder, which on mixed homes takes up to two seconds. This much is
 /// then a terabyte a day, and some to spare.
@@ -64,7 +64,7 @@ pub struct Publisher {
     window_bytes: usize,
     skipped: Arc<BTreeSet<Address>>,
     takedowns: Arc<Takedowns>,
-    patience: Option<Patience>,
+    patience: Option<WaitPolicy>,
 }
 
 type Addressed = (Address, Bytes);
@@ -99,7 +99,7 @@ impl Publisher {
         limit: Duration,
         tell: impl Fn(Wait) + Send + Sync + 'static,
     ) -> Self {
-        Self { patience: Some(Patience { limit, tell: Arc::new(tell) }), ..self }
+        Self { patience: Some(WaitPolicy { limit, tell: Arc::new(tell) }), ..self }
     }
 
     /// Takes `chunks` to be saved. They must have been, and [`crate::Client::held`] says which of
@@ -125,12 +125,12 @@ impl Publisher {
     pub async fn put(
         &self,
         path: &Path,
-        progress: impl Fn(Progress) + Send + Sync,
+        progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<Link, Error> {
         let (scanned, shape) = (path.to_owned(), self.shape());
         let tree = Arc::new(blocking(move || Tree::scan(&scanned)).await?);
-        let meter = Meter::new(tree.bytes(), &progress);
-        let transfer = Transfer::new(self, true);
+        let meter = ProgressCounter::new(tree.bytes(), &progress);
+        let transfer = Upload::new(self, true);
         // The link, and the chunks that the last pass has left.
         let mut unfinished: Option<(Link, BTreeSet<Address>)> = None;
         loop {
@@ -163,7 +163,7 @@ impl Publisher {
 
     /// Saves all that `input` gives as one file. It gets the link that [`Self::put`] would give.
     pub async fn put_stream(&self, input: impl AsyncRead + Unpin) -> Result<Link, Error> {
-        let ((sender, chunks), transfer) = (channel(), Transfer::new(self, false));
+        let ((sender, chunks), transfer) = (channel(), Upload::new(self, false));
         let cut = cut_stream(input, self.shape(), sender);
         let (left, link) = tokio::try_join!(biased; transfer.save_all(chunks, |_| {}), cut)?;
         assert!(left.is_empty(), "a stream's chunks are never passed over");
@@ -177,7 +177,7 @@ impl Publisher {
     ) -> Result<(), Error> {
         let chunks =
             Vec::from_iter(chunks.into_iter().map(|chunk| (Address::of_chunk(&chunk), chunk)));
-        let left = Transfer::new(self, false).save_all(stream::iter(chunks), |_| {}).await?;
+        let left = Upload::new(self, false).save_all(stream::iter(chunks), |_| {}).await?;
         assert!(left.is_empty(), "only chunks that are on the disk are passed over");
         Ok(())
     }
@@ -188,7 +188,7 @@ impl Publisher {
 }
 
 /// The saving of one file, folder or stream.
-struct Transfer<'a> {
+struct Upload<'a> {
     publisher: &'a Publisher,
     /// Then its chunks can be read again, and an earlier run may have saved them.
     is_on_disk: bool,
@@ -198,7 +198,7 @@ struct Transfer<'a> {
     waits: Option<Waits>,
 }
 
-impl<'a> Transfer<'a> {
+impl<'a> Upload<'a> {
     fn new(publisher: &'a Publisher, is_on_disk: bool) -> Self {
         let window = Window::new(publisher.window_bytes, publisher.sink.chunk_bytes());
         let memory =

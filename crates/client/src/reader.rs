@@ -14,9 +14,9 @@ use sectionstore_protocol::Address;
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::{self, Manifest};
-use crate::tree::{Below, Branch, Seen};
+use crate::tree::{Below, Branch, SeenManifests};
 use crate::window::Window;
-use crate::{Entry, Error, FileLink, Flaw, FolderLink, Link};
+use crate::{Error, FileLink, Flaw, FolderEntry, FolderLink, Link};
 
 /// Fills 1 Gbit/s when a chunk takes half a second, as it may from a few busy homes.
 const WINDOW_BYTES: usize = 64 << 20;
@@ -31,7 +31,7 @@ const LONG_BACKLOG: usize = 100_000;
 const SPANS_AT_ONCE: usize = 128;
 
 /// Where a [`Reader`] gets chunks: a [`Client`](crate::Client), or a cache in front of one.
-pub trait Source: Send + Sync {
+pub trait ChunkSource: Send + Sync {
     /// The network's chunk size.
     fn chunk_bytes(&self) -> usize;
 
@@ -54,13 +54,13 @@ pub trait Source: Send + Sync {
 /// Turns links into files and folders.
 #[derive(Clone)]
 pub struct Reader {
-    pub(crate) source: Arc<dyn Source>,
+    pub(crate) source: Arc<dyn ChunkSource>,
     window_bytes: usize,
 }
 
 impl Reader {
     /// A reader of the chunks in `source`.
-    pub fn new(source: Arc<dyn Source>) -> Self {
+    pub fn new(source: Arc<dyn ChunkSource>) -> Self {
         Self { source, window_bytes: WINDOW_BYTES }
     }
 
@@ -131,7 +131,7 @@ impl Reader {
     }
 
     /// The entries of `folder`, in the order of their names. Pages are fetched as they are needed.
-    pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<Entry, Error>> {
+    pub fn list(&self, folder: &FolderLink) -> BoxStream<'static, Result<FolderEntry, Error>> {
         self.list_after(folder, "")
     }
 
@@ -140,7 +140,7 @@ impl Reader {
         &self,
         folder: &FolderLink,
         name: &str,
-    ) -> BoxStream<'static, Result<Entry, Error>> {
+    ) -> BoxStream<'static, Result<FolderEntry, Error>> {
         let start = (self.clone(), name.to_owned(), vec![Run::whole(*folder)]);
         let pages = stream::try_unfold(start, |(reader, name, mut stack)| async move {
             let Some(run) = stack.pop() else { return Ok(None) };
@@ -162,7 +162,7 @@ impl Reader {
         &self,
         folder: FolderLink,
         width: usize,
-    ) -> BoxStream<'_, Result<Vec<Entry>, Error>> {
+    ) -> BoxStream<'_, Result<Vec<FolderEntry>, Error>> {
         let (mut backlog, mut running) = (vec![Run::whole(folder)], FuturesUnordered::new());
         let next = move |cx: &mut Context| {
             while running.len() < width
@@ -214,7 +214,7 @@ impl Reader {
 
     /// The same, but stops at `most`.
     pub async fn explore(&self, link: &Link, most: usize) -> Result<BTreeSet<Address>, Error> {
-        let (shape, seen, mut chunks) = (self.shape(), Seen::default(), BTreeSet::new());
+        let (shape, seen, mut chunks) = (self.shape(), SeenManifests::default(), BTreeSet::new());
         walk(Branch::top(shape, link)?, |branch| {
             let has_room = chunks.len() < most;
             chunks.extend(has_room.then(|| branch.address()));
@@ -237,7 +237,7 @@ impl Reader {
         folder: FolderLink,
         width: impl Fn() -> usize + Send + 'a,
     ) -> BoxStream<'a, Result<(), Error>> {
-        let (seen, mut running) = (Seen::default(), FuturesUnordered::new());
+        let (seen, mut running) = (SeenManifests::default(), FuturesUnordered::new());
         let mut backlog = VecDeque::from([Run::whole(folder)]);
         let next = move |cx: &mut Context| {
             while running.len() < width() {
@@ -340,9 +340,9 @@ impl Reader {
 }
 
 /// A source that gives only the chunks that pass a check.
-struct Filtered<F>(Arc<dyn Source>, F);
+struct Filtered<F>(Arc<dyn ChunkSource>, F);
 
-impl<F: Fn(Address) -> Result<(), Error> + Send + Sync> Source for Filtered<F> {
+impl<F: Fn(Address) -> Result<(), Error> + Send + Sync> ChunkSource for Filtered<F> {
     fn chunk_bytes(&self) -> usize {
         self.0.chunk_bytes()
     }

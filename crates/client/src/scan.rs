@@ -11,25 +11,25 @@ use sectionstore_protocol::Address;
 use crate::file::{Builder, Shape};
 use crate::folder::{self, MAX_NESTING, is_safe_name};
 use crate::manifest::Emit;
-use crate::{Entry, Error, FileLink, Link};
+use crate::{Error, FileLink, FolderEntry, Link};
 
 /// What is to be saved. It is listed first, so that nothing is sent unless all of it can be.
 pub(crate) enum Tree {
-    File(Version),
+    File(FileIdentity),
     /// With the names that they have on disk, in the order of those that they are saved under.
     Folder(Vec<(String, Tree)>),
 }
 
 /// What tells a file from its later self, and from another that has been put in its place.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Version {
+pub(crate) struct FileIdentity {
     bytes: u64,
     modified: Option<SystemTime>,
     /// Whoever swaps a file for a link to someone else's can copy the rest, but not this.
     owner: Option<u32>,
 }
 
-impl Version {
+impl FileIdentity {
     fn of(file: &Metadata) -> Self {
         Self {
             bytes: file.len(),
@@ -47,7 +47,7 @@ impl Tree {
 
     fn of(path: &Path, metadata: &Metadata, nesting: u32) -> Result<Self, Error> {
         let reason = if metadata.is_file() {
-            return Ok(Self::File(Version::of(metadata)));
+            return Ok(Self::File(FileIdentity::of(metadata)));
         } else if metadata.is_symlink() {
             "is a symbolic link: remove it, or replace it with a copy of what it points to"
         } else if !metadata.is_dir() {
@@ -97,7 +97,7 @@ impl Tree {
             Self::Folder(trees) => {
                 let entries = trees.iter().map(|(name, tree)| {
                     let link = tree.cut(&path.join(name), shape, emit)?;
-                    Ok(Entry { link, name: names::from_disk(name.clone()) })
+                    Ok(FolderEntry { link, name: names::from_disk(name.clone()) })
                 });
                 let entries = entries.collect::<Result<Vec<_>, Error>>()?;
                 folder::build(&entries, shape.chunk_bytes, emit).map(Link::Folder)
@@ -115,19 +115,24 @@ impl Tree {
 
 /// The link that the file at `path` would get.
 pub(crate) fn link_of(path: &Path, shape: Shape) -> Result<FileLink, Error> {
-    let version = Version::of(&fs::metadata(path).map_err(Error::at(path))?);
+    let version = FileIdentity::of(&fs::metadata(path).map_err(Error::at(path))?);
     cut_file(path, version, shape, &mut |chunk| Ok(Address::of_chunk(&chunk)))
 }
 
 /// Emits nothing of a file that is no longer as it was `listed`.
-fn cut_file(path: &Path, listed: Version, shape: Shape, emit: Emit) -> Result<FileLink, Error> {
+fn cut_file(
+    path: &Path,
+    listed: FileIdentity,
+    shape: Shape,
+    emit: Emit,
+) -> Result<FileLink, Error> {
     let mut file = File::open(path).map_err(Error::at(path))?;
     let mut builder = Builder::new(shape);
     let mut left = listed.bytes;
     loop {
         let mut chunk = vec![0; left.min(shape.chunk_bytes as u64) as usize];
         let read = file.read_exact(&mut chunk);
-        if Version::of(&file.metadata().map_err(Error::at(path))?) != listed {
+        if FileIdentity::of(&file.metadata().map_err(Error::at(path))?) != listed {
             return Err(Error::Changed(path.to_owned()));
         }
         read.map_err(Error::at(path))?;

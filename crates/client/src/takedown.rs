@@ -16,7 +16,7 @@ use sectionstore_protocol::{Address, PublicKey};
 use tokio::time::timeout;
 
 use crate::client::entropy;
-use crate::cover::{self, Cover, Line};
+use crate::cover::{self, Cover, TakedownLine};
 use crate::{Client, Error, Link};
 
 /// So many adults are asked for their notices, and so many answers are waited for.
@@ -71,7 +71,7 @@ impl Client {
     /// client with the [steward's key](Self::connect_as), to read what has been withdrawn before.
     ///
     /// A name that cannot be reached, read or confirmed counts as a part that could not be read.
-    pub async fn cover(&self, lines: &[Line], other: &[Link]) -> Result<Cover, Error> {
+    pub async fn cover(&self, lines: &[TakedownLine], other: &[Link]) -> Result<Cover, Error> {
         let takedowns = self.takedowns().await?;
         let reader = self.reader().with_filter(move |chunk| match takedowns.is_purged(&chunk) {
             true => Err(Error::TakenDown(chunk)),

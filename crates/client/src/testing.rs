@@ -12,7 +12,10 @@ use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params, Prefix, codec};
 use tokio::time::Instant;
 
-use crate::{Entry, Error, FileLink, Link, Publisher, Reader, Sink, Source, Version, folder};
+use crate::{
+    ChunkSource, CollectionVersion, Error, FileLink, FolderEntry, Link, Publisher, Reader, Sink,
+    folder,
+};
 
 /// Stands in for a network.
 pub struct Memory {
@@ -64,13 +67,13 @@ impl Memory {
     /// empty files. That takes one chunk for each level, as long as its entries fit in one.
     pub fn save_repetitive(&self, widths: &[usize]) -> Link {
         widths.iter().rfold(Link::File(FileLink { bytes: 0, top: Vec::new() }), |link, width| {
-            let entry = |number| Entry { name: format!("{number:04}"), link: link.clone() };
+            let entry = |number| FolderEntry { name: format!("{number:04}"), link: link.clone() };
             self.save_folder((0..*width).map(entry))
         })
     }
 
     /// Saves a folder that lists `entries`, whose names must differ.
-    pub fn save_folder(&self, entries: impl IntoIterator<Item = Entry>) -> Link {
+    pub fn save_folder(&self, entries: impl IntoIterator<Item = FolderEntry>) -> Link {
         let mut entries = Vec::from_iter(entries);
         entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         let mut emit = |chunk: Bytes| {
@@ -82,14 +85,19 @@ impl Memory {
     }
 
     /// Saves the record of the version after `previous`, in a made-up network.
-    pub fn save_version(&self, name: &str, previous: Option<&Version>, link: &Link) -> Version {
+    pub fn save_version(
+        &self,
+        name: &str,
+        previous: Option<&CollectionVersion>,
+        link: &Link,
+    ) -> CollectionVersion {
         let (cast, previous) =
             (Cast::new(Params::default()), previous.map(|version| &*version.record));
         let stamped =
             cast.grant_for(name).version(&cast.network, previous, codec::encode(link).into(), 0);
         let record = stamped.expect("the grant is for a name").version;
         self.state().chunks.insert(record.address(), record.encode());
-        Version::new(record)
+        CollectionVersion::new(record)
     }
 
     fn stalled(&self, chunk: &Address) -> Option<WriteError> {
@@ -104,7 +112,7 @@ impl Memory {
     }
 }
 
-impl Source for Memory {
+impl ChunkSource for Memory {
     fn chunk_bytes(&self) -> usize {
         self.chunk_bytes
     }

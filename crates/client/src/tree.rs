@@ -8,7 +8,7 @@ use sectionstore_protocol::{Address, Hash};
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
-use crate::{Entry, Error, Flaw, Link};
+use crate::{Error, Flaw, FolderEntry, Link};
 
 /// A walk remembers at least so many manifests, in two tables of 8 MiB at most.
 const GENERATION: usize = 200_000;
@@ -24,7 +24,7 @@ pub(crate) enum Branch {
 pub(crate) enum Below {
     /// Further parts of the same file, or of the same folder's listing.
     Branches(Vec<Branch>),
-    Entries(Vec<Entry>),
+    Entries(Vec<FolderEntry>),
 }
 
 impl Below {
@@ -90,9 +90,9 @@ impl Branch {
 ///
 /// It keeps two generations, which take no memory until they are used.
 #[derive(Default)]
-pub(crate) struct Seen(Mutex<[HashSet<Hash>; 2]>);
+pub(crate) struct SeenManifests(Mutex<[HashSet<Hash>; 2]>);
 
-impl Seen {
+impl SeenManifests {
     pub fn is_new(&self, branch: &Branch) -> bool {
         let [young, old] = &mut *self.0.lock().expect("nothing panics under this lock");
         if young.len() == GENERATION {

@@ -18,13 +18,13 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One state of a named collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Version {
+pub struct CollectionVersion {
     pub(crate) record: Arc<names::Version>,
     address: Address,
     link: Link,
 }
 
-impl Version {
+impl CollectionVersion {
     /// A record with no link in it counts as an empty file, so that the next version can follow it.
     pub fn new(record: names::Version) -> Self {
         let empty = Link::File(FileLink { bytes: 0, top: Vec::new() });
@@ -75,14 +75,14 @@ impl Version {
 
 /// Where a name stands.
 #[derive(Clone, Copy, Debug)]
-pub struct Standing {
+pub struct NameStatus {
     /// None if it has no version.
     pub head: Option<Head>,
     /// Whether a quorum has said, since this was asked for, that there is nothing later.
     pub is_confirmed: bool,
 }
 
-impl Standing {
+impl NameStatus {
     /// The head of `name`. It takes a quorum to say that there is none.
     pub fn head_of(&self, name: &Name) -> Result<Head, Error> {
         self.head.ok_or_else(|| match self.is_confirmed {
@@ -98,18 +98,22 @@ pub struct Resolved {
     /// The file or folder at its path.
     pub link: Link,
     /// The version that this is in, unless the path starts at a link.
-    pub version: Option<Version>,
+    pub version: Option<CollectionVersion>,
 }
 
 impl Reader {
     /// The version whose chunk is at `address`. It counts only if a certified state leads there.
-    pub async fn version(&self, address: Address) -> Result<Version, Error> {
+    pub async fn version(&self, address: Address) -> Result<CollectionVersion, Error> {
         let record = codec::decode(&self.source.read_manifest(address).await?);
-        record.map(Version::new).map_err(|_| Error::Flawed(address, Flaw::Malformed))
+        record.map(CollectionVersion::new).map_err(|_| Error::Flawed(address, Flaw::Malformed))
     }
 
     /// Version `number` of the same name as `later`, in as many reads as that has binary digits.
-    pub async fn version_before(&self, later: &Version, number: u64) -> Result<Version, Error> {
+    pub async fn version_before(
+        &self,
+        later: &CollectionVersion,
+        number: u64,
+    ) -> Result<CollectionVersion, Error> {
         let mut version = later.clone();
         while let Some((_, earlier)) = version.record.towards(number) {
             version = self.version(earlier).await?;
@@ -122,26 +126,32 @@ impl Reader {
 
 impl Client {
     /// Asks the name's section, and its elders. Without a quorum this takes five seconds.
-    pub async fn standing(&self, name: &Name) -> Result<Standing, Error> {
+    pub async fn standing(&self, name: &Name) -> Result<NameStatus, Error> {
         let address = name.address(self.network());
         self.locate(address).await?;
         let (section, is_confirmed) = self.confirmed(address).await?;
-        Ok(Standing { head: section.names.get(name).copied(), is_confirmed })
+        Ok(NameStatus { head: section.names.get(name).copied(), is_confirmed })
     }
 
     /// The version that a quorum confirms to be the newest, or none if it confirms that there is none.
-    pub async fn newest(&self, name: &Name) -> Result<Option<Version>, Error> {
+    pub async fn newest(&self, name: &Name) -> Result<Option<CollectionVersion>, Error> {
         match self.standing(name).await? {
-            Standing { head, is_confirmed: false } => {
+            NameStatus { head, is_confirmed: false } => {
                 Err(Error::Unconfirmed { name: name.clone(), seen: head.map(|head| head.number) })
             }
-            Standing { head: Some(head), .. } => self.reader().version(head.record).await.map(Some),
-            Standing { head: None, .. } => Ok(None),
+            NameStatus { head: Some(head), .. } => {
+                self.reader().version(head.record).await.map(Some)
+            }
+            NameStatus { head: None, .. } => Ok(None),
         }
     }
 
     /// The version with this number, or the newest. One that has been seen by number needs no quorum.
-    pub async fn version(&self, name: &Name, number: Option<u64>) -> Result<Version, Error> {
+    pub async fn version(
+        &self,
+        name: &Name,
+        number: Option<u64>,
+    ) -> Result<CollectionVersion, Error> {
         let reader = self.reader();
         if let Some(number) = number {
             let section = self.locate(name.address(self.network())).await?;
@@ -172,9 +182,9 @@ impl Client {
     pub async fn publish(
         &self,
         (grant, publisher): (&Grant, &Publisher),
-        previous: Option<&Version>,
+        previous: Option<&CollectionVersion>,
         edit: &Edit,
-    ) -> Result<Version, Error> {
+    ) -> Result<CollectionVersion, Error> {
         let (previous, link) =
             (previous.map(|version| &*version.record), codec::encode(edit.link()));
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
@@ -186,13 +196,14 @@ impl Client {
 
     /// Announces once more the version whose chunk is at `record`, after those that lead up to it. It
     /// needs no grant. This is for versions that a re-founding has undone.
-    pub async fn bring_back(&self, record: Address) -> Result<Version, Error> {
+    pub async fn bring_back(&self, record: Address) -> Result<CollectionVersion, Error> {
         let reader = self.reader();
         let last = reader.version(record).await?;
         let reached = self.newest(last.name()).await?.map_or(0, |newest| newest.number());
         // Starting with one that has been decided shows whether it is on the same chain.
         for number in reached.clamp(1, last.number())..=last.number() {
-            let Version { record, address, .. } = reader.version_before(&last, number).await?;
+            let CollectionVersion { record, address, .. } =
+                reader.version_before(&last, number).await?;
             self.decide(StampedVersion {
                 version: Arc::unwrap_or_clone(record),
                 stamp: self.stamp(address).await?,
@@ -202,8 +213,8 @@ impl Client {
         Ok(last)
     }
 
-    async fn decide(&self, stamped: StampedVersion) -> Result<Version, Error> {
-        let (own, reader) = (Version::new(stamped.version.clone()), self.reader());
+    async fn decide(&self, stamped: StampedVersion) -> Result<CollectionVersion, Error> {
+        let (own, reader) = (CollectionVersion::new(stamped.version.clone()), self.reader());
         let head = self.member_request(stamped).await?;
         // The name may have moved on already, from this version or from its competitor.
         let decided = match head.number == own.number() {

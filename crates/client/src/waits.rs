@@ -53,20 +53,20 @@ impl fmt::Display for Wait {
 
 /// How long a transfer goes on without saving a chunk, and whom it tells meanwhile.
 #[derive(Clone)]
-pub(crate) struct Patience {
+pub(crate) struct WaitPolicy {
     pub limit: Duration,
     pub tell: Arc<dyn Fn(Wait) + Send + Sync>,
 }
 
 #[derive(Default)]
-struct State {
+struct WaitState {
     /// Each stuck chunk's section, and since when it has been stuck.
     stuck: BTreeMap<Address, (Prefix, Instant)>,
     told: BTreeMap<Prefix, Instant>,
     last_saved: Option<Instant>,
 }
 
-impl State {
+impl WaitState {
     /// The section of `chunk` and since when it has been blocked, if it is.
     fn blocked(&self, chunk: &Address) -> Option<(Prefix, Instant)> {
         let mut stuck = Vec::from_iter(self.stuck.values().filter(|(s, _)| s.covers(chunk)));
@@ -76,12 +76,12 @@ impl State {
 }
 
 pub(crate) struct Waits {
-    patience: Patience,
-    state: watch::Sender<State>,
+    patience: WaitPolicy,
+    state: watch::Sender<WaitState>,
 }
 
 impl Waits {
-    pub fn new(patience: Patience) -> Self {
+    pub fn new(patience: WaitPolicy) -> Self {
         Self { patience, state: watch::Sender::default() }
     }
 

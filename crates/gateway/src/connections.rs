@@ -23,7 +23,7 @@ use tracing::{debug, warn};
 
 use crate::budget::Budget;
 use crate::proxy::{self, TrustedProxy};
-use crate::socket::{STALL, Socket};
+use crate::socket::{ReaderSocket, STALL};
 
 /// A further one takes the place of one from a source that has more, or else is closed.
 const MAX_CONNECTIONS: usize = if cfg!(test) { 64 } else { 8192 };
@@ -122,7 +122,7 @@ async fn converse(
     router: Router,
     budget: Arc<Budget>,
 ) -> io::Result<()> {
-    let mut socket = Socket::new(stream, budget)?;
+    let mut socket = ReaderSocket::new(stream, budget)?;
     let (routes, is_unframed) = (TowerToHyperService::new(router), socket.is_unframed.clone());
     let service = service_fn(|mut request: Request<Incoming>| {
         let reader = proxy::reader(&proxies, peer, request.headers());

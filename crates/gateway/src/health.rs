@@ -16,11 +16,11 @@ const PLANNED_FILL: f64 = 0.8;
 const MOST_RELEASES: usize = 16;
 
 /// The latest answer of each member that has been asked; None for silence.
-pub(crate) type Answers = HashMap<PublicKey, Option<Stats>>;
+pub(crate) type MemberAnswers = HashMap<PublicKey, Option<Stats>>;
 
 /// How a section is doing, the worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Condition {
+pub(crate) enum SectionCondition {
     /// It has two certified histories.
     Forked,
     /// Too many of its elders are silent for it to decide anything.
@@ -34,7 +34,7 @@ pub(crate) enum Condition {
     Sound,
 }
 
-impl Condition {
+impl SectionCondition {
     pub const ALL: [Self; 6] =
         [Self::Forked, Self::NoQuorum, Self::Short, Self::Mending, Self::Unknown, Self::Sound];
 
@@ -53,7 +53,7 @@ impl Condition {
 
 /// Sums over members. Several may lack one chunk, so these count copies and not chunks.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tally {
+pub(crate) struct MemberSums {
     pub members: usize,
     pub silent: usize,
     pub copies: u64,
@@ -64,7 +64,7 @@ pub(crate) struct Tally {
     pub short: u64,
 }
 
-impl Tally {
+impl MemberSums {
     fn of_member(answer: Option<&Option<Stats>>) -> Self {
         let Stats { chunks, bytes, wanted, short, .. } =
             answer.copied().flatten().unwrap_or_default();
@@ -86,9 +86,9 @@ impl Tally {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Verdict {
-    pub condition: Condition,
-    pub tally: Tally,
+pub(crate) struct SectionHealth {
+    pub condition: SectionCondition,
+    pub tally: MemberSums,
     /// None until half of its adults have answered.
     pub room: Option<Capacity>,
 }
@@ -102,7 +102,7 @@ pub(crate) struct Capacity {
 
 impl Capacity {
     /// From the capacity of each adult that has answered, and what its share takes.
-    fn estimate(section: &Section, params: &Params, answers: &Answers) -> Option<Self> {
+    fn estimate(section: &Section, params: &Params, answers: &MemberAnswers) -> Option<Self> {
         let stats = section.adults().filter_map(|(_, adult)| *answers.get(&adult.key)?);
         let disks = Vec::from_iter(stats.map(|stats| {
             let capacity = stats.capacity.unwrap_or(u64::MAX) as f64;
@@ -131,36 +131,40 @@ impl Capacity {
     }
 }
 
-pub(crate) struct Health {
+pub(crate) struct NetworkHealth {
     pub map: Map,
-    pub answers: Answers,
+    pub answers: MemberAnswers,
     /// One for each anchor of the map.
-    pub sections: BTreeMap<Prefix, Verdict>,
+    pub sections: BTreeMap<Prefix, SectionHealth>,
     /// With elders that still sit although they have gone.
     pub members: HashSet<PublicKey>,
-    pub total: Tally,
+    pub total: MemberSums,
     /// The most that `total.wanted` has been since it was last zero: the size of this repair.
     pub most_wanted: u64,
     /// Why this gateway must be upgraded, if it must.
     pub outdated: Option<Outdated>,
 }
 
-impl Health {
-    pub fn new(params: &Params, map: Map, answers: Answers, wanted_before: u64) -> Self {
+impl NetworkHealth {
+    pub fn new(params: &Params, map: Map, answers: MemberAnswers, wanted_before: u64) -> Self {
         let judge = |(prefix, anchor): (&Prefix, &Anchor)| {
-            let unknown =
-                Verdict { condition: Condition::Unknown, tally: Tally::default(), room: None };
+            let unknown = SectionHealth {
+                condition: SectionCondition::Unknown,
+                tally: MemberSums::default(),
+                room: None,
+            };
             let mut verdict =
                 anchor.section().map_or(unknown, |section| judge(section, params, &answers));
             if map.forks().any(|fork| fork.prefix.overlaps(*prefix)) {
-                verdict.condition = Condition::Forked;
+                verdict.condition = SectionCondition::Forked;
             }
             (*prefix, verdict)
         };
         let sections: BTreeMap<_, _> = map.anchors().iter().map(judge).collect();
         let members = map.anchors().values().filter_map(Anchor::section).flat_map(|s| s.keys());
         let members = members.collect();
-        let total = sections.values().map(|v| v.tally).fold(Tally::default(), Tally::plus);
+        let total =
+            sections.values().map(|v| v.tally).fold(MemberSums::default(), MemberSums::plus);
         let most_wanted = if total.wanted == 0 { 0 } else { wanted_before.max(total.wanted) };
         Self { map, answers, sections, members, total, most_wanted, outdated: None }
     }
@@ -194,7 +198,7 @@ impl Health {
     }
 
     /// How many sections are in this condition.
-    pub fn count(&self, condition: Condition) -> usize {
+    pub fn count(&self, condition: SectionCondition) -> usize {
         self.sections.values().filter(|verdict| verdict.condition == condition).count()
     }
 }
@@ -205,23 +209,24 @@ fn count_each<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
     counts
 }
 
-fn judge(section: &Section, params: &Params, answers: &Answers) -> Verdict {
+fn judge(section: &Section, params: &Params, answers: &MemberAnswers) -> SectionHealth {
     let heard = section.members.values().map(|member| answers.get(&member.key));
-    let tally = heard.clone().map(Tally::of_member).fold(Tally::default(), Tally::plus);
+    let tally =
+        heard.clone().map(MemberSums::of_member).fold(MemberSums::default(), MemberSums::plus);
     let seats = section.authority.seats.iter();
     let present = seats.filter(|seat| answers.get(&seat.key) != Some(&None)).count();
     let condition = if present < section.authority.quorum() {
-        Condition::NoQuorum
+        SectionCondition::NoQuorum
     } else if tally.short > 0 {
-        Condition::Short
+        SectionCondition::Short
     } else if tally.silent > 0 || tally.wanted > 0 {
-        Condition::Mending
+        SectionCondition::Mending
     } else if heard.flatten().count() * 2 < tally.members {
-        Condition::Unknown
+        SectionCondition::Unknown
     } else {
-        Condition::Sound
+        SectionCondition::Sound
     };
-    Verdict { condition, tally, room: Capacity::estimate(section, params, answers) }
+    SectionHealth { condition, tally, room: Capacity::estimate(section, params, answers) }
 }
 
 #[cfg(test)]
@@ -254,6 +259,6 @@ mod tests {
         };
         assert_eq!(room(1000), (43, 1285));
         assert_eq!(room(u64::MAX), (39, 1533));
-        assert_eq!(Capacity::estimate(&section, &params, &Answers::new()), None);
+        assert_eq!(Capacity::estimate(&section, &params, &MemberAnswers::new()), None);
     }
 }

@@ -13,21 +13,21 @@ use prometheus_client::registry::{Metric, Registry};
 use sectionstore_client::Stats;
 use sectionstore_protocol::Release;
 
-use crate::health::{Condition, Health};
-use crate::waits::Waits;
+use crate::health::{NetworkHealth, SectionCondition};
+use crate::waits::RecentWaits;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PREFIX: &str = "sectionstore";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct Answer {
+struct ResponseLabels {
     route: String,
     status: u16,
 }
 
 pub(crate) struct Metrics {
-    requests: Family<Answer, Counter>,
-    waits: Family<Answer, Histogram>,
+    requests: Family<ResponseLabels, Counter>,
+    waits: Family<ResponseLabels, Histogram>,
     pub served_bytes: Counter,
     pub fetched_bytes: Counter,
     pub uploaded_bytes: Counter,
@@ -42,7 +42,7 @@ pub(crate) struct Metrics {
     pub read_ahead_bytes: Counter,
     pub read_ahead_used_bytes: Counter,
     pub deny_mistakes: Gauge,
-    pub recent_reads: Waits,
+    pub recent_reads: RecentWaits,
     reads: Histogram,
     registry: Registry,
 }
@@ -63,7 +63,7 @@ impl Metrics {
         Self {
             waits,
             reads,
-            recent_reads: Waits::default(),
+            recent_reads: RecentWaits::default(),
             requests: add(r, "requests", "Requests answered"),
             served_bytes: add(r, "served_bytes", "Bytes of files and listings sent"),
             fetched_bytes: add(r, "fetched_bytes", "Verified bytes read from the network"),
@@ -88,7 +88,7 @@ impl Metrics {
     }
 
     pub fn observe_response(&self, route: &str, status: StatusCode, wait: Duration) {
-        let answer = Answer { route: route.to_owned(), status: status.as_u16() };
+        let answer = ResponseLabels { route: route.to_owned(), status: status.as_u16() };
         self.requests.get_or_create(&answer).inc();
         self.waits.get_or_create(&answer).observe(wait.as_secs_f64());
     }
@@ -100,7 +100,7 @@ impl Metrics {
     }
 
     /// What has been counted here, and then the figures that others keep.
-    pub fn encode(&self, health: &Health, traffic: Stats, buffer_bytes: u64) -> String {
+    pub fn encode(&self, health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> String {
         let mut text = String::new();
         encode_registry(&mut text, &self.registry)
             .and_then(|()| encode(&mut text, &snapshot(health, traffic, buffer_bytes)))
@@ -109,11 +109,11 @@ impl Metrics {
     }
 }
 
-fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
+fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Registry {
     let (mut registry, total) = (Registry::with_prefix(PREFIX), health.total);
     let sections: Family<[(&str, &str); 1], Gauge> =
         add(&mut registry, "sections", "Sections in the verified map, by their condition");
-    for condition in Condition::ALL {
+    for condition in SectionCondition::ALL {
         let count = health.count(condition) as i64;
         sections.get_or_create(&[("condition", condition.name())]).set(count);
     }
@@ -147,7 +147,7 @@ fn snapshot(health: &Health, traffic: Stats, buffer_bytes: u64) -> Registry {
     registry
 }
 
-fn describe_releases(registry: &mut Registry, health: &Health) {
+fn describe_releases(registry: &mut Registry, health: &NetworkHealth) {
     let nodes: Family<[(&str, String); 2], Gauge> =
         add(registry, "releases", "Members that have answered, by what they say they run");
     for (Release { protocol, version: [major, minor, patch] }, count) in health.releases() {

@@ -27,7 +27,7 @@ use sectionstore_protocol::{Prefix, PublicKey};
 use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
 
-use crate::health::{Answers, Condition, Health};
+use crate::health::{MemberAnswers, NetworkHealth, SectionCondition};
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
@@ -63,14 +63,14 @@ const FOR_METRICS: Pace = Pace {
 
 pub(crate) struct Monitor {
     pub client: Client,
-    known: Mutex<Known>,
+    known: Mutex<Snapshot>,
 }
 
-struct Known {
-    health: Arc<Health>,
+struct Snapshot {
+    health: Arc<NetworkHealth>,
     traffic: Traffic,
     outdated: Option<Outdated>,
-    answers: Answers,
+    answers: MemberAnswers,
     /// When each section was last counted, and at which generation.
     counted: BTreeMap<Prefix, (Instant, Generation)>,
     watched_until: Instant,
@@ -80,8 +80,8 @@ struct Known {
 
 impl Monitor {
     pub fn new(client: Client) -> Self {
-        let known = Known {
-            health: Arc::new(Health::new(
+        let known = Snapshot {
+            health: Arc::new(NetworkHealth::new(
                 client.network().params(),
                 Map::new(client.network()),
                 HashMap::new(),
@@ -99,14 +99,14 @@ impl Monitor {
     }
 
     /// The latest picture, for someone who will want it kept fresh.
-    pub fn watch(&self) -> Arc<Health> {
+    pub fn watch(&self) -> Arc<NetworkHealth> {
         let mut known = self.known();
         (known.watched_until, known.draw_at) = (Instant::now() + FOR_PAGE.lasts, Instant::now());
         known.health.clone()
     }
 
     /// The same, for a program that reads the metrics from time to time.
-    pub fn scrape(&self) -> Arc<Health> {
+    pub fn scrape(&self) -> Arc<NetworkHealth> {
         let mut known = self.known();
         (known.scraped_until, known.draw_at) = (Instant::now() + FOR_METRICS.lasts, Instant::now());
         known.health.clone()
@@ -162,9 +162,10 @@ impl Monitor {
         for fork in map.forks().filter(|fork| before.map.forks().all(|old| old != *fork)) {
             error!("section /{} has two certified histories: tell the steward", fork.prefix);
         }
-        let health = Health::new(self.client.network().params(), map, answers, before.most_wanted);
+        let health =
+            NetworkHealth::new(self.client.network().params(), map, answers, before.most_wanted);
         let mut known = self.known();
-        let health = Arc::new(Health { outdated: known.outdated, ..health });
+        let health = Arc::new(NetworkHealth { outdated: known.outdated, ..health });
         known.answers.retain(|key, _| health.members.contains(key));
         known.counted.retain(|prefix, _| health.sections.contains_key(prefix));
         known.health = health;
@@ -183,7 +184,7 @@ impl Monitor {
         }
     }
 
-    async fn call_elders(&self, section: &Section, turn: usize, health: &Health) {
+    async fn call_elders(&self, section: &Section, turn: usize, health: &NetworkHealth) {
         let seats = &section.authority.seats;
         if seats.iter().any(|seat| health.is_silent(&seat.key))
             || !self.ask(section, seats[turn % seats.len()].key).await
@@ -216,12 +217,12 @@ impl Monitor {
         self.known().answers.insert(member, answer);
     }
 
-    fn known(&self) -> MutexGuard<'_, Known> {
+    fn known(&self) -> MutexGuard<'_, Snapshot> {
         self.known.lock().expect("nothing panics under this lock")
     }
 }
 
-impl Known {
+impl Snapshot {
     /// None while nobody looks.
     fn pace(&self) -> Option<Pace> {
         let onlookers = [(self.watched_until, FOR_PAGE), (self.scraped_until, FOR_METRICS)];
@@ -242,7 +243,8 @@ impl Known {
             let Some((at, generation)) = self.counted.get(&section.prefix()) else {
                 return Some(Duration::MAX);
             };
-            let sound = self.health.sections[&section.prefix()].condition == Condition::Sound;
+            let sound =
+                self.health.sections[&section.prefix()].condition == SectionCondition::Sound;
             let calm = sound && *generation == section.generation;
             (now >= *at + every).then(|| (now - *at) * if calm { 1 } else { TROUBLE_WEIGHS })
         };

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use quick_cache::sync::Cache;
-use sectionstore_client::{Client, Error, Link, Name, Reader, Reference, Root, Version};
+use sectionstore_client::{Client, CollectionVersion, Error, Link, Name, Reader, Reference, Root};
 use sectionstore_protocol::history::{Generation, Section};
 use sectionstore_protocol::map::Map;
 use sectionstore_protocol::names::Head;
@@ -25,7 +25,7 @@ use tokio::time::{Instant, interval, timeout};
 use tracing::warn;
 
 use crate::deny::DenyList;
-use crate::place::Place;
+use crate::place::Location;
 use crate::problem::Problem;
 
 /// The most that the newest version may lag.
@@ -56,29 +56,29 @@ pub(crate) struct Names {
     reader: Reader,
     deny: Arc<DenyList>,
     collection: Option<Root>,
-    state: Mutex<State>,
+    state: Mutex<NamesState>,
     /// The collection's link. It is sent again whenever any name has moved.
     moved: watch::Sender<Option<Link>>,
     /// By the record of the version from which they were found, as a re-founding may start a new chain.
-    earlier: Cache<(Address, u64), Version>,
+    earlier: Cache<(Address, u64), CollectionVersion>,
     lookups: Semaphore,
 }
 
 #[derive(Default)]
-struct State {
-    seen: HashMap<Name, Seen>,
-    confirmed: HashMap<Prefix, Confirmed>,
+struct NamesState {
+    seen: HashMap<Name, LastSeen>,
+    confirmed: HashMap<Prefix, FreshNames>,
     asked: BTreeMap<Address, Instant>,
 }
 
 /// The last version that was seen of a name, at which generation, and when.
-struct Seen {
-    version: Version,
+struct LastSeen {
+    version: CollectionVersion,
     generation: Generation,
     at: Instant,
 }
 
-impl Seen {
+impl LastSeen {
     /// Whether a state that the client has given since `asked` may be from before this one. The client's map
     /// itself goes back only when it finds that it was misled, and then this must go too.
     fn may_be_after(&self, generation: Generation, asked: Instant) -> bool {
@@ -87,7 +87,7 @@ impl Seen {
 }
 
 /// A section's names, which were its newest at some moment after `began`.
-struct Confirmed {
+struct FreshNames {
     began: Instant,
     generation: Generation,
     heads: BTreeMap<Name, Head>,
@@ -96,7 +96,7 @@ struct Confirmed {
 /// What the gateway knows of a name.
 pub(crate) struct Latest {
     /// The last version that it has seen.
-    pub version: Option<Version>,
+    pub version: Option<CollectionVersion>,
     /// Whether a quorum has lately said that there is none after that.
     pub is_current: bool,
 }
@@ -104,7 +104,7 @@ pub(crate) struct Latest {
 /// Where a request's path starts.
 pub(crate) enum Start {
     /// At a link, which is that of `version` if the request has a name.
-    At { place: Place, version: Option<Version> },
+    At { place: Location, version: Option<CollectionVersion> },
     /// The newest version was asked for, and this is the last that was seen.
     Unconfirmed(Reference),
 }
@@ -139,7 +139,7 @@ impl Names {
         let (address, mut state) = (name.address(self.client.network()), self.state());
         state.asked.insert(Prefix::of(&address, ASKED_BITS).first(), Instant::now());
         let seen = state.seen.get(name);
-        let confirms = |(prefix, confirmed): (&Prefix, &Confirmed)| {
+        let confirms = |(prefix, confirmed): (&Prefix, &FreshNames)| {
             prefix.covers(&address)
                 && confirmed.began.elapsed() < CURRENT_FOR
                 && (confirmed.heads.get(name).map(|head| head.record)
@@ -155,7 +155,7 @@ impl Names {
     /// Finds the link that `asked` starts at. It may wait for records, and for one node's map.
     pub async fn start(&self, asked: &Reference) -> Result<Start, Problem> {
         let at = |root: &Link, version| Start::At {
-            place: Place { root: root.clone(), path: asked.path.clone() },
+            place: Location { root: root.clone(), path: asked.path.clone() },
             version,
         };
         let (name, number) = match &asked.root {
@@ -174,7 +174,11 @@ impl Names {
     }
 
     /// The last version that has been seen, if that is at least `number`, and whether it is current.
-    pub async fn reaching(&self, name: &Name, number: u64) -> Result<(Version, bool), Error> {
+    pub async fn reaching(
+        &self,
+        name: &Name,
+        number: u64,
+    ) -> Result<(CollectionVersion, bool), Error> {
         let reaches =
             |latest: &Latest| latest.version.as_ref().is_some_and(|v| v.number() >= number);
         let mut latest = self.latest(name);
@@ -189,7 +193,7 @@ impl Names {
             }
             latest = self.latest(name);
         }
-        let (name, seen) = (name.clone(), latest.version.as_ref().map(Version::number));
+        let (name, seen) = (name.clone(), latest.version.as_ref().map(CollectionVersion::number));
         match (reaches(&latest), latest.is_current, latest.version) {
             (true, is_current, Some(version)) => Ok((version, is_current)),
             (_, false, _) => Err(Error::Unconfirmed { name, seen }),
@@ -201,7 +205,11 @@ impl Names {
     }
 
     /// The version with `number`, which is `later` or one before it.
-    pub async fn before(&self, later: &Version, number: u64) -> Result<Version, Error> {
+    pub async fn before(
+        &self,
+        later: &CollectionVersion,
+        number: u64,
+    ) -> Result<CollectionVersion, Error> {
         if later.number() == number {
             return Ok(later.clone());
         }
@@ -296,11 +304,11 @@ impl Names {
     }
 
     /// Takes the version that a certified state of this generation has, unless a later one has been seen.
-    pub fn note(&self, version: Version, generation: Generation, asked: Instant) {
+    pub fn note(&self, version: CollectionVersion, generation: Generation, asked: Instant) {
         let (mut state, name) = (self.state(), version.name().clone());
         match state.seen.get(&name) {
             Some(seen) if seen.version == version || seen.may_be_after(generation, asked) => return,
-            Some(Seen { version: seen, .. }) if seen.number() >= version.number() => warn!(
+            Some(LastSeen { version: seen, .. }) if seen.number() >= version.number() => warn!(
                 "a re-founding has undone {}: `sectionstore bring-back {}` brings it back",
                 seen.root(),
                 seen.address()
@@ -310,7 +318,7 @@ impl Names {
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
         // Before any reader gets the new link, as the deny list's paths must hold in it.
         link.iter().for_each(|link| self.deny.set_collection(link.clone()));
-        state.seen.insert(name, Seen { version, generation, at: Instant::now() });
+        state.seen.insert(name, LastSeen { version, generation, at: Instant::now() });
         self.moved.send_modify(|collection| *collection = link.or(collection.take()));
     }
 
@@ -322,14 +330,14 @@ impl Names {
         heads: BTreeMap<Name, Head>,
         began: Instant,
     ) {
-        self.state().confirmed.insert(prefix, Confirmed { began, generation, heads });
+        self.state().confirmed.insert(prefix, FreshNames { began, generation, heads });
     }
 
     pub fn collection_name(&self) -> Option<&Name> {
         if let Some(Root::Name(name, _)) = &self.collection { Some(name) } else { None }
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, NamesState> {
         self.state.lock().expect("nothing panics under this lock")
     }
 }

@@ -3,21 +3,21 @@
 //! A name is turned into a key of bytes, so the order is total whatever the names are. A listing in
 //! pages needs that, or it would skip entries.
 
-use sectionstore_client::{Entry, Link};
+use sectionstore_client::{FolderEntry, Link};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 /// Where a name stands in its folder. Only equal names have equal keys.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Key {
+pub(crate) struct SortKey {
     /// Of the name without its extension. Files that share this are forms of one record.
     pub stem: Vec<u8>,
     /// With its dot, or empty.
     pub extension: String,
 }
 
-impl Key {
-    pub fn of(entry: &Entry) -> Self {
+impl SortKey {
+    pub fn of(entry: &FolderEntry) -> Self {
         Self::new(&entry.name, matches!(entry.link, Link::File(_)))
     }
 
@@ -84,6 +84,7 @@ fn names_are_ordered_as_people_expect() {
         "p.10",
         "Z",
     ];
-    let keys = [Key::new("z", false)].into_iter().chain(files.map(|name| Key::new(name, true)));
+    let keys =
+        [SortKey::new("z", false)].into_iter().chain(files.map(|name| SortKey::new(name, true)));
     assert!(keys.is_sorted_by(|a, b| a < b));
 }

@@ -3,13 +3,13 @@
 use sectionstore_client::{Link, Reference, Root};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Place {
+pub(crate) struct Location {
     pub root: Link,
     /// Names with one slash between them, and none at either end.
     pub path: String,
 }
 
-impl Place {
+impl Location {
     /// Where the gateway serves it.
     pub fn url(&self) -> String {
         Reference::new(Root::Link(self.root.clone()), &self.path).url()

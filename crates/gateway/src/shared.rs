@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use sectionstore_client::{Client, Reader, Source};
+use sectionstore_client::{ChunkSource, Client, Reader};
 
 use crate::budget::Budget;
 use crate::cache::Cache;
@@ -32,7 +32,7 @@ pub(crate) struct Shared {
 
 impl Shared {
     /// Chunks come from `source`, and the picture of the network from `client`.
-    pub fn new(source: Arc<dyn Source>, client: Client, config: &Config) -> Self {
+    pub fn new(source: Arc<dyn ChunkSource>, client: Client, config: &Config) -> Self {
         let (budget, metrics) =
             (Arc::new(Budget::new(config.buffer_mib)), Arc::new(Metrics::new()));
         let cache = Arc::new(Cache::new(source, config, budget.clone(), metrics.clone()));

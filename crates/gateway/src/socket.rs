@@ -5,7 +5,7 @@
 //! if another request needs the room.
 //!
 //! HTTP/1.0 has no chunks, so the end of the connection is all that ends a listing. Such a socket is
-//! reset, also if the process dies, unless [`Socket::finish`] says that all went well.
+//! reset, also if the process dies, unless [`ReaderSocket::finish`] says that all went well.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
@@ -28,7 +28,7 @@ pub(crate) const STALL: Duration = Duration::from_secs(60);
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 16 * 1024;
 
-pub(crate) struct Socket {
+pub(crate) struct ReaderSocket {
     stream: TcpStream,
     budget: Arc<Budget>,
     /// While writing is blocked: ends when it is time to give up.
@@ -37,7 +37,7 @@ pub(crate) struct Socket {
     pub is_unframed: Arc<AtomicBool>,
 }
 
-impl Socket {
+impl ReaderSocket {
     pub fn new(stream: TcpStream, budget: Arc<Budget>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
@@ -65,7 +65,7 @@ async fn patience(budget: Arc<Budget>) {
     }
 }
 
-impl AsyncWrite for Socket {
+impl AsyncWrite for ReaderSocket {
     fn poll_write_vectored(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -107,7 +107,7 @@ impl AsyncWrite for Socket {
     }
 }
 
-impl AsyncRead for Socket {
+impl AsyncRead for ReaderSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,

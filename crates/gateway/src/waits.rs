@@ -9,9 +9,9 @@ const KEPT: usize = 1000;
 
 /// None stands for a read that failed.
 #[derive(Default)]
-pub(crate) struct Waits(Mutex<VecDeque<Option<Duration>>>);
+pub(crate) struct RecentWaits(Mutex<VecDeque<Option<Duration>>>);
 
-impl Waits {
+impl RecentWaits {
     pub fn push(&self, wait: Option<Duration>) {
         let mut waits = self.lock();
         waits.truncate(KEPT - 1);

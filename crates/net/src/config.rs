@@ -13,7 +13,7 @@ const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
 
 /// What a party does on the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum PartyRole {
     /// It is dialled and asked by anyone, so it gives each peer little memory.
     Node,
     /// It only asks. It keeps its connections warm for longer, with wide windows.
@@ -55,7 +55,7 @@ pub struct Config {
     /// Which protocols we speak. That is [`Release::OWN`], but in tests.
     pub release: Release,
     /// What we do.
-    pub role: Role,
+    pub role: PartyRole,
     /// The socket to bind. `[::]` means IPv4 as well. From loopback, only loopback is dialled.
     pub listen: SocketAddr,
     /// The notices that we have seen. Only what is authentic counts.
@@ -84,7 +84,7 @@ impl Config {
             network,
             key,
             release: Release::OWN,
-            role: Role::Node,
+            role: PartyRole::Node,
             listen,
             notices: Notices::default(),
             fetches_lists: true,
@@ -100,7 +100,7 @@ impl Config {
     /// A client without limits, which listens where it can reach `peers`.
     pub fn client(network: Network, key: SecretKey, peers: &[Peer]) -> Self {
         Self {
-            role: Role::Client,
+            role: PartyRole::Client,
             fetches_lists: false,
             ..Self::node(network, key, listen_near(peers))
         }

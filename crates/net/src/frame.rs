@@ -1,6 +1,6 @@
 //! How a message is laid out on its stream.
 //!
-//! A frame is a [`Header`], the encoded message, and the chunk bytes that were taken out of the
+//! A frame is a [`FrameHeader`], the encoded message, and the chunk bytes that were taken out of the
 //! message. Those are sent from the buffer that they are in, and received into the one that
 //! they stay in. The stream ends with the frame, but for a long reply's, which is laid out for
 //! [`parity`](crate::parity).
@@ -19,12 +19,12 @@ use crate::fault::Fault;
 pub const SMALL_BYTES: usize = 1024;
 
 /// What travels in a frame.
-pub trait Message: Versioned {
+pub trait FrameMessage: Versioned {
     /// Its chunk bytes, if it has any.
     fn payload(&mut self) -> Option<&mut Bytes>;
 }
 
-impl Message for Call {
+impl FrameMessage for Call {
     fn payload(&mut self) -> Option<&mut Bytes> {
         match &mut self.request {
             Request::Write { chunk: Some(chunk), .. }
@@ -37,7 +37,7 @@ impl Message for Call {
     }
 }
 
-impl Message for Reply {
+impl FrameMessage for Reply {
     fn payload(&mut self) -> Option<&mut Bytes> {
         match &mut self.response {
             Response::Whole(bytes) => Some(bytes),
@@ -50,7 +50,7 @@ impl Message for Reply {
     }
 }
 
-impl Message for Note {
+impl FrameMessage for Note {
     fn payload(&mut self) -> Option<&mut Bytes> {
         None
     }
@@ -58,13 +58,13 @@ impl Message for Note {
 
 /// What a receiver must know before it makes room.
 #[derive(Clone, Copy, Debug)]
-pub struct Header {
+pub struct FrameHeader {
     pub priority: Priority,
     pub message_len: usize,
     pub payload_len: usize,
 }
 
-impl Header {
+impl FrameHeader {
     /// The priority, and both lengths as 32 bits, least significant byte first.
     pub const BYTES: usize = 9;
 
@@ -95,21 +95,26 @@ impl Header {
 /// A message that is ready to send.
 #[derive(Clone, Debug)]
 pub struct Frame {
-    pub header: Header,
+    pub header: FrameHeader,
     pub parts: [Bytes; 2],
 }
 
 impl Frame {
-    pub fn new(protocol: u32, priority: Priority, mut message: impl Message) -> Self {
+    pub fn new(protocol: u32, priority: Priority, mut message: impl FrameMessage) -> Self {
         let payload = message.payload().map(std::mem::take).unwrap_or_default();
         let message = message.encode_in(protocol);
-        let header = Header { priority, message_len: message.len(), payload_len: payload.len() };
+        let header =
+            FrameHeader { priority, message_len: message.len(), payload_len: payload.len() };
         Self { header, parts: [[header.encode(), message].concat().into(), payload] }
     }
 }
 
 /// The message in the two parts that follow a header.
-pub fn assemble<M: Message>(protocol: u32, message: &[u8], payload: Bytes) -> Result<M, Fault> {
+pub fn assemble<M: FrameMessage>(
+    protocol: u32,
+    message: &[u8],
+    payload: Bytes,
+) -> Result<M, Fault> {
     let mut message = M::decode_in(protocol, message).map_err(|_| Fault::Malformed)?;
     match message.payload() {
         Some(place) if place.is_empty() => *place = payload,

@@ -62,9 +62,9 @@ mod tls;
 mod transport;
 mod turns;
 
-pub use config::{Config, Role, Scanning, listen_near};
+pub use config::{Config, PartyRole, Scanning, listen_near};
 pub use meter::{Books, Meter};
 pub use progress::Reports;
 pub use quic::endpoint::BindError;
-pub use stats::{Stats, Tally};
+pub use stats::{BytesByPriority, Stats};
 pub use transport::{Incoming, Transport};

@@ -22,9 +22,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::frame::SMALL_BYTES;
 use crate::meter::Meter;
 use crate::quic::estimator::UplinkEstimator;
-use crate::stats::Tally;
+use crate::stats::BytesByPriority;
 use crate::sync::lock;
-use crate::turns::{Initiator, Piece, Turns, Waiter};
+use crate::turns::{Initiator, TransferPiece, Turns, Waiter};
 
 /// Questions and receipts are shorter than this. Holding them up would idle the other direction.
 const TINY_BYTES: usize = 256;
@@ -54,7 +54,7 @@ fn cost(priority: Priority) -> u64 {
     }
 }
 
-/// What a [`Limit`] keeps to.
+/// What a [`RateLimit`] keeps to.
 #[derive(Clone)]
 enum Rate {
     /// In bytes a second.
@@ -103,19 +103,19 @@ impl Rate {
 /// One direction's limits. Clones share them.
 #[derive(Clone)]
 pub struct Pacer {
-    limits: Vec<Limit>,
+    limits: Vec<RateLimit>,
     meter: Meter,
-    tally: Arc<Mutex<Tally>>,
+    tally: Arc<Mutex<BytesByPriority>>,
 }
 
 #[derive(Clone)]
-struct Limit {
+struct RateLimit {
     rate: Rate,
     /// Holds at most one ask of each transfer that waits, and is emptied at once.
-    asks: mpsc::UnboundedSender<Ask>,
+    asks: mpsc::UnboundedSender<PacerMessage>,
 }
 
-impl Limit {
+impl RateLimit {
     fn new(rate: Rate) -> Self {
         let (asks, asked) = mpsc::unbounded_channel();
         tokio::spawn(Schedule::new(rate.clone()).run(asked));
@@ -123,9 +123,9 @@ impl Limit {
     }
 }
 
-enum Ask {
+enum PacerMessage {
     /// The piece waits in this class until it is granted.
-    Wait(Priority, Piece, oneshot::Sender<()>),
+    Wait(Priority, TransferPiece, oneshot::Sender<()>),
     /// These bytes have gone already.
     Gone(usize),
 }
@@ -133,7 +133,7 @@ enum Ask {
 impl Pacer {
     /// Keeps to `rate` bytes a second.
     pub fn new(rate: Option<u64>) -> Self {
-        let limits = Vec::from_iter(rate.map(|rate| Limit::new(Rate::Set(rate))));
+        let limits = Vec::from_iter(rate.map(|rate| RateLimit::new(Rate::Set(rate))));
         Self { limits, meter: Meter::default(), tally: Arc::default() }
     }
 
@@ -144,12 +144,12 @@ impl Pacer {
 
     /// Also keeps repair to what `estimator` shows, less what readers take.
     pub fn yielding(mut self, estimator: Arc<UplinkEstimator>) -> Self {
-        self.limits.push(Limit::new(Rate::Estimated(estimator)));
+        self.limits.push(RateLimit::new(Rate::Estimated(estimator)));
         self
     }
 
     /// What has been let through.
-    pub fn tally(&self) -> Tally {
+    pub fn tally(&self) -> BytesByPriority {
         *lock(&self.tally)
     }
 
@@ -172,7 +172,7 @@ impl Transfer<'_> {
     /// Waits for its turn, and says how many of `wanted` bytes may move now.
     pub async fn piece(&mut self, wanted: usize) -> usize {
         let Self { pacer, by, priority, len, left } = *self;
-        let class = |limit: &Limit| limit.rate.class(by, priority, len);
+        let class = |limit: &RateLimit| limit.rate.class(by, priority, len);
         let limits = pacer.limits.iter().filter(|limit| class(limit).is_some());
         let bytes = limits.map(|limit| limit.rate.piece_bytes()).fold(wanted, usize::min);
         self.left -= bytes;
@@ -180,10 +180,13 @@ impl Transfer<'_> {
         for limit in &pacer.limits {
             if let Some(class) = class(limit) {
                 let (grant, granted) = oneshot::channel();
-                limit.asks.send(Ask::Wait(class, Piece { by, bytes, left, len }, grant)).ok();
+                limit
+                    .asks
+                    .send(PacerMessage::Wait(class, TransferPiece { by, bytes, left, len }, grant))
+                    .ok();
                 granted.await.ok();
             } else if limit.rate.counts(bytes) {
-                limit.asks.send(Ask::Gone(bytes)).ok();
+                limit.asks.send(PacerMessage::Gone(bytes)).ok();
             }
         }
         if priority != Priority::Agreement {
@@ -234,7 +237,7 @@ impl Schedule {
         Self { rate, free_at: Instant::now(), classes: BTreeMap::new(), level: 0, arrivals: 0 }
     }
 
-    async fn run(mut self, mut asked: mpsc::UnboundedReceiver<Ask>) {
+    async fn run(mut self, mut asked: mpsc::UnboundedReceiver<PacerMessage>) {
         loop {
             let waiting = self.classes.values().any(Class::is_busy);
             tokio::select! {
@@ -259,18 +262,18 @@ impl Schedule {
         }
     }
 
-    fn take(&mut self, ask: Ask) {
+    fn take(&mut self, ask: PacerMessage) {
         self.arrivals += 1;
         let (arrival, most) = (self.arrivals, self.rate.bytes_in(MAX_DEBT));
         match (ask, &self.rate) {
-            (Ask::Wait(class, piece, grant), _) => {
+            (PacerMessage::Wait(class, piece, grant), _) => {
                 self.wake(class).waiting.push(Waiter { piece, arrival, grant });
             }
-            (Ask::Gone(bytes), Rate::Estimated(_)) => {
+            (PacerMessage::Gone(bytes), Rate::Estimated(_)) => {
                 let readers = self.wake(Priority::Reader);
                 readers.gone = most.min(readers.gone + bytes);
             }
-            (Ask::Gone(bytes), Rate::Set(_)) => {
+            (PacerMessage::Gone(bytes), Rate::Set(_)) => {
                 let cap = self.free_at.max(Instant::now() + MAX_DEBT);
                 self.charge(bytes);
                 self.free_at = self.free_at.min(cap);
@@ -332,7 +335,7 @@ mod tests {
     }
 
     /// What gets through in ten seconds, with endless transfers of these priorities.
-    async fn contest(rate: u64, priorities: &[Priority]) -> Tally {
+    async fn contest(rate: u64, priorities: &[Priority]) -> BytesByPriority {
         let pacer = Arc::new(Pacer::new(Some(rate)));
         for &priority in priorities {
             let pacer = pacer.clone();
@@ -354,7 +357,8 @@ mod tests {
     async fn readers_slow_urgent_repair_but_do_not_starve_it() {
         let mut priorities = vec![Priority::Reader; 20];
         priorities.extend([Priority::Urgent, Priority::Spare, Priority::Scrub]);
-        let Tally { reader, urgent, spare, scrub, .. } = contest(200_000, &priorities).await;
+        let BytesByPriority { reader, urgent, spare, scrub, .. } =
+            contest(200_000, &priorities).await;
         assert!((2 * urgent..4 * urgent).contains(&reader), "{reader} and {urgent}");
         assert!(urgent > 10 * spare && spare > scrub && scrub > 0, "{urgent}, {spare} and {scrub}");
     }

@@ -19,7 +19,7 @@ use reed_solomon_simd::engine::{DefaultEngine, Naive};
 use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 
 use crate::fault::Fault;
-use crate::frame::{self, Frame, Header, Message};
+use crate::frame::{self, Frame, FrameHeader, FrameMessage};
 
 /// A frame of up to this many bytes is short. It is more than one packet holds.
 const SHORT_BYTES: usize = 2048;
@@ -42,7 +42,7 @@ const MOST_SHARDS: usize = 32_768;
 /// The sizes that follow from a reply's header.
 #[derive(Clone, Copy, Debug)]
 struct Layout {
-    header: Header,
+    header: FrameHeader,
     /// The bytes before the parity.
     data_bytes: usize,
     shards: usize,
@@ -51,10 +51,10 @@ struct Layout {
 }
 
 impl Layout {
-    fn of(header: Header) -> Self {
-        let data_bytes = match Header::BYTES + header.len() {
+    fn of(header: FrameHeader) -> Self {
+        let data_bytes = match FrameHeader::BYTES + header.len() {
             short @ ..=SHORT_BYTES => short,
-            long => (long + Header::BYTES).next_multiple_of(SHARD_BYTES),
+            long => (long + FrameHeader::BYTES).next_multiple_of(SHARD_BYTES),
         };
         let shards = data_bytes.div_ceil(SHARD_BYTES);
         let has_parity = data_bytes > SHORT_BYTES && shards <= MOST_SHARDS;
@@ -79,10 +79,10 @@ impl Encoder {
         let mut data = frame.parts.to_vec();
         if layout.data_bytes > SHORT_BYTES {
             let [mut first, mut payload] = frame.parts.clone();
-            let header = first.slice(..Header::BYTES);
+            let header = first.slice(..FrameHeader::BYTES);
             let start = first.split_to(first.len().min(SHORT_BYTES));
             let filler = payload.split_to(SHORT_BYTES - start.len());
-            let zeros = vec![0; layout.data_bytes - 2 * Header::BYTES - frame.header.len()];
+            let zeros = vec![0; layout.data_bytes - 2 * FrameHeader::BYTES - frame.header.len()];
             data = vec![start, filler, header, first, payload, zeros.into()];
         }
         let expected = loss * layout.data_bytes.div_ceil(PACKET_BYTES) as f64;
@@ -149,7 +149,7 @@ impl Decoder {
         }
     }
 
-    pub fn header(&self) -> Option<Header> {
+    pub fn header(&self) -> Option<FrameHeader> {
         self.layout.map(|layout| layout.header)
     }
 
@@ -182,11 +182,11 @@ impl Decoder {
 
     fn find_header(&mut self, span: &Range<usize>) -> Result<(), Fault> {
         for (count, start) in self.of_headers.iter_mut().zip([0, SHORT_BYTES]) {
-            let place = start..start + Header::BYTES;
+            let place = start..start + FrameHeader::BYTES;
             *count += overlap(span, &place);
-            if *count == Header::BYTES {
+            if *count == FrameHeader::BYTES {
                 self.layout =
-                    Some(Layout::of(Header::decode(&self.stream[place], self.max_bytes)?));
+                    Some(Layout::of(FrameHeader::decode(&self.stream[place], self.max_bytes)?));
                 let room = self.limit().checked_sub(self.stream.len()).ok_or(Fault::Malformed)?;
                 self.stream.reserve_exact(room);
                 break;
@@ -199,7 +199,9 @@ impl Decoder {
     fn limit(&self) -> usize {
         match self.layout {
             Some(layout) => layout.data_bytes + layout.parity_shards * SHARD_BYTES,
-            None => self.max_bytes + 2 * Header::BYTES + (1 + MOST_PARITY_SHARDS) * SHARD_BYTES,
+            None => {
+                self.max_bytes + 2 * FrameHeader::BYTES + (1 + MOST_PARITY_SHARDS) * SHARD_BYTES
+            }
         }
     }
 
@@ -212,16 +214,16 @@ impl Decoder {
     }
 
     /// The message, with whatever is missing rebuilt.
-    pub fn finish<M: Message>(mut self, protocol: u32) -> Result<M, Fault> {
+    pub fn finish<M: FrameMessage>(mut self, protocol: u32) -> Result<M, Fault> {
         let layout = self.layout.filter(|_| self.is_complete()).ok_or(Fault::Malformed)?;
-        let mut start = Header::BYTES;
+        let mut start = FrameHeader::BYTES;
         if layout.data_bytes > SHORT_BYTES {
             if self.of_shards[..layout.shards].iter().any(|count| *count < SHARD_BYTES) {
                 self.rebuild(layout).map_err(|_| Fault::Malformed)?;
             }
             // Moving the start over the second header is cheaper than moving the rest.
-            self.stream.copy_within(..SHORT_BYTES, Header::BYTES);
-            start += Header::BYTES;
+            self.stream.copy_within(..SHORT_BYTES, FrameHeader::BYTES);
+            start += FrameHeader::BYTES;
         }
         self.stream.truncate(start + layout.header.len());
         self.stream.shrink_to_fit();

@@ -22,29 +22,34 @@ const BACK_OFF: u32 = 8;
 pub type Reports = mpsc::Sender<(CallId, Progress)>;
 
 /// Follows one call.
-pub struct Watch {
+pub struct CallWatch {
     id: CallId,
     reports: Reports,
     began: Instant,
-    state: Mutex<State>,
+    state: Mutex<WatchState>,
 }
 
-struct State {
+struct WatchState {
     sent: Instant,
     bytes: usize,
     /// When the first bytes came, and the latest.
     times: Option<(Instant, Instant)>,
 }
 
-impl Watch {
+impl CallWatch {
     pub fn new(id: CallId, reports: Reports) -> Self {
         let began = Instant::now();
-        Self { id, reports, began, state: Mutex::new(State { sent: began, bytes: 0, times: None }) }
+        Self {
+            id,
+            reports,
+            began,
+            state: Mutex::new(WatchState { sent: began, bytes: 0, times: None }),
+        }
     }
 
     /// The call is leaving now, perhaps anew on another connection.
     pub fn start(&self) {
-        *lock(&self.state) = State { sent: Instant::now(), bytes: 0, times: None };
+        *lock(&self.state) = WatchState { sent: Instant::now(), bytes: 0, times: None };
     }
 
     pub fn count(&self, bytes: usize) {
@@ -63,7 +68,7 @@ impl Watch {
     }
 
     pub fn report(&self) {
-        let (now, State { sent, bytes, times }) = (Instant::now(), &*lock(&self.state));
+        let (now, WatchState { sent, bytes, times }) = (Instant::now(), &*lock(&self.state));
         let (first, latest) = times.unwrap_or((now, now));
         let progress = Progress {
             dialling: *sent - self.began,

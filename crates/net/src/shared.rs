@@ -16,7 +16,7 @@ use crate::peers::{Peers, Queues};
 use crate::quic::endpoint::BindError;
 use crate::quic::estimator::UplinkEstimator;
 use crate::quic::socket::Socket;
-use crate::relays::Known;
+use crate::relays::KnownRelays;
 use crate::relays::monitor::RelayMonitor;
 use crate::relays::sources::Sources;
 use crate::stats::Stats;
@@ -35,7 +35,7 @@ pub struct Shared {
     /// The same, for replies that leave the house.
     pub uplink: Pacer,
     pub download: Pacer,
-    pub relays: Known,
+    pub relays: KnownRelays,
     /// Turns to fetch a later notice. Many peers show the same one at once.
     pub pulls: Semaphore,
     pub relay_monitor: RelayMonitor,
@@ -52,7 +52,7 @@ pub struct Shared {
 impl Shared {
     pub async fn bind(
         config: Config,
-        relays: Known,
+        relays: KnownRelays,
         batching: Batching,
     ) -> Result<(Arc<Self>, Queues), BindError> {
         let estimator = Arc::<UplinkEstimator>::default();

@@ -12,9 +12,9 @@ pub struct Stats {
     /// Counted in the same way.
     pub bytes_received: u64,
     /// The messages among the bytes sent.
-    pub messages_sent: Tally,
+    pub messages_sent: BytesByPriority,
     /// The messages among the bytes received.
-    pub messages_received: Tally,
+    pub messages_received: BytesByPriority,
     /// Connections that are open now.
     pub connections: u64,
     /// Those of them whose packets go through a relay.
@@ -42,7 +42,7 @@ pub struct Stats {
 /// Bytes of each [`Priority`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Tally {
+pub struct BytesByPriority {
     pub agreement: u64,
     pub reader: u64,
     pub urgent: u64,
@@ -50,7 +50,7 @@ pub struct Tally {
     pub scrub: u64,
 }
 
-impl Tally {
+impl BytesByPriority {
     pub(crate) fn add(&mut self, priority: Priority, bytes: usize) {
         *match priority {
             Priority::Agreement => &mut self.agreement,

@@ -9,10 +9,10 @@ use sectionstore_protocol::wire::{Priority, Reply};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fault::{ABANDONED, Fault};
-use crate::frame::{self, Frame, Header, Message, SMALL_BYTES};
+use crate::frame::{self, Frame, FrameHeader, FrameMessage, SMALL_BYTES};
 use crate::pacer::{Pacer, Transfer};
 use crate::parity::{Decoder, Encoder};
-use crate::progress::Watch;
+use crate::progress::CallWatch;
 use crate::quic::copies;
 use crate::sync::Scope;
 use crate::turns::Initiator;
@@ -26,9 +26,9 @@ const DRAINED_BYTES: usize = 32 * 1024;
 
 /// How long a peer may still keep one frame waiting. Time spent under our own limits is not
 /// counted against it.
-struct Patience(Duration);
+struct TimeBudget(Duration);
 
-impl Patience {
+impl TimeBudget {
     /// Outlasts any hiccup that QUIC itself survives.
     const BASE: Duration = Duration::from_secs(15);
     /// Each byte that moves earns this much, so a peer must average 1 KB/s: a twentieth of the
@@ -92,7 +92,7 @@ impl Sender {
     /// Hands over a reply and its parity, as fast as `pacer` allows.
     pub async fn send_reply(
         &mut self,
-        header: Header,
+        header: FrameHeader,
         reply: &Encoder,
         pacer: &Pacer,
         by: Initiator,
@@ -115,13 +115,13 @@ impl Sender {
         by: Initiator,
     ) -> Result<(), Fault> {
         let Frame { header, parts } = frame;
-        let mut transfer = pacer.transfer(by, header.priority, Header::BYTES + header.len());
+        let mut transfer = pacer.transfer(by, header.priority, FrameHeader::BYTES + header.len());
         self.write(*header, parts, &mut transfer).await
     }
 
     async fn write(
         &mut self,
-        header: Header,
+        header: FrameHeader,
         parts: &[Bytes],
         transfer: &mut Transfer<'_>,
     ) -> Result<(), Fault> {
@@ -162,10 +162,10 @@ impl Drop for Sender {
 }
 
 /// The receiving half of our own call. Dropping it tells the peer to stop.
-pub struct ReplyReceiver<'a>(UnorderedRecvStream, Option<&'a Watch>);
+pub struct ReplyReceiver<'a>(UnorderedRecvStream, Option<&'a CallWatch>);
 
 impl<'a> ReplyReceiver<'a> {
-    pub fn new(stream: RecvStream, watch: Option<&'a Watch>) -> Self {
+    pub fn new(stream: RecvStream, watch: Option<&'a CallWatch>) -> Self {
         Self(stream.into_unordered(), watch)
     }
 
@@ -184,7 +184,7 @@ impl<'a> ReplyReceiver<'a> {
             match decoder.header() {
                 Some(header) if header.priority == priority => break header,
                 Some(_) => return Err(Fault::Malformed),
-                None => self.read(&mut decoder, Header::BYTES).await?,
+                None => self.read(&mut decoder, FrameHeader::BYTES).await?,
             }
         };
         let (mut transfer, mut granted) = (pacer.transfer(by, priority, header.len()), 0);
@@ -233,26 +233,26 @@ pub struct Receiver {
     stream: RecvStream,
     /// If there is one, it is read and the stream is not.
     copy: Option<Bytes>,
-    patience: Patience,
+    patience: TimeBudget,
 }
 
 impl Receiver {
     pub fn new(stream: RecvStream, copy: Option<Bytes>) -> Self {
-        Self { stream, copy, patience: Patience(Patience::BASE) }
+        Self { stream, copy, patience: TimeBudget(TimeBudget::BASE) }
     }
 
     /// Reads the header of a frame that may be `max_bytes` long.
-    pub async fn header(&mut self, max_bytes: usize) -> Result<Header, Fault> {
-        let mut bytes = Vec::with_capacity(Header::BYTES);
-        self.append(&mut bytes, Header::BYTES).await?;
-        Header::decode(&bytes, max_bytes)
+    pub async fn header(&mut self, max_bytes: usize) -> Result<FrameHeader, Fault> {
+        let mut bytes = Vec::with_capacity(FrameHeader::BYTES);
+        self.append(&mut bytes, FrameHeader::BYTES).await?;
+        FrameHeader::decode(&bytes, max_bytes)
     }
 
     /// Reads the rest of the stream, as fast as `pacer` allows.
-    pub async fn message<M: Message>(
+    pub async fn message<M: FrameMessage>(
         &mut self,
         protocol: u32,
-        header: Header,
+        header: FrameHeader,
         pacer: &Pacer,
         by: Initiator,
     ) -> Result<M, Fault> {

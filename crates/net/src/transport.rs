@@ -18,13 +18,13 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 
-use crate::config::{Config, Role};
+use crate::config::{Config, PartyRole};
 use crate::contacts;
 use crate::peers::Queues;
 use crate::peers::group::{Asker, Delivery};
-use crate::progress::{Reports, Watch};
+use crate::progress::{CallWatch, Reports};
 use crate::quic::endpoint::BindError;
-use crate::relays::{self, Known};
+use crate::relays::{self, KnownRelays};
 use crate::shared::Shared;
 use crate::stats::Stats;
 use crate::sync::lock;
@@ -65,7 +65,7 @@ pub struct Transport {
 impl Transport {
     /// Binds the socket.
     pub async fn bind(config: Config) -> Result<Self, BindError> {
-        let relays = Known::new(&config);
+        let relays = KnownRelays::new(&config);
         Self::bind_knowing(config, relays).await
     }
 
@@ -76,10 +76,10 @@ impl Transport {
         Self::bind_knowing(config, self.shared.relays.clone()).await
     }
 
-    async fn bind_knowing(config: Config, relays: Known) -> Result<Self, BindError> {
+    async fn bind_knowing(config: Config, relays: KnownRelays) -> Result<Self, BindError> {
         let (listen, here) = (config.listen, Handle::current());
         let batching = Batching::default();
-        let thread = if config.role == Role::Client && here.metrics().num_workers() > 1 {
+        let thread = if config.role == PartyRole::Client && here.metrics().num_workers() > 1 {
             Some(
                 Thread::start(batching.clone())
                     .await
@@ -196,7 +196,7 @@ impl Transport {
         then: impl FnOnce(Response) -> F + Send + 'static,
     ) {
         lock(&self.shared.counted).calls += 1;
-        let watch = reports.map(|reports| Watch::new(id, reports));
+        let watch = reports.map(|reports| CallWatch::new(id, reports));
         let called = outbound::call(self.shared.clone(), to, call, timeout, watch);
         let called = AbortOnDropHandle::new(self.runtime.spawn(called));
         let finished = async move {
@@ -239,7 +239,7 @@ impl Transport {
             debug!("not every last note has arrived");
         }
         self.read_meter();
-        if self.shared.config.role == Role::Node {
+        if self.shared.config.role == PartyRole::Node {
             // A node that rests binds the same port again. iroh's `close` keeps it until the slowest
             // peer has answered or timed out, also if we stop waiting.
             let sockets = self.shared.socket.retire().await.unwrap_or_default();

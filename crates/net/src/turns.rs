@@ -45,7 +45,7 @@ impl Initiator {
 
 /// A transfer's next piece.
 #[derive(Clone, Copy)]
-pub struct Piece {
+pub struct TransferPiece {
     pub by: Initiator,
     pub bytes: usize,
     /// What remains of the transfer, with this piece.
@@ -56,7 +56,7 @@ pub struct Piece {
 
 /// A piece that waits for its turn.
 pub struct Waiter {
-    pub piece: Piece,
+    pub piece: TransferPiece,
     /// Counts up.
     pub arrival: u64,
     pub grant: oneshot::Sender<()>,
@@ -130,7 +130,7 @@ struct Flow<Q> {
 
 impl<Q: Queue> Fair<Q> {
     /// The queue of `name`, to which `piece` is about to be added.
-    fn enter(&mut self, name: Initiator, piece: Piece) -> &mut Q {
+    fn enter(&mut self, name: Initiator, piece: TransferPiece) -> &mut Q {
         let is_new = !self.flows.contains_key(&name);
         if is_new && self.flows.values().filter(|flow| flow.queue.is_empty()).count() > MAX_IDLE {
             self.flows.retain(|_, flow| !flow.queue.is_empty());

@@ -11,14 +11,14 @@ const DEFAULT_CAPACITY: u64 = 100_000_000_000;
 
 /// What was last found on the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Space {
+pub(crate) struct MeasuredSpace {
     /// The owner's limit.
     allowed: Option<u64>,
     /// What chunks could still take of the disk, if that is known.
     free: Option<u64>,
 }
 
-impl Space {
+impl MeasuredSpace {
     pub fn new(dir: &Path, allowed: Option<u64>) -> Self {
         Self { allowed, free: sectionstore_store::free_bytes(dir).ok() }
     }
@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn the_capacity_is_finite_and_within_what_the_disk_has() {
-        let capacity = |allowed, free, used| Space { allowed, free }.capacity(used);
+        let capacity = |allowed, free, used| MeasuredSpace { allowed, free }.capacity(used);
         assert_eq!(capacity(None, None, 0), DEFAULT_CAPACITY);
         assert_eq!(capacity(None, Some(700), 300), 500);
         assert_eq!(capacity(Some(900), Some(700), 300), 900);

@@ -20,8 +20,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use tracing::{error, info, warn};
 
+use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
-use crate::orders::Orders;
 use crate::sockets::{bind, reach};
 use crate::status::{self, Rest, Status, Traffic};
 use crate::tap::Tap;
@@ -37,7 +37,7 @@ const FIRST_ANSWER: Duration = Duration::from_secs(10);
 
 /// How a time on the network, or off it, has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum End {
+pub enum Exit {
     /// The process goes on.
     ForNow,
     /// The node has been stopped, or has left at its owner's wish.
@@ -55,7 +55,7 @@ pub struct Driver<T> {
     directions: Option<watch::Sender<(String, Vec<u8>)>>,
     disk: Disk,
     status: watch::Sender<Status>,
-    orders: watch::Receiver<Orders>,
+    controls: watch::Receiver<Controls>,
     meter: Meter,
     /// Whether the state machine has been told to leave, for whichever reason.
     is_leaving: bool,
@@ -68,7 +68,7 @@ impl<T: Tap> Driver<T> {
     pub async fn start(
         config: &Config,
         mut store: Store,
-        orders: watch::Receiver<Orders>,
+        controls: watch::Receiver<Controls>,
         meter: Meter,
         tap: impl FnOnce(&Boot) -> T,
     ) -> Result<Self, Error> {
@@ -79,7 +79,7 @@ impl<T: Tap> Driver<T> {
             Ok::<_, StoreError>((store, port, journal, chunks, set_aside))
         })
         .await?;
-        let Orders { space, rates: rates @ [upload, download], .. } = *orders.borrow();
+        let Controls { space, rates: rates @ [upload, download], .. } = *controls.borrow();
         let used = chunks.iter().chain(&set_aside).map(|(_, len)| footprint(*len)).sum();
         let limits = Limits { capacity: Some(space.capacity(used)), upload, download };
         let transport = bind(config, &store, port, &journal.notices, (rates, &meter)).await?;
@@ -123,7 +123,7 @@ impl<T: Tap> Driver<T> {
             transport,
             disk: Disk::new(store.journal, store.chunks),
             status: watch::Sender::new(status),
-            orders,
+            controls,
             meter,
             is_leaving: false,
             advertise: config.advertise.clone(),
@@ -143,7 +143,7 @@ impl<T: Tap> Driver<T> {
     }
 
     /// Keeps the node on the network for as long as it may be there. Also gives its last status.
-    pub async fn run(mut self, dir: PathBuf) -> Result<(End, Status), Error> {
+    pub async fn run(mut self, dir: PathBuf) -> Result<(Exit, Status), Error> {
         let publisher = tokio::spawn(status::publish(dir, self.status.subscribe()));
         let outcome = self.drive().await;
         self.transport.read_meter();
@@ -157,8 +157,8 @@ impl<T: Tap> Driver<T> {
         Ok((outcome?, last))
     }
 
-    async fn drive(&mut self) -> Result<End, Error> {
-        self.orders.mark_changed();
+    async fn drive(&mut self) -> Result<Exit, Error> {
+        self.controls.mark_changed();
         let mut timer = pin!(sleep_until(self.epoch));
         let mut refresh = interval(REFRESH);
         refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -166,8 +166,8 @@ impl<T: Tap> Driver<T> {
         loop {
             self.drain()?;
             match self.node.standing() {
-                Standing::Left if self.orders.borrow().leave => return Ok(End::ForGood),
-                Standing::Left => return Ok(End::ForNow),
+                Standing::Left if self.controls.borrow().leave => return Ok(Exit::ForGood),
+                Standing::Left => return Ok(Exit::ForNow),
                 Standing::Banned => return Err(Error::Banned),
                 _ => {}
             }
@@ -190,7 +190,7 @@ impl<T: Tap> Driver<T> {
                     self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
                     ticks += 1;
                 }
-                Ok(()) = self.orders.changed() => {
+                Ok(()) = self.controls.changed() => {
                     if let Some(end) = self.obey() {
                         return Ok(end);
                     }
@@ -200,25 +200,25 @@ impl<T: Tap> Driver<T> {
     }
 
     /// Does what the owner and the allowance ask. Says so if that takes the node off the network.
-    fn obey(&mut self) -> Option<End> {
-        let (orders, level) = (*self.orders.borrow(), Traffic::of(&self.meter).level);
-        let must_leave = orders.leave || level >= Level::SteppingAside;
-        if orders.stop {
-            return Some(End::ForGood);
+    fn obey(&mut self) -> Option<Exit> {
+        let (controls, level) = (*self.controls.borrow(), Traffic::of(&self.meter).level);
+        let must_leave = controls.leave || level >= Level::SteppingAside;
+        if controls.stop {
+            return Some(Exit::ForGood);
         }
         // Only a fresh start takes back a wish to leave, or changes a transport's rates.
         let starts_afresh =
-            self.is_leaving && !must_leave || orders.rates != self.status.borrow().rates;
-        let is_broken = orders.folder != Condition::Whole;
-        if starts_afresh || is_broken || Rest::due(&orders, level, false).is_some() {
-            return Some(End::ForNow);
+            self.is_leaving && !must_leave || controls.rates != self.status.borrow().rates;
+        let is_broken = controls.folder != Condition::Whole;
+        if starts_afresh || is_broken || Rest::due(&controls, level, false).is_some() {
+            return Some(Exit::ForNow);
         }
         if must_leave && !std::mem::replace(&mut self.is_leaving, true) {
-            info!(for_good = orders.leave, "asking to leave");
+            info!(for_good = controls.leave, "asking to leave");
             self.node.leave(self.now());
         }
-        if orders.leave != self.status.borrow().leaving {
-            self.report(|status| status.leaving = orders.leave);
+        if controls.leave != self.status.borrow().leaving {
+            self.report(|status| status.leaving = controls.leave);
         }
         None
     }
@@ -374,7 +374,7 @@ impl<T: Tap> Driver<T> {
     }
 
     fn follow_space(&mut self) {
-        let (space, stats) = (self.orders.borrow().space, self.node.custody());
+        let (space, stats) = (self.controls.borrow().space, self.node.custody());
         let (capacity, before) = (space.capacity(stats.bytes), stats.capacity.unwrap_or(0));
         let is_news = space.allowed() != self.status.borrow().capacity;
         // The disk's free space changes all the time.

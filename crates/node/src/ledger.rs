@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 use tracing::warn;
 
+use crate::controls::Controls;
 use crate::disk::blocking;
-use crate::orders::Orders;
 
 const FILE: &str = "traffic.json";
 /// A lease grows from the least to the most with what this run has used, so a node that crashes at
@@ -62,7 +62,7 @@ fn calendar(now: Timestamp) -> (String, u32) {
     (name, days * 24 - u32::from(now.hour().unsigned_abs()))
 }
 
-pub(crate) struct Ledger {
+pub(crate) struct TrafficLedger {
     pub meter: Meter,
     dir: PathBuf,
     months: BTreeMap<String, Month>,
@@ -73,7 +73,7 @@ pub(crate) struct Ledger {
     is_failing: bool,
 }
 
-impl Ledger {
+impl TrafficLedger {
     pub async fn open(dir: PathBuf, limit: Option<u64>) -> io::Result<Self> {
         let path = dir.clone();
         let months = match blocking(move || Month::all(&path)).await {
@@ -92,16 +92,16 @@ impl Ledger {
     /// Keeps the file ahead of the meter until `done` ends.
     pub async fn keep(
         mut self,
-        mut orders: watch::Receiver<Orders>,
+        mut controls: watch::Receiver<Controls>,
         mut done: oneshot::Receiver<()>,
     ) {
         loop {
             tokio::select! {
                 _ = &mut done => break,
-                Ok(()) = orders.changed() => {}
+                Ok(()) = controls.changed() => {}
                 () = self.meter.until(|books| books.allowance.used() >= self.write_at) => {}
             }
-            let limit = orders.borrow().monthly_traffic;
+            let limit = controls.borrow().monthly_traffic;
             self.follow(Timestamp::now(), limit).await;
         }
         self.write(0).await;
@@ -173,7 +173,7 @@ mod tests {
     async fn the_file_is_ahead_of_the_credit_and_a_crash_costs_a_lease() {
         let dir = tempfile::tempdir().unwrap();
         let (mut ledger, now) =
-            (Ledger::open(dir.path().into(), LIMIT).await.unwrap(), at("2001-01-09T12:00"));
+            (TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap(), at("2001-01-09T12:00"));
         for _ in 0..100 {
             ledger.follow(now, LIMIT).await;
             let (used, credit) = ledger.meter.look(|books| (books.allowance.used(), books.credit));
@@ -187,7 +187,7 @@ mod tests {
     #[tokio::test]
     async fn a_new_month_begins_at_nothing_and_a_wrong_clock_erases_none() {
         let dir = tempfile::tempdir().unwrap();
-        let mut ledger = Ledger::open(dir.path().into(), LIMIT).await.unwrap();
+        let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
         let mut used_at = async |time, more| {
             ledger.follow(at(time), LIMIT).await;
             assert!(ledger.meter.look(|books| books.credit > books.allowance.used()));

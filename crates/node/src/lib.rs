@@ -4,26 +4,26 @@
 //! of its own, and chunks borrow threads only while there is work. A runtime with a single
 //! thread is enough.
 //!
-//! `life` decides when the node is on the network, from its owner's `orders` and the month's traffic in
+//! `life` decides when the node is on the network, from its owner's `controls` and the month's traffic in
 //! the `ledger`. For each such time there is one `driver`.
 
 mod capacity;
 mod config;
+mod controls;
 mod disk;
 mod driver;
 mod ledger;
 mod life;
 mod memory;
-mod orders;
 mod sockets;
 mod status;
 mod tap;
 
 pub use config::Config;
+pub use controls::{Limit, UNLIMITED, ask_to_leave, is_paused, set_capacity, set_paused};
 pub use ledger::Month;
 pub use life::{Error, run, run_tapped};
 pub use memory::{give_back, keep_some_free};
-pub use orders::{Limit, UNLIMITED, ask_to_leave, is_paused, set_capacity, set_paused};
 pub use sectionstore_store::{Store, StoreError};
 pub use status::{Rest, Status, Traffic};
 pub use tap::Tap;

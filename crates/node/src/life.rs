@@ -17,10 +17,10 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use crate::controls::{self, Controls};
 use crate::disk::blocking;
-use crate::driver::{Driver, End};
-use crate::ledger::Ledger;
-use crate::orders::{self, Orders};
+use crate::driver::{Driver, Exit};
+use crate::ledger::TrafficLedger;
 use crate::status::{self, Rest, Status, Traffic};
 use crate::tap::{Honest, Tap};
 use crate::{Config, memory};
@@ -73,17 +73,18 @@ pub async fn run_tapped<T: Tap>(
     memory::use_one_arena();
     memory::keep_some_free();
     let (store, given) = (open(&config).await?, config.clone());
-    let first = blocking(move || Orders::at_start(&given)).await.map_err(Error::Limit)?;
-    let ledger = Ledger::open(config.dir.clone(), first.monthly_traffic);
+    let first = blocking(move || Controls::at_start(&given)).await.map_err(Error::Limit)?;
+    let ledger = TrafficLedger::open(config.dir.clone(), first.monthly_traffic);
     let ledger = ledger.await.map_err(Error::Ledger)?;
-    let (orders, (finish, done)) = (watch::Sender::new(first), oneshot::channel());
-    let life = Life { config: &config, orders: orders.subscribe(), meter: ledger.meter.clone() };
-    let bookkeeper = tokio::spawn(ledger.keep(orders.subscribe(), done));
+    let (controls, (finish, done)) = (watch::Sender::new(first), oneshot::channel());
+    let life =
+        Life { config: &config, controls: controls.subscribe(), meter: ledger.meter.clone() };
+    let bookkeeper = tokio::spawn(ledger.keep(controls.subscribe(), done));
     let outcome = tokio::select! {
         outcome = life.live(store, tap) => outcome,
-        never = orders::follow(config.dir.clone(), &orders) => never,
-        never = order(leave, &orders, |orders| orders.leave = true) => never,
-        never = order(stop, &orders, |orders| orders.stop = true) => never,
+        never = controls::follow(config.dir.clone(), &controls) => never,
+        never = set_control(leave, &controls, |controls| controls.leave = true) => never,
+        never = set_control(stop, &controls, |controls| controls.stop = true) => never,
     };
     drop(finish);
     bookkeeper.await.expect("the ledger is kept without a panic");
@@ -91,13 +92,13 @@ pub async fn run_tapped<T: Tap>(
     outcome
 }
 
-async fn order(
+async fn set_control(
     when: impl Future<Output = ()>,
-    orders: &watch::Sender<Orders>,
-    change: fn(&mut Orders),
+    controls: &watch::Sender<Controls>,
+    change: fn(&mut Controls),
 ) -> ! {
     when.await;
-    orders.send_modify(change);
+    controls.send_modify(change);
     pending().await
 }
 
@@ -113,7 +114,7 @@ async fn open(config: &Config) -> Result<Store, StoreError> {
 
 struct Life<'a> {
     config: &'a Config,
-    orders: watch::Receiver<Orders>,
+    controls: watch::Receiver<Controls>,
     meter: Meter,
 }
 
@@ -127,18 +128,18 @@ impl Life<'_> {
         let dir = self.config.dir.clone();
         // If that has been lost, a node that had stepped aside joins and does so again.
         let mut last = blocking(move || Status::read(&dir)).await.unwrap_or_default();
-        while self.rest(last).await == End::ForNow {
-            let (orders, meter) = (self.orders.clone(), self.meter.clone());
+        while self.rest(last).await == Exit::ForNow {
+            let (controls, meter) = (self.controls.clone(), self.meter.clone());
             let run = async {
-                let driver = Driver::start(self.config, store, orders, meter, &tap).await?;
+                let driver = Driver::start(self.config, store, controls, meter, &tap).await?;
                 driver.run(self.config.dir.clone()).await
             };
             last = match run.await {
-                Ok((End::ForNow, status)) => status,
-                Ok((End::ForGood, _)) => break,
+                Ok((Exit::ForNow, status)) => status,
+                Ok((Exit::ForGood, _)) => break,
                 Err(Error::Store(error @ StoreError::Io(..))) => {
                     warn!("the node's disk has failed, and will be tried again: {error}");
-                    let is_stopped = self.orders.wait_for(|orders| orders.stop);
+                    let is_stopped = self.controls.wait_for(|controls| controls.stop);
                     timeout(AFTER_A_FAILURE, is_stopped).await.ok();
                     Status::default()
                 }
@@ -162,7 +163,7 @@ impl Life<'_> {
             }
         };
         loop {
-            let Orders { folder, stop, .. } = *self.orders.borrow_and_update();
+            let Controls { folder, stop, .. } = *self.controls.borrow_and_update();
             if stop {
                 return Ok(None);
             } else if folder == Condition::Gone {
@@ -189,33 +190,36 @@ impl Life<'_> {
                     Err(error) => return Err(error),
                 }
             }
-            self.orders.changed().await.expect("the sender outlives us");
+            self.controls.changed().await.expect("the sender outlives us");
         }
     }
 
     /// Waits for as long as the node must keep off the network.
-    async fn rest(&mut self, last: Status) -> End {
+    async fn rest(&mut self, last: Status) -> Exit {
         let has_left = last.standing == Standing::Left;
         let (status, mut publisher) = (watch::Sender::new(last), None);
         let end = loop {
-            let (orders, traffic) = (*self.orders.borrow_and_update(), Traffic::of(&self.meter));
-            let Some(rest) = Rest::due(&orders, traffic.level, has_left) else { break End::ForNow };
+            let (controls, traffic) =
+                (*self.controls.borrow_and_update(), Traffic::of(&self.meter));
+            let Some(rest) = Rest::due(&controls, traffic.level, has_left) else {
+                break Exit::ForNow;
+            };
             if status.borrow().rest != Some(rest) || publisher.is_none() {
                 warn!("the node keeps off the network: {rest}");
             }
             status.send_if_modified(|status| {
                 let before = status.clone();
                 (status.pid, status.rest) = (std::process::id(), Some(rest));
-                (status.capacity, status.traffic) = (orders.space.allowed(), traffic);
-                status.leaving = orders.leave;
+                (status.capacity, status.traffic) = (controls.space.allowed(), traffic);
+                status.leaving = controls.leave;
                 *status != before
             });
             let publish = || status::publish(self.config.dir.clone(), status.subscribe());
             publisher.get_or_insert_with(|| tokio::spawn(publish()));
-            if orders.stop || orders.leave && has_left {
-                break End::ForGood;
+            if controls.stop || controls.leave && has_left {
+                break Exit::ForGood;
             }
-            self.orders.changed().await.expect("the sender outlives us");
+            self.controls.changed().await.expect("the sender outlives us");
         };
         drop(status);
         if let Some(publisher) = publisher {
@@ -227,11 +231,11 @@ impl Life<'_> {
 
 impl Rest {
     /// Why a node must keep off the network, if it must. Handing over goes before a pause.
-    pub(crate) fn due(orders: &Orders, level: Level, has_left: bool) -> Option<Self> {
+    pub(crate) fn due(controls: &Controls, level: Level, has_left: bool) -> Option<Self> {
         if level == Level::Spent || level == Level::SteppingAside && has_left {
             Some(Self::NoTraffic)
         } else {
-            (orders.paused && (!orders.leave || has_left)).then_some(Self::Paused)
+            (controls.paused && (!controls.leave || has_left)).then_some(Self::Paused)
         }
     }
 }

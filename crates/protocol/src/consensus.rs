@@ -72,7 +72,7 @@ impl Statement for Proposing {
 /// The steps of a round, each of which can time out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Step {
+pub enum RoundStep {
     Propose,
     Prevote,
     Precommit,
@@ -93,7 +93,7 @@ pub enum Input {
     /// What we propose in the current round.
     Value(Draft),
     /// A step of the current round has taken too long.
-    Timeout(Step),
+    Timeout(RoundStep),
 }
 
 /// One record of the write-ahead log.

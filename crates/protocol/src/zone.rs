@@ -36,9 +36,9 @@ pub struct Block {
 }
 
 /// An address's family, and as much of it as is ever routed: all of IPv4, and the /64 in IPv6.
-type Place = [u8; 9];
+type RoutedAddress = [u8; 9];
 
-fn place(ip: IpAddr) -> Place {
+fn place(ip: IpAddr) -> RoutedAddress {
     let (family, bits) = match ip {
         IpAddr::V4(ip) => (4, ip.to_bits().into()),
         IpAddr::V6(ip) => (6, (ip.to_bits() >> 64) as u64),

@@ -95,7 +95,7 @@ pub enum BindError {
 }
 
 /// A relay. It stops when it is dropped.
-pub struct Relay {
+pub struct RelayServer {
     listener: TcpListener,
     tls: TlsAcceptor,
     service: RelayService,
@@ -104,7 +104,7 @@ pub struct Relay {
     _address_discovery: Server,
 }
 
-impl Relay {
+impl RelayServer {
     /// Binds the port.
     pub async fn bind(config: Config) -> Result<Self, BindError> {
         let socket = TcpSocket::new_v4()?;

@@ -19,12 +19,12 @@ use crate::journal::LATEST;
 use crate::{StoreError, files};
 
 /// Turns the journal's contents from one format into the next.
-pub type Step = fn(&WriteTransaction) -> Result<(), redb::Error>;
+pub type Migration = fn(&WriteTransaction) -> Result<(), redb::Error>;
 
 /// The format of 0.3.0.
 pub const FIRST: u32 = 4;
 /// One for each later format. None is ever removed, as a disk may lie in a drawer for years.
-pub const STEPS: &[Step] = &[];
+pub const STEPS: &[Migration] = &[];
 /// Covers the layout, the journal's tables and the encoding of all that is in them.
 pub const VERSION: u32 = FIRST + STEPS.len() as u32;
 /// Where the journal has its number.
@@ -64,7 +64,7 @@ impl Format {
 }
 
 /// Takes the journal through those of `steps` that it has not been through, if there are any.
-pub fn convert(database: &Database, steps: &[Step]) -> Result<(), redb::Error> {
+pub fn convert(database: &Database, steps: &[Migration]) -> Result<(), redb::Error> {
     let write = database.begin_write()?;
     // The number is read here, as a commit that is reported to have failed may yet have happened.
     let from = version(&write)?;
@@ -106,14 +106,14 @@ mod tests {
         let write = database.begin_write().unwrap();
         write.open_table(LATEST).unwrap().insert(KEY, &*codec::encode(&FIRST)).unwrap();
         write.commit().unwrap();
-        let after = |steps: &[Step]| {
+        let after = |steps: &[Migration]| {
             let is_done = convert(&database, steps).is_ok();
             let write = database.begin_write().unwrap();
             let version = version(&write).unwrap();
             let table = write.open_table(LATEST).unwrap();
             (is_done, version - FIRST, table.get("trail").unwrap().unwrap().value().to_vec())
         };
-        let fail: Step = |_| Err(redb::Error::Corrupted("the step fails".into()));
+        let fail: Migration = |_| Err(redb::Error::Corrupted("the step fails".into()));
         assert_eq!(after(&[push::<1>]), (true, 1, vec![1]));
         assert_eq!(after(&[push::<1>]), (true, 1, vec![1]));
         assert_eq!(after(&[push::<1>, push::<2>, fail]), (false, 1, vec![1]));

@@ -20,10 +20,10 @@ const ENTRIES: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries
 /// The keys of `ENTRIES`, oldest first.
 const POSITIONS: TableDefinition<(Position, &[u8; 32]), ()> = TableDefinition::new("positions");
 /// Logs, in the order of their keys.
-const STEPS: Log = TableDefinition::new("steps");
-const OLD_STEPS: Log = TableDefinition::new("old steps");
-const VOTES: Log = TableDefinition::new("votes");
-type Log = TableDefinition<'static, u64, &'static [u8]>;
+const STEPS: LogTable = TableDefinition::new("steps");
+const OLD_STEPS: LogTable = TableDefinition::new("old steps");
+const VOTES: LogTable = TableDefinition::new("votes");
+type LogTable = TableDefinition<'static, u64, &'static [u8]>;
 
 /// The journal is read once and then only written, and the system caches the file anyway.
 const CACHE_BYTES: usize = 128 * 1024;
@@ -268,7 +268,7 @@ fn latest<T: DeserializeOwned>(
     read.open_table(LATEST)?.get(name)?.map(|stored| decode(stored.value())).transpose()
 }
 
-fn log<T: DeserializeOwned>(read: &ReadTransaction, log: Log) -> Result<Vec<T>, redb::Error> {
+fn log<T: DeserializeOwned>(read: &ReadTransaction, log: LogTable) -> Result<Vec<T>, redb::Error> {
     read.open_table(log)?.iter()?.map(|row| decode(row?.1.value())).collect()
 }
 

@@ -2,7 +2,7 @@
 //! an absurd section. It must not panic, give a wrong byte, or wait for ever.
 
 use sectionstore_protocol::Time;
-use sectionstore_protocol::client::{Client, Outcome};
+use sectionstore_protocol::client::{Client, OpOutcome};
 use sectionstore_protocol::wire::Response;
 use sectionstore_sim::Machine;
 
@@ -39,7 +39,7 @@ pub fn run(input: &[u8]) {
         let Machine::Client(client) = &mut replay.machine else { unreachable!("it is a client") };
         client.poll_done()
     });
-    if let (_, Outcome::Read(Ok(bytes))) = outcome.expect("the operation ends") {
+    if let (_, OpOutcome::Read(Ok(bytes))) = outcome.expect("the operation ends") {
         assert_eq!(bytes, scene.expected);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use sectionstore_protocol::client::Proof;
+use sectionstore_protocol::client::WriteProof;
 use sectionstore_protocol::history::{Change, Draft, Entry, Section};
 use sectionstore_protocol::map::{Correction, Map, tiles};
 use sectionstore_protocol::wire::Response;
@@ -23,7 +23,7 @@ enum Claim {
     Section(Section),
     Entry(Entry),
     Change(Change),
-    Saved(Proof),
+    Saved(WriteProof),
 }
 
 /// The map before each entry.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::client::{Outcome, Proof};
+use sectionstore_protocol::client::{OpOutcome, WriteProof};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::history::{Entry, Section};
 use sectionstore_protocol::notice::ServiceNotice;
@@ -63,7 +63,7 @@ pub struct Stage {
     pub history: Vec<(Section, Entry)>,
     /// The hash of every entry, and the network's id.
     pub heads: BTreeSet<Hash>,
-    pub proofs: Vec<Proof>,
+    pub proofs: Vec<WriteProof>,
     /// In which every signature verifies, as if all elders had been captured.
     pub captured: Network,
 }
@@ -158,7 +158,7 @@ impl Stage {
                 expected,
                 tape,
             });
-            if let Outcome::Written(proof) = world.finish(op) {
+            if let OpOutcome::Written(proof) = world.finish(op) {
                 self.proofs.push(proof.unwrap());
             }
         }

@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use sectionstore_protocol::allowance::Allowance;
-use sectionstore_protocol::client::{Client, OpId, Outcome};
+use sectionstore_protocol::client::{Client, OpId, OpOutcome};
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::{DiskOp, DiskResult};
 use sectionstore_protocol::io::{CallId, CallResult, DiskId, NetOp, Origin, Outbox, RequestId};
@@ -168,7 +168,7 @@ pub enum Input {
 pub struct Output {
     pub disk: Vec<(DiskId, DiskOp)>,
     pub events: Vec<Event>,
-    pub done: Vec<(OpId, Outcome)>,
+    pub done: Vec<(OpId, OpOutcome)>,
     pub net: Vec<NetOp>,
     /// The stable contacts to ask.
     pub contacts: Vec<String>,

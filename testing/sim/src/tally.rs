@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use sectionstore_protocol::Time;
-use sectionstore_protocol::client::Outcome;
+use sectionstore_protocol::client::OpOutcome;
 use sectionstore_protocol::history::{Change, Intent, Observation};
 
 use crate::{Decision, HostId, Op, World};
@@ -75,11 +75,11 @@ impl Tally {
     pub fn add_operations(&mut self, world: &World) {
         for outcome in world.outcomes() {
             let end = match outcome {
-                Outcome::Read(result) => format!("read: {:?}", result.as_ref().map(drop)),
-                Outcome::Written(result) => format!("write: {:?}", result.as_ref().map(drop)),
-                Outcome::Located(result) => format!("lookup: {:?}", result.as_ref().map(drop)),
-                Outcome::Confirmed(tip) => format!("confirmation: {}", tip.is_some()),
-                Outcome::Published(result) => format!("version: {:?}", result.as_ref().map(drop)),
+                OpOutcome::Read(result) => format!("read: {:?}", result.as_ref().map(drop)),
+                OpOutcome::Written(result) => format!("write: {:?}", result.as_ref().map(drop)),
+                OpOutcome::Located(result) => format!("lookup: {:?}", result.as_ref().map(drop)),
+                OpOutcome::Confirmed(tip) => format!("confirmation: {}", tip.is_some()),
+                OpOutcome::Published(result) => format!("version: {:?}", result.as_ref().map(drop)),
             };
             self.add(end.replace("Ok(())", "ok"), 1);
         }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::audit::{Copies, Fixity, Inventory, Item};
+use sectionstore_client::audit::{Copies, Fixity, Inventory, InventoryItem};
 use sectionstore_client::{Error, FileLink, Link, Reader};
 use serde::{Serialize, Serializer};
 use serde_json::json;
@@ -20,7 +20,7 @@ use crate::console::{self, count};
 const FILES_AT_ONCE: usize = 16;
 
 /// It keeps only totals, and goes through the items again for whatever lists them.
-pub struct Report<'a> {
+pub struct FixityReport<'a> {
     inventory: &'a Inventory,
     copies: &'a Copies,
     /// The files and folders that cannot be read.
@@ -32,7 +32,7 @@ pub struct Report<'a> {
     sound_files: usize,
 }
 
-impl Serialize for Report<'_> {
+impl Serialize for FixityReport<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.inventory.items(self.copies).map(|item| {
             let (state, copies) = match item.fixity {
@@ -49,7 +49,7 @@ impl Serialize for Report<'_> {
     }
 }
 
-impl<'a> Report<'a> {
+impl<'a> FixityReport<'a> {
     pub fn new(inventory: &'a Inventory, copies: &'a Copies) -> Self {
         let (mut missing, mut unsound, mut files, mut sound_files) = (0, 0, 0, 0);
         let mut worst = BTreeSet::new();
@@ -117,7 +117,7 @@ impl<'a> Report<'a> {
 }
 
 /// A folder's ends in a slash. A file that is the link itself is `-`, as on standard input.
-fn name(item: &Item) -> String {
+fn name(item: &InventoryItem) -> String {
     match item.link {
         Link::Folder(_) => format!("{}/", item.path),
         Link::File(_) if item.path.is_empty() => "-".to_owned(),

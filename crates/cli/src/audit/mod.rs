@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use sectionstore_client::audit::{
-    self, Copies, Gap, Histories, Inventory, Records, Scope, Shortfall,
+    self, Copies, CountScope, Gap, Histories, Inventory, Records, UnderReplicated,
 };
 use sectionstore_client::{Client, Link, Reference};
 use sectionstore_protocol::Address;
@@ -14,7 +14,7 @@ use sectionstore_protocol::history::Refounding;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use self::fixity::Report;
+use self::fixity::FixityReport;
 use crate::access::{Access, Unconfirmed, raise_alarm};
 use crate::console::{self, Console, count};
 use crate::transfer::{FileLimit, resolve};
@@ -58,7 +58,7 @@ struct Json<'a> {
     unconfirmed: &'a Unconfirmed,
     histories: Option<Value>,
     copies: Option<Value>,
-    files: Option<&'a Report<'a>>,
+    files: Option<&'a FixityReport<'a>>,
 }
 
 impl Args {
@@ -94,14 +94,16 @@ impl Args {
             }
             None => None,
         };
-        let scope = Scope {
+        let scope = CountScope {
             chunks: inventory.as_ref().map(Inventory::chunks).cloned(),
             proved: !self.quick,
         };
         let copies =
             if self.histories_only { None } else { Some(audit::copies(client, &scope).await?) };
-        let files =
-            inventory.as_ref().zip(copies.as_ref()).map(|(all, copies)| Report::new(all, copies));
+        let files = inventory
+            .as_ref()
+            .zip(copies.as_ref())
+            .map(|(all, copies)| FixityReport::new(all, copies));
         drop(bar);
 
         let mut verdict = raise_alarm(client).await;
@@ -119,7 +121,7 @@ impl Args {
         let parts = [
             histories.as_ref().map(histories_text),
             copies.as_ref().map(copies_text),
-            files.as_ref().map(Report::text),
+            files.as_ref().map(FixityReport::text),
         ];
         let mut text = String::from_iter(parts.into_iter().flatten());
         if let Some(warning) = unconfirmed.warning() {
@@ -133,7 +135,7 @@ impl Args {
 fn judge(
     histories: Option<&Histories>,
     copies: Option<&Copies>,
-    files: Option<&Report>,
+    files: Option<&FixityReport>,
 ) -> Result<()> {
     if let Some(fault) = histories.and_then(|histories| histories.fault) {
         bail!("{fault}");
@@ -185,7 +187,7 @@ fn histories_json(histories: &Histories) -> Value {
 
 fn histories_text(histories: &Histories) -> String {
     let verdict = match (&histories.fault, &histories.gaps[..]) {
-        (Some(audit::Fault::Newer { .. }), _) => "NOT CHECKED to the end".into(),
+        (Some(audit::HistoryFault::Newer { .. }), _) => "NOT CHECKED to the end".into(),
         (Some(_), _) => "NOT SOUND".into(),
         (None, []) => "sound, with one chain for each address".into(),
         (None, gaps) => format!(
@@ -224,7 +226,7 @@ fn histories_text(histories: &Histories) -> String {
 
 fn copies_json(copies: &Copies) -> Value {
     let hex = |addresses: &[Address]| Vec::from_iter(addresses.iter().map(Address::to_string));
-    let shortfall = |Shortfall { chunk, copies, lacking }: &Shortfall| json!({ "chunk": chunk.to_string(), "copies": copies, "lacking": hex(lacking) });
+    let shortfall = |UnderReplicated { chunk, copies, lacking }: &UnderReplicated| json!({ "chunk": chunk.to_string(), "copies": copies, "lacking": hex(lacking) });
     json!({
         "chunks": copies.chunks,
         "chunks_by_copies": copies.chunks_by_copies,
@@ -246,7 +248,7 @@ fn copies_text(copies: &Copies) -> String {
     }
     let Copies { missing_spares, surplus, .. } = copies;
     lines.push(format!("  spares still to be filled {missing_spares}, copies elsewhere {surplus}"));
-    for Shortfall { chunk, copies, lacking } in copies.short.iter().take(SHORTFALLS_SHOWN) {
+    for UnderReplicated { chunk, copies, lacking } in copies.short.iter().take(SHORTFALLS_SHOWN) {
         lines.push(format!("  SHORT {chunk}: copies {copies}, none on holders {lacking:?}"));
     }
     if !copies.silent.is_empty() {

@@ -9,12 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
-    Client, Edit, Error, Grant, Link, Name, Publisher, Reference, Root, Version,
+    Client, CollectionVersion, Edit, Error, Grant, Link, Name, Publisher, Reference, Root,
 };
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::Target;
+use super::EditTarget;
 use super::summary::Summary;
 use crate::access::{Access, Permission};
 use crate::console::{self, Console, note, program};
@@ -37,11 +37,11 @@ pub struct Publishing {
     pub permission: Permission,
 }
 
-pub enum Change {
+pub enum CollectionChange {
     /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
     Put {
         link: Link,
-        to: Target,
+        to: EditTarget,
         own_name: Option<String>,
     },
     /// Takes the place of whatever is at `path`.
@@ -51,7 +51,7 @@ pub enum Change {
     },
     Move {
         from: String,
-        to: Target,
+        to: EditTarget,
     },
     Remove(Vec<String>),
 }
@@ -72,7 +72,7 @@ impl Publishing {
         &self,
         console: Console,
         name: &Name,
-        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<Change>,
+        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<CollectionChange>,
     ) -> Result<()> {
         let grant = self.permission.grant()?;
         ensure!(
@@ -109,15 +109,16 @@ impl Publishing {
         client: &Client,
         writer: (&Grant, &Publisher),
         name: &Name,
-        change: &Change,
-    ) -> Result<(Version, Option<Summary>)> {
+        change: &CollectionChange,
+    ) -> Result<(CollectionVersion, Option<Summary>)> {
         // What the change's paths had when the user was shown its summary.
         let mut shown: Option<(Steps, Summary)> = None;
         loop {
             let newest = self.newest(client, name).await?;
-            let is_new = matches!(change, Change::Put { .. });
+            let is_new = matches!(change, CollectionChange::Put { .. });
             ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
-            let mut edit = Edit::new(&client.reader(), newest.as_ref().map(Version::link));
+            let mut edit =
+                Edit::new(&client.reader(), newest.as_ref().map(CollectionVersion::link));
             let (old, mut found) = (edit.link().clone(), Steps::new());
             for (path, link) in change.steps(&edit).await? {
                 found.push((path.clone(), edit.get(&path).await?));
@@ -147,7 +148,7 @@ impl Publishing {
         }
     }
 
-    async fn newest(&self, client: &Client, name: &Name) -> Result<Option<Version>> {
+    async fn newest(&self, client: &Client, name: &Name) -> Result<Option<CollectionVersion>> {
         let began = Instant::now();
         loop {
             match client.newest(name).await {
@@ -161,7 +162,7 @@ impl Publishing {
     }
 
     /// Prints what the edit does to `old`, and fails if it removes much and the user does not agree.
-    async fn confirm(&self, edit: &Edit, old: &Link, change: &Change) -> Result<Summary> {
+    async fn confirm(&self, edit: &Edit, old: &Link, change: &CollectionChange) -> Result<Summary> {
         let summary = match Summary::of(&edit.reader(), old, edit.link()).await {
             // A version that cannot be read must not stand in the way of the one that mends it.
             Err(cause) if self.yes => {
@@ -171,10 +172,13 @@ impl Publishing {
             summary => summary.context("cannot tell what this changes (--yes goes on without)")?,
         };
         note(&summary);
-        if self.yes || matches!(change, Change::Move { .. }) || !summary.removes_much_of(old) {
+        if self.yes
+            || matches!(change, CollectionChange::Move { .. })
+            || !summary.removes_much_of(old)
+        {
             return Ok(summary);
         }
-        if let Change::Put { link: Link::Folder(_), to, own_name } = change {
+        if let CollectionChange::Put { link: Link::Folder(_), to, own_name } = change {
             let inside = format!("{}/{}", to.path, own_name.as_deref().unwrap_or("FOLDER"));
             note(format_args!(
                 "A folder takes the place of what is there. To put it inside, give its whole path: {}",
@@ -194,13 +198,13 @@ impl Publishing {
     }
 }
 
-impl Change {
+impl CollectionChange {
     async fn steps(&self, edit: &Edit) -> Result<Steps> {
         Ok(match self {
             Self::Put { link: link @ Link::File(_), to, own_name } => {
                 vec![(inside(edit, to, own_name.as_deref()).await?, Some(link.clone()))]
             }
-            Self::Put { link, to: Target { path, .. }, .. } | Self::Restore { link, path } => {
+            Self::Put { link, to: EditTarget { path, .. }, .. } | Self::Restore { link, path } => {
                 vec![(path.clone(), Some(link.clone()))]
             }
             Self::Remove(paths) => paths.iter().map(|path| (path.clone(), None)).collect(),
@@ -217,7 +221,7 @@ impl Change {
 }
 
 /// The path of `to`, or of `own_name` in it if it is a folder.
-async fn inside(edit: &Edit, to: &Target, own_name: Option<&str>) -> Result<String> {
+async fn inside(edit: &Edit, to: &EditTarget, own_name: Option<&str>) -> Result<String> {
     if !to.is_folder && !matches!(edit.get(&to.path).await?, Some(Link::Folder(_))) {
         return Ok(to.path.clone());
     }

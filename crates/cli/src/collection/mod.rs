@@ -5,11 +5,11 @@ pub mod show;
 mod summary;
 
 use anyhow::{Result, bail, ensure};
-use sectionstore_client::{Client, Link, Name, Reference, Root, Source};
+use sectionstore_client::{ChunkSource, Client, Link, Name, Reference, Root};
 use sectionstore_protocol::Address;
 use serde_json::json;
 
-pub use self::change::{Change, Publishing};
+pub use self::change::{CollectionChange, Publishing};
 use crate::access::Access;
 use crate::console::Console;
 
@@ -18,14 +18,14 @@ const SAMPLED_CHUNKS: usize = 16;
 
 /// A place in a collection's newest version, which is the only one that can be changed.
 #[derive(Clone)]
-pub struct Target {
+pub struct EditTarget {
     pub name: Name,
     pub path: String,
     /// Whether it was typed with a slash at the end, as a folder to put something in.
     pub is_folder: bool,
 }
 
-impl std::str::FromStr for Target {
+impl std::str::FromStr for EditTarget {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
@@ -45,10 +45,10 @@ impl std::str::FromStr for Target {
 pub struct Move {
     /// The file or folder
     #[arg(value_name = "NAME/FROM")]
-    from: Target,
+    from: EditTarget,
     /// Its new path, or a folder to move it into
     #[arg(value_name = "NAME/TO")]
-    to: Target,
+    to: EditTarget,
     #[command(flatten)]
     publishing: Publishing,
 }
@@ -58,7 +58,9 @@ impl Move {
         let Self { from, to, publishing } = self;
         ensure!(from.name == to.name, "mv stays within a collection: use `cp`, and then `rm`");
         let name = to.name.clone();
-        publishing.run(console, &name, async |_, _| Ok(Change::Move { from: from.path, to })).await
+        publishing
+            .run(console, &name, async |_, _| Ok(CollectionChange::Move { from: from.path, to }))
+            .await
     }
 }
 
@@ -66,7 +68,7 @@ impl Move {
 pub struct Remove {
     /// Files and folders, all of one collection. Earlier versions keep them
     #[arg(value_name = "NAME/PATH", required = true)]
-    targets: Vec<Target>,
+    targets: Vec<EditTarget>,
     #[command(flatten)]
     publishing: Publishing,
 }
@@ -79,7 +81,7 @@ impl Remove {
             "remove from one collection at a time"
         );
         let paths = self.targets.into_iter().map(|target| target.path).collect();
-        self.publishing.run(console, &name, async |_, _| Ok(Change::Remove(paths))).await
+        self.publishing.run(console, &name, async |_, _| Ok(CollectionChange::Remove(paths))).await
     }
 }
 
@@ -90,7 +92,7 @@ pub struct Copy {
     from: Reference,
     /// What to add or replace with it
     #[arg(value_name = "NAME/PATH")]
-    to: Target,
+    to: EditTarget,
     #[command(flatten)]
     publishing: Publishing,
 }
@@ -103,7 +105,7 @@ impl Copy {
             let link = client.resolve(&from).await?.link;
             ensure_saved(client, &link).await?;
             let own_name = from.path.rsplit('/').next().filter(|name| !name.is_empty());
-            Ok(Change::Put { link, to, own_name: own_name.map(str::to_owned) })
+            Ok(CollectionChange::Put { link, to, own_name: own_name.map(str::to_owned) })
         };
         publishing.run(console, &name, copy).await
     }
@@ -132,7 +134,10 @@ impl Restore {
             bail!("say which version to go back to, as in NAME@3: `log NAME` lists them")
         };
         let restore = async |client: &Client, _: &_| {
-            Ok(Change::Restore { link: client.resolve(&from).await?.link, path: from.path.clone() })
+            Ok(CollectionChange::Restore {
+                link: client.resolve(&from).await?.link,
+                path: from.path.clone(),
+            })
         };
         publishing.run(console, name, restore).await
     }
@@ -150,6 +155,6 @@ impl BringBack {
     pub async fn run(self, console: Console) -> Result<()> {
         let bring_back = async |client: &Client| Ok(client.bring_back(self.record).await?);
         let version = self.access.run(bring_back).await?;
-        console.report(&json!(show::Listed::new(&version)), version.root())
+        console.report(&json!(show::ListedVersion::new(&version)), version.root())
     }
 }

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use sectionstore_client::{
-    Client, Difference, Edit, Entry, Error, Link, Name, Reference, Root, Standing, Version,
+    Client, CollectionVersion, Difference, Edit, Error, FolderEntry, Link, Name, NameStatus,
+    Reference, Root,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -20,7 +21,7 @@ const RECORDS_AT_ONCE: usize = 32;
 
 /// A version, for scripts.
 #[derive(Serialize)]
-pub struct Listed {
+pub struct ListedVersion {
     name: Name,
     version: u64,
     link: String,
@@ -31,8 +32,8 @@ pub struct Listed {
     record: String,
 }
 
-impl Listed {
-    pub fn new(version: &Version) -> Self {
+impl ListedVersion {
+    pub fn new(version: &CollectionVersion) -> Self {
         let (link, seconds) = (version.link(), i64::try_from(version.time()).unwrap_or(i64::MAX));
         Self {
             name: version.name().clone(),
@@ -47,28 +48,28 @@ impl Listed {
     }
 }
 
-fn row(version: &Version) -> (Listed, String) {
-    let (listed, root) = (Listed::new(version), version.root().to_string());
+fn row(version: &CollectionVersion) -> (ListedVersion, String) {
+    let (listed, root) = (ListedVersion::new(version), version.root().to_string());
     let (time, size, link) = (&listed.time, size(version.link()), version.link());
     let text = format!("{root:<16} {time}  by {:.8}  {size:<24} {link}", version.publisher());
     (listed, text)
 }
 
-fn warn_unless_confirmed(name: &Name, standing: &Standing) {
+fn warn_unless_confirmed(name: &Name, standing: &NameStatus) {
     if !standing.is_confirmed {
         note(format_args!("warning: {name} may have later versions, as too few elders answer"));
     }
 }
 
 #[derive(clap::Args)]
-pub struct List {
+pub struct ShowList {
     /// A link, NAME or NAME@VERSION, each with a /path if need be [default: list all names]
     what: Option<Reference>,
     #[command(flatten)]
     access: Access,
 }
 
-impl List {
+impl ShowList {
     pub async fn run(self, console: Console) -> Result<()> {
         let list = async |client: &Client| {
             let Some(what) = &self.what else { return names(client, console).await };
@@ -76,10 +77,10 @@ impl List {
                 Link::Folder(folder) => client.reader().list(&folder),
                 link => {
                     let name = what.path.rsplit('/').next().unwrap_or_default().to_owned();
-                    stream::iter([Ok(Entry { name, link })]).boxed()
+                    stream::iter([Ok(FolderEntry { name, link })]).boxed()
                 }
             };
-            let row = |Entry { name, link }| {
+            let row = |FolderEntry { name, link }| {
                 let (kind, slash) =
                     if let Link::Folder(_) = link { ("folder", "/") } else { ("file", "") };
                 let text = format!(
@@ -118,7 +119,7 @@ async fn names(client: &Client, console: Console) -> Result<()> {
 }
 
 #[derive(clap::Args)]
-pub struct Log {
+pub struct ShowLog {
     /// The collection
     name: Name,
     /// Only so many of the latest
@@ -128,7 +129,7 @@ pub struct Log {
     access: Access,
 }
 
-impl Log {
+impl ShowLog {
     pub async fn run(self, console: Console) -> Result<()> {
         let log = async |client: &Client| {
             let (standing, reader) = (client.standing(&self.name).await?, &client.reader());
@@ -207,7 +208,7 @@ impl Diff {
     }
 
     /// What the version before had at the same path, or else an empty folder.
-    async fn before(&self, client: &Client, version: &Version) -> Result<Edit> {
+    async fn before(&self, client: &Client, version: &CollectionVersion) -> Result<Edit> {
         let root = Root::Name(version.name().clone(), Some(version.number() - 1));
         let link = match version.number() {
             1 => None,

@@ -2,11 +2,16 @@
 
 use sectionstore_protocol::network::HOLDERS;
 
-use super::roster::{Home, Roster};
+use super::roster::{NetworkDir, Roster};
 use crate::console::{program, quoted};
 
 /// `saved` is the name of the sample collection.
-pub fn what_next(home: &Home, roster: &Roster, saved: Option<String>, detached: bool) -> String {
+pub fn what_next(
+    home: &NetworkDir,
+    roster: &Roster,
+    saved: Option<String>,
+    detached: bool,
+) -> String {
     let (program, file) = (program(), quoted(&home.roster()));
     let mut lines = Vec::new();
     if roster.nodes.len() < HOLDERS {

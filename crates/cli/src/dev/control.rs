@@ -12,20 +12,20 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::time::sleep;
 
 use super::POLL;
-use super::roster::{Home, Node};
-use crate::limits::Limits;
+use super::roster::{NetworkDir, NodeProcess};
+use crate::limits::LimitFlags;
 
 /// A socket's path holds only about 100 bytes, so both sides move into the network's folder.
 const SOCKET: &str = "dev.sock";
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum ControlRequest {
     /// Gives all nodes.
     List,
     /// Starts the gateways, whose pages show this link.
     Open { collection: Option<String> },
     /// Starts new nodes, and gives them.
-    Add { count: usize, zone: Option<Zone>, limits: Limits },
+    Add { count: usize, zone: Option<Zone>, limits: LimitFlags },
     /// Starts these nodes again, and gives them.
     Restart { indexes: Vec<usize>, wipe: bool },
     /// Ends every process, and then the supervisor.
@@ -33,10 +33,10 @@ pub enum Request {
 }
 
 /// The nodes concerned, or what went wrong.
-pub type Answer = Result<Vec<Node>, String>;
+pub type ControlReply = Result<Vec<NodeProcess>, String>;
 
 /// The supervisor's end. The caller must hold the folder's lock.
-pub fn listen(home: &Home) -> Result<UnixListener> {
+pub fn listen(home: &NetworkDir) -> Result<UnixListener> {
     std::env::set_current_dir(home.path())?;
     if std::fs::exists(SOCKET)? {
         std::fs::remove_file(SOCKET)?;
@@ -47,19 +47,19 @@ pub fn listen(home: &Home) -> Result<UnixListener> {
 }
 
 /// Has the supervisor carry out `request`.
-pub async fn ask(home: &Home, request: &Request) -> Result<Vec<Node>> {
+pub async fn ask(home: &NetworkDir, request: &ControlRequest) -> Result<Vec<NodeProcess>> {
     let Some(mut stream) = connect(home).await? else {
         bail!("the network is not running: start it with `{}`", home.command("dev"));
     };
     let exchange = async {
         send(&mut stream, request).await?;
-        receive::<Answer>(&mut stream).await
+        receive::<ControlReply>(&mut stream).await
     };
     exchange.await.context("the network has stopped")?.map_err(|failure| anyhow!(failure))
 }
 
 /// None if no supervisor runs. Whoever holds the lock is about to listen or about to end.
-pub async fn connect(home: &Home) -> Result<Option<UnixStream>> {
+pub async fn connect(home: &NetworkDir) -> Result<Option<UnixStream>> {
     let before = std::env::current_dir();
     loop {
         std::env::set_current_dir(home.path())?;

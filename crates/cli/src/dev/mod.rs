@@ -19,10 +19,10 @@ use anyhow::Result;
 use sectionstore_protocol::Zone;
 use serde_json::json;
 
-use self::control::Request;
-use self::roster::{Home, Roster};
+use self::control::ControlRequest;
+use self::roster::{NetworkDir, Roster};
 use crate::console::{Console, note};
-use crate::limits::Limits;
+use crate::limits::LimitFlags;
 
 /// Between looks at a lock, a process or a file. Too short to notice, and looking is cheap.
 const POLL: Duration = Duration::from_millis(20);
@@ -37,7 +37,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-struct Place {
+struct DirFlag {
     /// The network's folder. `dev.json` in it has the ticket, the gateways and the nodes
     #[arg(long, default_value = "sectionstore-dev")]
     dir: PathBuf,
@@ -57,9 +57,9 @@ enum Command {
         #[arg(long)]
         wait: bool,
         #[command(flatten)]
-        place: Place,
+        place: DirFlag,
         #[command(flatten)]
-        limits: Limits,
+        limits: LimitFlags,
     },
     /// Kill these nodes if they run, and start them again
     Restart {
@@ -70,16 +70,16 @@ enum Command {
         #[arg(long)]
         wipe: bool,
         #[command(flatten)]
-        place: Place,
+        place: DirFlag,
     },
     /// Stop every process. The folder stays, and `dev` brings the network back
-    Down(Place),
+    Down(DirFlag),
     #[command(hide = true)]
     Keep {
         #[arg(long)]
         owner: Option<u32>,
         #[command(flatten)]
-        place: Place,
+        place: DirFlag,
     },
 }
 
@@ -88,8 +88,8 @@ impl Args {
         match self.command {
             None => self.up.run(console).await,
             Some(Command::Add { count, zone, wait, place, limits }) => {
-                let home = Home::open(&place.dir)?;
-                let request = Request::Add { count: count.into(), zone, limits };
+                let home = NetworkDir::open(&place.dir)?;
+                let request = ControlRequest::Add { count: count.into(), zone, limits };
                 let mut nodes = control::ask(&home, &request).await?;
                 if wait {
                     ready::grow(&home, &mut nodes, count.into()).await?;
@@ -98,38 +98,38 @@ impl Args {
                 report(console, &nodes)
             }
             Some(Command::Restart { indexes, wipe, place }) => {
-                let request = Request::Restart { indexes, wipe };
-                report(console, &control::ask(&Home::open(&place.dir)?, &request).await?)
+                let request = ControlRequest::Restart { indexes, wipe };
+                report(console, &control::ask(&NetworkDir::open(&place.dir)?, &request).await?)
             }
             Some(Command::Down(place)) => {
-                let home = Home::open(&place.dir)?;
+                let home = NetworkDir::open(&place.dir)?;
                 down(&home).await?;
                 note(format_args!("Stopped. To bring it back: {}", home.command("dev")));
                 Ok(())
             }
             Some(Command::Keep { owner, place }) => {
-                supervisor::run(Home::open(&place.dir)?, owner).await
+                supervisor::run(NetworkDir::open(&place.dir)?, owner).await
             }
         }
     }
 }
 
-fn report(console: Console, nodes: &[roster::Node]) -> Result<()> {
-    let line = |node: &roster::Node| {
+fn report(console: Console, nodes: &[roster::NodeProcess]) -> Result<()> {
+    let line = |node: &roster::NodeProcess| {
         format!("node {}  pid {}  address {}\n", node.index, node.process.pid, node.address)
     };
     console.report(&json!({ "nodes": nodes }), nodes.iter().map(line).collect::<String>())
 }
 
 /// Returns once no process of the network is left, whether or not its supervisor was alive.
-async fn down(home: &Home) -> Result<()> {
+async fn down(home: &NetworkDir) -> Result<()> {
     let _lock = loop {
         if let Some(lock) = home.try_lock()? {
             break lock;
         }
         if let Some(mut stream) = control::connect(home).await? {
             // The supervisor hangs up without an answer, and may be doing so already.
-            if control::send(&mut stream, &Request::Down).await.is_ok() {
+            if control::send(&mut stream, &ControlRequest::Down).await.is_ok() {
                 stream.readable().await?;
             }
         }

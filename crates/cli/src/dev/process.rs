@@ -10,7 +10,7 @@ use rustix::process::{Signal, WaitOptions, WaitStatus, wait, waitpid};
 use tokio::time::{Duration, Instant, sleep};
 
 use super::POLL;
-use super::roster::{Process, Roster, State};
+use super::roster::{Process, ProcessState, Roster};
 use crate::signals;
 
 /// A killed process lingers only for as long as a write to its disk takes.
@@ -28,11 +28,11 @@ pub fn command(program: &Path, log: &Path) -> Result<Command> {
 /// Starts a child, which [`next_change`] or [`end_children`] will wait for.
 pub fn start(command: &mut Command, dir: PathBuf, log: PathBuf) -> Result<Process> {
     let child = command.spawn().context("cannot start another process")?;
-    Ok(Process { pid: child.id(), dir, log, state: State::Running })
+    Ok(Process { pid: child.id(), dir, log, state: ProcessState::Running })
 }
 
 /// A child that has been paused, resumed or ended since the last call.
-pub fn next_change() -> Result<Option<(u32, State)>> {
+pub fn next_change() -> Result<Option<(u32, ProcessState)>> {
     match wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED) {
         Err(Errno::CHILD) => Ok(None),
         changed => {
@@ -41,17 +41,17 @@ pub fn next_change() -> Result<Option<(u32, State)>> {
     }
 }
 
-fn state(status: WaitStatus) -> State {
+fn state(status: WaitStatus) -> ProcessState {
     if status.continued() {
-        State::Running
+        ProcessState::Running
     } else if status.stopped() {
-        State::Paused
+        ProcessState::Paused
     } else if status.exit_status() == Some(0)
         || status.terminating_signal().is_some_and(|signal| signal != Signal::ABORT.as_raw())
     {
-        State::Killed
+        ProcessState::Killed
     } else {
-        State::Failed
+        ProcessState::Failed
     }
 }
 
@@ -65,7 +65,7 @@ pub fn end_children<'a>(children: impl IntoIterator<Item = &'a mut Process>) -> 
     for child in children {
         let pid = signals::pid(child.pid)?;
         rustix::io::retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()))?;
-        child.state = State::Killed;
+        child.state = ProcessState::Killed;
     }
     Ok(())
 }
@@ -80,7 +80,7 @@ pub async fn end_strays(roster: &mut Roster) -> Result<()> {
                 ensure!(Instant::now() < deadline, "process {pid} will not end: kill it by hand");
                 signals::send(pid, Signal::KILL)?;
             } else {
-                listed.state = State::Killed;
+                listed.state = ProcessState::Killed;
             }
         }
         sleep(POLL).await;

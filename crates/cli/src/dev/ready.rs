@@ -10,11 +10,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
-use super::control::{self, Request};
-use super::roster::{Home, Node, Process, Roster, State, last_words};
+use super::control::{self, ControlRequest};
+use super::roster::{NetworkDir, NodeProcess, Process, ProcessState, Roster, last_words};
 use super::sample;
 use crate::console;
-use crate::limits::Limits;
+use crate::limits::LimitFlags;
 
 /// Far longer than any one step of growing takes, also on a busy laptop.
 const STALL: Duration = Duration::from_secs(120);
@@ -29,7 +29,7 @@ const WELCOME: &str = "Hello from Sectionstore.\n";
 
 /// Waits until `nodes` take themselves for adults, and adds more until there are `total`.
 /// A node that is killed or paused meanwhile is no longer waited for.
-pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()> {
+pub async fn grow(home: &NetworkDir, nodes: &mut Vec<NodeProcess>, total: usize) -> Result<()> {
     let bar = console::progress("{spinner} {pos} of {len} nodes are adults {wide_bar} {elapsed}");
     bar.set_length(nodes.len().max(total) as u64);
     let mut waiting = nodes.clone();
@@ -48,7 +48,7 @@ pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()
         let room = if adults == 0 { 0 } else { JOINERS.saturating_sub(waiting.len()) };
         let count = room.min(total.saturating_sub(nodes.len()));
         if count > 0 {
-            let request = Request::Add { count, zone: None, limits: Limits::default() };
+            let request = ControlRequest::Add { count, zone: None, limits: LimitFlags::default() };
             let added = control::ask(home, &request).await?;
             waiting.extend_from_slice(&added);
             nodes.extend(added);
@@ -59,7 +59,7 @@ pub async fn grow(home: &Home, nodes: &mut Vec<Node>, total: usize) -> Result<()
 
 /// Waits until the verified map has `nodes` as adults, in sections that have the elders that they
 /// should. Gives the sections.
-pub async fn settle(home: &Home, nodes: &[Node]) -> Result<Vec<Section>> {
+pub async fn settle(home: &NetworkDir, nodes: &[NodeProcess]) -> Result<Vec<Section>> {
     let deadline = Instant::now() + STALL;
     let client = Client::connect(&Roster::load(home)?.ticket.parse()?, None).await?;
     loop {
@@ -78,16 +78,16 @@ pub async fn settle(home: &Home, nodes: &[Node]) -> Result<Vec<Section>> {
 }
 
 /// Those of `nodes` that run now. It is an error if one has failed.
-fn running(home: &Home, nodes: &[Node]) -> Result<Vec<Node>> {
+fn running(home: &NetworkDir, nodes: &[NodeProcess]) -> Result<Vec<NodeProcess>> {
     let roster = Roster::load(home)?;
     let nodes = nodes.iter().filter_map(|node| roster.nodes.get(node.index));
     for node in nodes.clone() {
         check(&node.process).with_context(|| format!("node {} has failed", node.index))?;
     }
-    Ok(nodes.filter(|node| node.process.state == State::Running).cloned().collect())
+    Ok(nodes.filter(|node| node.process.state == ProcessState::Running).cloned().collect())
 }
 
-async fn pause(late: &Node, deadline: Instant) -> Result<()> {
+async fn pause(late: &NodeProcess, deadline: Instant) -> Result<()> {
     let log = late.process.log.display();
     ensure!(Instant::now() < deadline, "node {} does not get ready: see {log}", late.index);
     sleep(INTERVAL).await;
@@ -103,12 +103,12 @@ fn settled_adults(sections: &[Section], params: &Params) -> HashSet<String> {
 }
 
 fn check(process: &Process) -> Result<()> {
-    ensure!(process.state != State::Failed, "{}", last_words(&process.log));
+    ensure!(process.state != ProcessState::Failed, "{}", last_words(&process.log));
     Ok(())
 }
 
 /// Waits until every gateway has saved a small file, and serves the sample as its newest version.
-pub async fn gateways(home: &Home) -> Result<()> {
+pub async fn gateways(home: &NetworkDir) -> Result<()> {
     let deadline = Instant::now() + STALL;
     for index in 0..Roster::load(home)?.gateways.len() {
         loop {

@@ -9,14 +9,14 @@ use sectionstore_protocol::node::Standing;
 use serde::{Deserialize, Serialize};
 
 use crate::console::{program, quoted};
-use crate::limits::Limits;
+use crate::limits::LimitFlags;
 use crate::secret;
 
 /// The folder of a local network. Its path is absolute.
 #[derive(Clone)]
-pub struct Home(PathBuf);
+pub struct NetworkDir(PathBuf);
 
-impl Home {
+impl NetworkDir {
     /// The folder at `dir`, which must hold a network.
     pub fn open(dir: &Path) -> Result<Self> {
         let home = dir.canonicalize().ok().map(Self).filter(|home| home.roster().exists());
@@ -96,7 +96,7 @@ pub struct Roster {
     pub grant: String,
     pub token: String,
     pub gateways: Vec<Gateway>,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeProcess>,
     pub settings: Settings,
 }
 
@@ -108,18 +108,18 @@ pub struct Settings {
     pub gateways: usize,
     pub zones: Option<u16>,
     pub cache_mib: Option<usize>,
-    pub limits: Limits,
+    pub limits: LimitFlags,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Node {
+pub struct NodeProcess {
     pub index: usize,
     #[serde(flatten)]
     pub process: Process,
     pub address: String,
     /// Those that `dev add` gave it. They come before the network's.
     #[serde(default)]
-    pub limits: Limits,
+    pub limits: LimitFlags,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -136,12 +136,12 @@ pub struct Process {
     /// It is on the process's command line, which tells it from a later one with the same pid.
     pub dir: PathBuf,
     pub log: PathBuf,
-    pub state: State,
+    pub state: ProcessState,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum State {
+pub enum ProcessState {
     Running,
     Paused,
     /// A signal ended it, or it left.
@@ -152,30 +152,30 @@ pub enum State {
 
 impl Process {
     pub fn exists(&self) -> bool {
-        matches!(self.state, State::Running | State::Paused)
+        matches!(self.state, ProcessState::Running | ProcessState::Paused)
     }
 }
 
-impl Node {
+impl NodeProcess {
     /// Its status, if it runs and takes itself for an adult.
     pub fn as_adult(&self) -> Option<Status> {
         let Process { pid, dir, state, .. } = &self.process;
         // There is no status, or the last run's, until the node has started.
-        let status = (*state == State::Running).then(|| Status::read(dir).ok())??;
+        let status = (*state == ProcessState::Running).then(|| Status::read(dir).ok())??;
         let is_adult = matches!(status.standing, Standing::Adult | Standing::Elder);
         (status.pid == *pid && is_adult).then_some(status)
     }
 }
 
 impl Roster {
-    pub fn load(home: &Home) -> Result<Self> {
+    pub fn load(home: &NetworkDir) -> Result<Self> {
         let path = home.roster();
         let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         serde_json::from_slice(&text)
             .with_context(|| format!("{} is damaged or of another version", path.display()))
     }
 
-    pub fn save(&self, home: &Home) -> Result<()> {
+    pub fn save(&self, home: &NetworkDir) -> Result<()> {
         secret::replace(&home.roster(), &serde_json::to_string_pretty(self)?)
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use sectionstore_client::{Client, Edit, Grant};
 
-use super::roster::{Home, Roster};
+use super::roster::{NetworkDir, Roster};
 
 /// The name of the collection, which the network's grant is for.
 pub const NAME: &str = "sample";
@@ -47,7 +47,7 @@ stroke='#9c5b43' stroke-width='15' stroke-dasharray='20 7'/>\
 
 /// Writes the collection into `home`, and makes it the first version of [`NAME`]. A network that is
 /// brought back keeps the versions that it has.
-pub async fn save(home: &Home) -> Result<()> {
+pub async fn save(home: &NetworkDir) -> Result<()> {
     let (folder, roster) = (home.path().join("sample"), Roster::load(home)?);
     write(&folder).context("cannot write the sample collection")?;
     let client = Client::connect(&roster.ticket.parse()?, None).await?;

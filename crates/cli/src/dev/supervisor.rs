@@ -19,11 +19,11 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Duration, sleep, timeout};
 
-use super::control::{self, Answer, Request};
+use super::control::{self, ControlReply, ControlRequest};
 use super::process;
-use super::roster::{Gateway, Home, Node, Roster};
+use super::roster::{Gateway, NetworkDir, NodeProcess, Roster};
 use crate::console::note;
-use crate::limits::Limits;
+use crate::limits::LimitFlags;
 use crate::signals::Interrupts;
 use crate::steward::{Steward, Terms};
 use crate::{gateway, secret};
@@ -36,7 +36,7 @@ const TICK: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 struct Supervisor {
-    home: Home,
+    home: NetworkDir,
     /// This program. Asking again later fails once a new build has replaced it.
     program: PathBuf,
     steward: Steward,
@@ -46,7 +46,7 @@ struct Supervisor {
 
 /// Runs the network in `home`, for no longer than the process `owner` lives, if there is one.
 /// Standard input is the folder's lock, so that the lock lasts exactly as long as this process.
-pub async fn run(home: Home, owner: Option<u32>) -> Result<()> {
+pub async fn run(home: NetworkDir, owner: Option<u32>) -> Result<()> {
     let mut interrupts = Interrupts::catch()?;
     rustix::process::setsid().context("cannot leave the terminal")?;
     let listener = control::listen(&home)?;
@@ -73,7 +73,7 @@ impl Supervisor {
         self.start_nodes(
             &Vec::from_iter(0..self.roster.nodes.len().max(1)),
             None,
-            Limits::default(),
+            LimitFlags::default(),
         )?;
         while self.home.roster().exists()
             && owner.is_none_or(|owner| owner == std::os::unix::process::parent_id())
@@ -87,7 +87,7 @@ impl Supervisor {
                 accepted = listener.accept() => {
                     let mut stream = accepted?.0;
                     match timeout(PATIENCE, control::receive(&mut stream)).await {
-                        Ok(Ok(Request::Down)) => break,
+                        Ok(Ok(ControlRequest::Down)) => break,
                         Ok(Ok(request)) => self.answer(request, stream).await,
                         _ => note("a command gave up before it asked anything"),
                     }
@@ -99,25 +99,25 @@ impl Supervisor {
         Ok(())
     }
 
-    async fn answer(&mut self, request: Request, mut stream: UnixStream) {
+    async fn answer(&mut self, request: ControlRequest, mut stream: UnixStream) {
         let result = self.look_around().and_then(|()| self.carry_out(request));
-        let answer: Answer = self.save().and(result).map_err(|error| format!("{error:#}"));
+        let answer: ControlReply = self.save().and(result).map_err(|error| format!("{error:#}"));
         if !matches!(timeout(PATIENCE, control::send(&mut stream, &answer)).await, Ok(Ok(()))) {
             note("a command gave up before it was answered");
         }
     }
 
-    fn carry_out(&mut self, request: Request) -> Result<Vec<Node>> {
+    fn carry_out(&mut self, request: ControlRequest) -> Result<Vec<NodeProcess>> {
         let known = self.roster.nodes.len();
         match request {
-            Request::List | Request::Down => Ok(self.roster.nodes.clone()),
-            Request::Open { collection } => {
+            ControlRequest::List | ControlRequest::Down => Ok(self.roster.nodes.clone()),
+            ControlRequest::Open { collection } => {
                 self.start_gateways(collection.as_deref()).map(|()| Vec::new())
             }
-            Request::Add { count, zone, limits } => {
+            ControlRequest::Add { count, zone, limits } => {
                 self.start_nodes(&Vec::from_iter(known..known + count), zone, limits)
             }
-            Request::Restart { mut indexes, wipe } => {
+            ControlRequest::Restart { mut indexes, wipe } => {
                 indexes.sort_unstable();
                 indexes.dedup();
                 if let Some(index) = indexes.last().filter(|index| **index >= known) {
@@ -131,7 +131,7 @@ impl Supervisor {
                     }
                 }
                 self.look_around()?;
-                self.start_nodes(&indexes, None, Limits::default())
+                self.start_nodes(&indexes, None, LimitFlags::default())
             }
         }
     }
@@ -140,13 +140,18 @@ impl Supervisor {
         &mut self,
         indexes: &[usize],
         zone: Option<Zone>,
-        limits: Limits,
-    ) -> Result<Vec<Node>> {
+        limits: LimitFlags,
+    ) -> Result<Vec<NodeProcess>> {
         indexes.iter().map(|index| self.start_node(*index, zone, limits)).collect()
     }
 
     /// Starts a node that does not run: a listed one, or the next, which gets `zone` and `limits`.
-    fn start_node(&mut self, index: usize, zone: Option<Zone>, limits: Limits) -> Result<Node> {
+    fn start_node(
+        &mut self,
+        index: usize,
+        zone: Option<Zone>,
+        limits: LimitFlags,
+    ) -> Result<NodeProcess> {
         let path = self.home.invite(index);
         let invite = if path.exists() {
             Invite { ticket: self.steward.ticket.clone(), ..fs::read_to_string(&path)?.parse()? }
@@ -172,8 +177,12 @@ impl Supervisor {
         command.args(limits.or(self.roster.settings.limits).flags());
         command.arg("--dir").arg(&dir).arg("--invite").arg(path);
         let address = invite.invitation().address(&self.steward.network).to_string();
-        let node =
-            Node { index, process: process::start(&mut command, dir, log)?, address, limits };
+        let node = NodeProcess {
+            index,
+            process: process::start(&mut command, dir, log)?,
+            address,
+            limits,
+        };
         match self.roster.nodes.get_mut(index) {
             Some(listed) => *listed = node.clone(),
             None => self.roster.nodes.push(node.clone()),
@@ -228,7 +237,7 @@ impl Supervisor {
     fn members(&self) -> Vec<Peer> {
         let mut nodes = Vec::from_iter(&self.roster.nodes);
         nodes.sort_unstable_by_key(|node| node.address.get(48..));
-        let as_member = |node: &Node| {
+        let as_member = |node: &NodeProcess| {
             let status = node.as_adult()?;
             let reach = Arc::new(Reach { sockets: status.sockets, relay: None });
             Some(Peer { key: status.key.parse().ok()?, reach })

@@ -11,11 +11,11 @@ use rustix::process::Signal;
 use sectionstore_protocol::Hash;
 use tokio::time::{Duration, sleep, timeout};
 
-use super::control::{self, Request};
-use super::roster::{Home, Roster, Settings, last_words, typed};
-use super::{POLL, Place, advice, process, ready, sample};
+use super::control::{self, ControlRequest};
+use super::roster::{NetworkDir, Roster, Settings, last_words, typed};
+use super::{DirFlag, POLL, advice, process, ready, sample};
 use crate::console::{Console, count, note};
-use crate::limits::Limits;
+use crate::limits::LimitFlags;
 use crate::signals::{self, Interrupts};
 use crate::steward::{Founder, Steward};
 use crate::{params, secret};
@@ -28,7 +28,7 @@ const LOCK_WAIT: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Up {
     #[command(flatten)]
-    place: Place,
+    place: DirFlag,
     /// How many nodes [default: 16]
     #[arg(long, value_name = "N")]
     nodes: Option<NonZeroUsize>,
@@ -47,7 +47,7 @@ pub struct Up {
     #[command(flatten)]
     params: params::Chosen,
     #[command(flatten)]
-    limits: Limits,
+    limits: LimitFlags,
 }
 
 impl Up {
@@ -57,7 +57,7 @@ impl Up {
         if secret::is_vacant(&self.place.dir) {
             self.params.complete()?;
         }
-        let home = Home::create(&self.place.dir)?;
+        let home = NetworkDir::create(&self.place.dir)?;
         let lock = lock(&home).await?;
         self.prepare(&home).await?;
         let mut supervisor = self.start_supervisor(&home, lock)?;
@@ -85,7 +85,7 @@ impl Up {
     }
 
     /// Leaves a `dev.json` that says what to start, and lists nothing that runs.
-    async fn prepare(&self, home: &Home) -> Result<()> {
+    async fn prepare(&self, home: &NetworkDir) -> Result<()> {
         let mut roster =
             if home.roster().exists() { self.reopen(home)? } else { self.found(home)? };
         process::end_strays(&mut roster).await?;
@@ -101,7 +101,7 @@ impl Up {
         roster.save(home)
     }
 
-    fn reopen(&self, home: &Home) -> Result<Roster> {
+    fn reopen(&self, home: &NetworkDir) -> Result<Roster> {
         let params = *Steward::open(&home.steward())?.network.params();
         ensure!(
             self.params.agrees_with(&params),
@@ -113,7 +113,7 @@ impl Up {
         Roster::load(home)
     }
 
-    fn found(&self, home: &Home) -> Result<Roster> {
+    fn found(&self, home: &NetworkDir) -> Result<Roster> {
         let params = self.params.complete()?;
         let free = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
         let zone = super::zone_of(0, self.zones);
@@ -122,7 +122,7 @@ impl Up {
         let (steward, invite) = Steward::found(&home.steward(), params, founder)?;
         secret::create(&home.invite(0), &invite.to_string())?;
         note(format_args!("Starting a network in {}.", typed(home.path())));
-        let limits = Limits::default();
+        let limits = LimitFlags::default();
         Ok(Roster {
             ticket: steward.ticket.to_string(),
             grant: steward.grant(Some(sample::NAME.parse()?), Some("dev".into()))?.to_string(),
@@ -139,7 +139,7 @@ impl Up {
         })
     }
 
-    fn start_supervisor(&self, home: &Home, lock: File) -> Result<Child> {
+    fn start_supervisor(&self, home: &NetworkDir, lock: File) -> Result<Child> {
         let mut command = process::command(&std::env::current_exe()?, &home.log("dev"))?;
         command.args(["dev", "keep", "--dir"]).arg(home.path()).stdin(lock);
         if !self.detach {
@@ -149,8 +149,8 @@ impl Up {
     }
 
     /// Returns once the network is ready if it is to be left running, and else only on a failure.
-    async fn attend(&self, home: &Home, console: Console) -> Result<()> {
-        let mut nodes = control::ask(home, &Request::List).await?;
+    async fn attend(&self, home: &NetworkDir, console: Console) -> Result<()> {
+        let mut nodes = control::ask(home, &ControlRequest::List).await?;
         ready::grow(home, &mut nodes, Roster::load(home)?.settings.nodes).await?;
         let sections = ready::settle(home, &nodes).await?;
         let writable = sections.iter().all(|section| section.takes_writes());
@@ -159,7 +159,7 @@ impl Up {
         }
         let collection = writable.then(|| sample::NAME.to_owned());
         // Only now, so that they start with a ticket that names many peers.
-        control::ask(home, &Request::Open { collection: collection.clone() }).await?;
+        control::ask(home, &ControlRequest::Open { collection: collection.clone() }).await?;
         if writable {
             ready::gateways(home).await?;
         }
@@ -182,7 +182,7 @@ impl Up {
     }
 }
 
-async fn lock(home: &Home) -> Result<File> {
+async fn lock(home: &NetworkDir) -> Result<File> {
     let waiting = async {
         loop {
             match home.try_lock()? {
@@ -204,7 +204,7 @@ async fn ended(supervisor: &mut Child) {
 }
 
 /// Ends every process of the network, and says whether the supervisor did that itself.
-async fn stop(home: &Home, mut supervisor: Child) -> Result<bool> {
+async fn stop(home: &NetworkDir, mut supervisor: Child) -> Result<bool> {
     if supervisor.try_wait()?.is_none() {
         signals::send(supervisor.id(), Signal::TERM)?;
     }

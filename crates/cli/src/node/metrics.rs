@@ -3,9 +3,9 @@
 use sectionstore_node::Status;
 use sectionstore_protocol::node::{Stall, Standing};
 
-use crate::metrics::Page;
+use crate::metrics::MetricsPage;
 
-pub fn describe(status: &Status, page: &mut Page) {
+pub fn describe(status: &Status, page: &mut MetricsPage) {
     let Status { custody, net, health, standing, .. } = status;
     let is_adult = matches!(standing, Standing::Adult | Standing::Elder);
     page.gauge("adult", "Whether it is an adult of its section", is_adult);

@@ -24,7 +24,7 @@ use sectionstore_node::{Config, Limit, Status, Store};
 use sectionstore_protocol::custody;
 
 use crate::console::{Console, note, program, quoted};
-use crate::limits::Limits;
+use crate::limits::LimitFlags;
 use crate::signals::{self, Interrupts};
 use crate::words;
 
@@ -60,27 +60,27 @@ pub struct Args {
     #[command(flatten)]
     metrics: crate::metrics::Args,
     #[command(flatten)]
-    limits: Limits,
+    limits: LimitFlags,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
     /// Say whether the node is healthy, what it stores and has served, and what to do if it is not
-    Status(Folder),
+    Status(NodeDir),
     /// Open the node's page, which shows how it is and changes its limits
-    Page(Folder),
+    Page(NodeDir),
     /// Take the node off the network, also after a restart, until `node resume`
-    Pause(Folder),
+    Pause(NodeDir),
     /// End a pause
-    Resume(Folder),
+    Resume(NodeDir),
     /// Before the first start, print the node's key, for an invite that no other node can use
-    Key(Folder),
+    Key(NodeDir),
     /// Have a running node hand its chunks over, give up its place, and stop
-    Leave(Folder),
+    Leave(NodeDir),
     /// Run the node in the background, and start it with the machine. Run it again after an upgrade
     Install {
         #[command(flatten)]
-        folder: Folder,
+        folder: NodeDir,
         #[arg(from_global)]
         config: Option<PathBuf>,
     },
@@ -88,14 +88,14 @@ enum Command {
     Uninstall,
     /// What the system runs after `node install`
     #[command(hide = true)]
-    Service(Folder),
+    Service(NodeDir),
     /// Change how much disk a node may use. One that runs makes room at once, and loses no chunk by it
     Capacity {
         /// Such as 500GB or 2TiB
         #[arg(value_parser = |text: &str| crate::limits::argument(Limit::Capacity, text))]
         size: u64,
         #[command(flatten)]
-        folder: Folder,
+        folder: NodeDir,
     },
     /// Change any of a node's limits. One that runs takes it up within seconds
     Limit {
@@ -104,7 +104,7 @@ enum Command {
         /// With its unit, such as 500GB, 10Mbit or unlimited
         value: String,
         #[command(flatten)]
-        folder: Folder,
+        folder: NodeDir,
     },
 }
 
@@ -132,7 +132,7 @@ fn limit_names() -> impl TypedValueParser<Value = Limit> {
 }
 
 #[derive(clap::Args)]
-struct Folder {
+struct NodeDir {
     /// The node's folder
     #[arg(long, default_value_os_t = home::default_dir())]
     dir: PathBuf,
@@ -142,27 +142,28 @@ impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         self.command.iter().filter_map(Command::node).try_for_each(home::ensure_not_mistaken)?;
         match &self.command {
-            Some(Command::Status(Folder { dir })) => return status::show(dir, console),
-            Some(Command::Key(Folder { dir })) => {
+            Some(Command::Status(NodeDir { dir })) => return status::show(dir, console),
+            Some(Command::Key(NodeDir { dir })) => {
                 return console.word("key", Store::reserve_key(dir)?);
             }
-            Some(Command::Leave(Folder { dir })) => return leave::leave(dir).await,
+            Some(Command::Leave(NodeDir { dir })) => return leave::leave(dir).await,
             Some(Command::Capacity { size, folder }) => return set_capacity(&folder.dir, *size),
             Some(Command::Limit { which, value, folder }) => {
                 return set_limit(&folder.dir, *which, value);
             }
-            Some(Command::Page(Folder { dir })) => return page::show(dir, console),
-            Some(Command::Pause(Folder { dir })) => return set_paused(dir, true),
-            Some(Command::Resume(Folder { dir })) => return set_paused(dir, false),
-            Some(Command::Install { folder: Folder { dir }, config }) => {
+            Some(Command::Page(NodeDir { dir })) => return page::show(dir, console),
+            Some(Command::Pause(NodeDir { dir })) => return set_paused(dir, true),
+            Some(Command::Resume(NodeDir { dir })) => return set_paused(dir, false),
+            Some(Command::Install { folder: NodeDir { dir }, config }) => {
                 config.iter().try_for_each(|config| service::ensure_reads(config, dir))?;
                 return service::install(dir);
             }
             Some(Command::Uninstall) => return service::uninstall(),
-            Some(Command::Service(Folder { dir })) => return service::run(dir),
+            Some(Command::Service(NodeDir { dir })) => return service::run(dir),
             None => {}
         }
-        let Limits { capacity, upload_limit: upload, download_limit: download, .. } = self.limits;
+        let LimitFlags { capacity, upload_limit: upload, download_limit: download, .. } =
+            self.limits;
         let config = Config {
             dir: self.dir.expect("clap requires it"),
             invite: self.invite.map(|given| words::parse("invite", &given)).transpose()?,

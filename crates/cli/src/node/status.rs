@@ -27,23 +27,23 @@ const MORE_TRAFFIC: &str = "It keeps what it has, and comes back by itself next 
 
 /// What is known of a node from outside its process.
 #[derive(Serialize)]
-pub struct Report {
+pub struct StatusReport {
     healthy: bool,
     running: bool,
     reachable: bool,
-    pub problems: Vec<Problem>,
+    pub problems: Vec<NodeProblem>,
     #[serde(flatten)]
     pub status: Status,
 }
 
 #[derive(Serialize)]
-pub struct Problem {
+pub struct NodeProblem {
     pub what: String,
     pub advice: String,
 }
 
-fn problem(what: impl Into<String>, advice: impl Into<String>) -> Problem {
-    Problem { what: what.into(), advice: advice.into() }
+fn problem(what: impl Into<String>, advice: impl Into<String>) -> NodeProblem {
+    NodeProblem { what: what.into(), advice: advice.into() }
 }
 
 pub fn show(dir: &Path, console: Console) -> Result<()> {
@@ -54,13 +54,13 @@ pub fn show(dir: &Path, console: Console) -> Result<()> {
         )
     })?;
     let running = signals::runs_on(status.pid, dir);
-    let report = Report::new(dir, status, running)?;
+    let report = StatusReport::new(dir, status, running)?;
     console.report(&report, report.text()?)?;
     ensure!(report.healthy, "the node needs attention");
     Ok(())
 }
 
-fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<Problem>> {
+fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<NodeProblem>> {
     Ok(if !running {
         vec![stopped(status, dir)]
     } else if let Some(rest) = status.rest {
@@ -86,7 +86,7 @@ fn problems(dir: &Path, status: &Status, running: bool) -> Result<Vec<Problem>> 
     })
 }
 
-fn resting(rest: Rest) -> Problem {
+fn resting(rest: Rest) -> NodeProblem {
     match rest {
         Rest::Paused => {
             problem("The node is paused.", "Press Resume on its page, or run `node resume`.")
@@ -97,12 +97,12 @@ fn resting(rest: Rest) -> Problem {
     }
 }
 
-fn of_traffic(status: &Status) -> Option<Problem> {
+fn of_traffic(status: &Status) -> Option<NodeProblem> {
     let what = "This month's traffic is nearly used up, so the node hands its chunks over.";
     (status.traffic.level >= Level::SteppingAside).then(|| problem(what, MORE_TRAFFIC))
 }
 
-fn stopped(status: &Status, dir: &Path) -> Problem {
+fn stopped(status: &Status, dir: &Path) -> NodeProblem {
     let start = start_command(dir);
     match status.standing {
         Standing::Left => problem("The node has left the network.", format!("To rejoin: {start}")),
@@ -114,17 +114,17 @@ fn stopped(status: &Status, dir: &Path) -> Problem {
     }
 }
 
-fn of_history(status: &Status) -> Option<Problem> {
+fn of_history(status: &Status) -> Option<NodeProblem> {
     let what = format!("The node has seen two histories: {}.", status.rivals.as_ref()?);
     Some(problem(what, "Tell the steward at once, and keep this folder as it is."))
 }
 
-fn of_release(status: &Status) -> Option<Problem> {
+fn of_release(status: &Status) -> Option<NodeProblem> {
     let what = format!("The node is too old: {}.", status.outdated?);
     Some(problem(what, "Install the newest release, and start it on this folder. Nothing is lost."))
 }
 
-fn of_place(status: &Status) -> Option<Problem> {
+fn of_place(status: &Status) -> Option<NodeProblem> {
     if let Some(refusal) = &status.refusal {
         let advice = "It keeps trying. If this lasts, show this to the steward.";
         Some(problem(format!("The node is not admitted: {refusal}."), advice))
@@ -142,7 +142,7 @@ fn of_place(status: &Status) -> Option<Problem> {
     }
 }
 
-fn of_seat(status: &Status) -> Option<Problem> {
+fn of_seat(status: &Status) -> Option<NodeProblem> {
     if let Some(error) = &status.voting_error {
         let what = format!("An error has kept the node from voting: {error}.");
         return Some(problem(what, "Report this with the node's log, and then restart it."));
@@ -162,7 +162,7 @@ fn is_reachable(status: &Status) -> bool {
     status.relay.is_some() || status.net.accepted > 0
 }
 
-fn of_reach(status: &Status) -> Option<Problem> {
+fn of_reach(status: &Status) -> Option<NodeProblem> {
     let relays = Vec::from_iter(status.relays.iter().map(ToString::to_string)).join(", ");
     if status.seconds_up < SETTLED_SECONDS || status.relay.is_some() {
         None
@@ -182,7 +182,7 @@ fn of_reach(status: &Status) -> Option<Problem> {
     }
 }
 
-fn of_disk(status: &Status, free: u64) -> Option<Problem> {
+fn of_disk(status: &Status, free: u64) -> Option<NodeProblem> {
     let left = status.custody.capacity.map(|most| most.saturating_sub(status.custody.bytes));
     if free < FULL_BYTES {
         Some(problem("The disk is full.", "Free some space. The node is making room too."))
@@ -199,7 +199,7 @@ fn of_disk(status: &Status, free: u64) -> Option<Problem> {
     }
 }
 
-impl Report {
+impl StatusReport {
     pub fn new(dir: &Path, status: Status, running: bool) -> Result<Self> {
         let problems = problems(dir, &status, running)?;
         let is_cut_off = !running || status.rest.is_some() || status.health.is_cut_off;
@@ -211,7 +211,7 @@ impl Report {
         let Status { custody, net, .. } = &self.status;
         let size = |bytes| ByteSize(bytes).display().si();
         let mut text = String::from(if self.healthy { "The node is healthy.\n" } else { "" });
-        for Problem { what, advice } in &self.problems {
+        for NodeProblem { what, advice } in &self.problems {
             writeln!(text, "{what}\n  {advice}")?;
         }
         writeln!(text)?;

@@ -41,7 +41,10 @@ pub struct Announce {
 
 impl Announcement {
     /// Opens the folder, has `sign` amend its notices, stores them, and hands them over.
-    pub async fn sign(&self, sign: impl FnOnce(&mut Steward) -> Result<()>) -> Result<Signed> {
+    pub async fn sign(
+        &self,
+        sign: impl FnOnce(&mut Steward) -> Result<()>,
+    ) -> Result<StoredNotice> {
         let _lock = lock(&self.dir)?;
         let mut steward = Steward::open(&self.dir)?;
         if let Some(theirs) =
@@ -72,7 +75,7 @@ impl Announcement {
     }
 
     /// Stores the steward's notices, and hands them over if there is a ticket.
-    pub async fn finish(&self, mut steward: Steward) -> Result<Signed> {
+    pub async fn finish(&self, mut steward: Steward) -> Result<StoredNotice> {
         steward.save_ticket(&self.dir)?;
         let (program, file) = (program(), quoted(&self.dir.join(NOTICE_FILE)));
         let command = format!("{program} steward announce {file} --ticket TICKET");
@@ -81,12 +84,12 @@ impl Announcement {
                 "The notice is signed. Hand it over before you give out tickets, invites or grants, \
                  where there is a network:\n  {command}"
             ));
-            return Ok(Signed { steward, nodes: 0 });
+            return Ok(StoredNotice { steward, nodes: 0 });
         };
         let nodes = hand_over(&access, steward.notices.clone()).await;
         let nodes = nodes
             .with_context(|| format!("the notice is signed but not delivered (run `{command}`)"))?;
-        Ok(Signed { steward, nodes })
+        Ok(StoredNotice { steward, nodes })
     }
 
     fn access(&self, steward: &Steward) -> Result<Option<Access>> {
@@ -99,13 +102,13 @@ impl Announcement {
 }
 
 /// A notice that is signed and stored.
-pub struct Signed {
+pub struct StoredNotice {
     pub steward: Steward,
     /// How many have taken it.
     pub nodes: usize,
 }
 
-impl Signed {
+impl StoredNotice {
     /// Reports `what` was done, as text and as the field `done`.
     pub fn report(&self, console: Console, what: impl std::fmt::Display) -> Result<()> {
         let (ticket, versions) = (self.steward.ticket.to_string(), self.steward.notices.versions());

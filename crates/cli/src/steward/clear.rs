@@ -4,14 +4,14 @@ use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use serde_json::json;
 
-use super::folder::{Folder, RootKey, Steward, lock};
+use super::folder::{RootKey, Steward, StewardDir, lock};
 use crate::access::Access;
 use crate::console::{Console, count, note};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
     #[command(flatten)]
     root: RootKey,
     #[command(flatten)]

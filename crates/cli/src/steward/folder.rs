@@ -15,7 +15,7 @@ use sectionstore_protocol::{
     SecretKey, Ticket, Zone, codec,
 };
 
-use super::ledger::{self, Entry};
+use super::ledger::{self, Issued};
 use crate::secret::{self, fresh_key};
 
 pub const KEY_FILE: &str = "key";
@@ -30,7 +30,7 @@ const ROOT_KEY_WORD: &str = "rootkey";
 pub const SERVICE_KEY_WORD: &str = "servicekey";
 
 #[derive(clap::Args)]
-pub struct Folder {
+pub struct StewardDir {
     /// The steward's folder
     #[arg(long, default_value = "steward")]
     pub dir: PathBuf,
@@ -132,7 +132,7 @@ impl Steward {
         secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &codec::to_word(NOTICE_WORD, &notices))?;
-        ledger::create(dir, &Entry::of_invite(&network, &invite, Some("founder".into())))?;
+        ledger::create(dir, &Issued::of_invite(&network, &invite, Some("founder".into())))?;
         Ok((Self { dir: dir.into(), key, notices, network, ticket }, invite))
     }
 
@@ -226,7 +226,7 @@ impl Steward {
         let invites =
             (0..count).map(|_| self.draw(terms.section).map(issue)).collect::<Result<Vec<_>>>()?;
         let entries =
-            invites.iter().map(|invite| Entry::of_invite(network, invite, terms.label.clone()));
+            invites.iter().map(|invite| Issued::of_invite(network, invite, terms.label.clone()));
         ledger::append(&self.dir, &Vec::from_iter(entries))?;
         Ok(invites)
     }
@@ -251,7 +251,7 @@ impl Steward {
         let grant = name
             .into_iter()
             .fold(grant, |grant, name| grant.for_name(&self.network, &self.key, name));
-        ledger::append(&self.dir, &[Entry::of_grant(&grant, label)])?;
+        ledger::append(&self.dir, &[Issued::of_grant(&grant, label)])?;
         Ok(grant)
     }
 }

@@ -21,7 +21,7 @@ const ID_DIGITS: usize = 8;
 
 /// An invite or a grant. A later line with the same `id` replaces an earlier one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct Issued {
     /// `invite` or `grant`, or `unknown` for one that was revoked but not issued here.
     pub kind: String,
     /// The invite's address or the grant's public key, as 64 hex digits.
@@ -38,7 +38,7 @@ pub struct Entry {
     pub revoked: Option<String>,
 }
 
-impl Entry {
+impl Issued {
     pub fn of_invite(network: &Network, invite: &Invite, label: Option<String>) -> Self {
         Self {
             kind: "invite".into(),
@@ -68,7 +68,7 @@ impl Entry {
     }
 }
 
-impl std::fmt::Display for Entry {
+impl std::fmt::Display for Issued {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:7} {:.16}  {}", self.kind, self.id, self.label.as_deref().unwrap_or("-"))?;
         let Self { zone, name, issued, revoked, .. } = self;
@@ -84,12 +84,12 @@ pub fn today() -> String {
 }
 
 /// Makes the ledger of a new network.
-pub fn create(dir: &Path, founder: &Entry) -> Result<()> {
+pub fn create(dir: &Path, founder: &Issued) -> Result<()> {
     secret::create(&dir.join(FILE), &serde_json::to_string(founder)?)
 }
 
 /// Adds `entries`, durably.
-pub fn append(dir: &Path, entries: &[Entry]) -> Result<()> {
+pub fn append(dir: &Path, entries: &[Issued]) -> Result<()> {
     let (mut file, whole_lines) = open(dir)?;
     let mut lines = String::new();
     for entry in entries {
@@ -102,11 +102,11 @@ pub fn append(dir: &Path, entries: &[Entry]) -> Result<()> {
 }
 
 /// All entries as they stand, in the order in which they were issued.
-pub fn read(dir: &Path) -> Result<Vec<Entry>> {
+pub fn read(dir: &Path) -> Result<Vec<Issued>> {
     let (mut entries, mut places) = (Vec::new(), HashMap::new());
     for (number, line) in (1..).zip(String::from_utf8_lossy(&open(dir)?.1).lines()) {
         let entry =
-            serde_json::from_str(line).ok().filter(|e: &Entry| e.id.parse::<Address>().is_ok());
+            serde_json::from_str(line).ok().filter(|e: &Issued| e.id.parse::<Address>().is_ok());
         let entry = entry.with_context(|| {
             format!(
                 "line {number} of {} is damaged: mend it, or restore it from a backup",
@@ -137,8 +137,8 @@ fn open(dir: &Path) -> Result<(File, Vec<u8>)> {
 
 /// What `given` names: a label, the start of an id, or an invite or a grant, itself or in a file.
 /// A whole id or word need not be in the ledger, as a thief's are not.
-pub fn find(ledger: &[Entry], network: &Network, given: &str) -> Result<Vec<Entry>> {
-    let those = |wanted: &dyn Fn(&Entry) -> bool| {
+pub fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>> {
+    let those = |wanted: &dyn Fn(&Issued) -> bool| {
         Vec::from_iter(ledger.iter().filter(|e| wanted(e)).cloned())
     };
     let labelled = those(&|entry| entry.label.as_deref() == Some(given));
@@ -151,18 +151,18 @@ pub fn find(ledger: &[Entry], network: &Network, given: &str) -> Result<Vec<Entr
     }
     let foreign = "is another network's, or forged: name this network's folder with --dir";
     let entry = if let Ok(id) = given.parse::<Address>() {
-        Entry { kind: "unknown".into(), id: id.to_string(), ..Entry::default() }
+        Issued { kind: "unknown".into(), id: id.to_string(), ..Issued::default() }
     } else if let Ok(grant) = words::parse::<Grant>("grant", given) {
         ensure!(grant.verify(network), "that grant {foreign}");
-        Entry::of_grant(&grant, None)
+        Issued::of_grant(&grant, None)
     } else if let Ok(invite) = words::parse::<Invite>("invite", given) {
         ensure!(invite.invitation().verify(network), "that invite {foreign}");
-        Entry::of_invite(network, &invite, None)
+        Issued::of_invite(network, &invite, None)
     } else {
         // It may be a secret that was cut short.
         bail!(
             "{given:.20} is no whole invite or grant, and no label or address in the ledger: see `steward ledger`"
         );
     };
-    Ok(vec![those(&|known| known.id == entry.id).pop().unwrap_or(Entry { issued: None, ..entry })])
+    Ok(vec![those(&|known| known.id == entry.id).pop().unwrap_or(Issued { issued: None, ..entry })])
 }

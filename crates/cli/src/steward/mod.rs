@@ -23,8 +23,8 @@ use sectionstore_protocol::{Name, Prefix, PublicKey, Ticket, Zone};
 use serde_json::json;
 
 use self::announce::Announcement;
-use self::folder::{Folder, ROOT_KEY_FILE, TICKET_FILE};
 pub use self::folder::{Founder, SERVICE_KEY_WORD, Steward, Terms};
+use self::folder::{ROOT_KEY_FILE, StewardDir, TICKET_FILE};
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
 
@@ -37,7 +37,7 @@ pub enum Command {
     /// Print a grant, which lets a publisher write
     Grant(Grants),
     /// List the invites and grants that were issued, and whom each is for
-    Ledger(revoke::Ledger),
+    Ledger(revoke::ShowLedger),
     /// Take back grants or invites
     Revoke(revoke::Revoke),
     /// Revoke an invite and print another for the same person, as after a dead disk
@@ -67,7 +67,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Init {
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
     /// Where other machines can reach the first node, over UDP
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
@@ -87,7 +87,7 @@ pub struct Init {
 #[derive(clap::Args)]
 pub struct Invites {
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
     /// How many
     #[arg(long, short = 'n', default_value = "1")]
     count: NonZeroUsize,
@@ -112,7 +112,7 @@ pub struct Invites {
 #[derive(clap::Args)]
 pub struct Grants {
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
     /// Let it publish versions of the collection with this name, too. That is how a name is made
     #[arg(long)]
     name: Option<Name>,

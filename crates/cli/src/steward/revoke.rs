@@ -7,17 +7,17 @@ use sectionstore_protocol::notice::List;
 use sectionstore_protocol::{Prefix, PublicKey, Zone};
 use serde_json::json;
 
-use super::announce::{Announcement, Signed};
-use super::folder::{Folder, Steward, Terms};
-use super::ledger::{self, Entry};
+use super::announce::{Announcement, StoredNotice};
+use super::folder::{Steward, StewardDir, Terms};
+use super::ledger::{self, Issued};
 use crate::console::{Console, count, note};
 
 #[derive(clap::Args)]
-pub struct Ledger {
+pub struct ShowLedger {
     /// Only this: a label, at least 8 digits of an address, or an invite or a grant
     what: Option<String>,
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
 }
 
 #[derive(clap::Args)]
@@ -47,7 +47,7 @@ pub struct Reissue {
     announcement: Announcement,
 }
 
-impl Ledger {
+impl ShowLedger {
     pub fn run(self, console: Console) -> Result<()> {
         let entries = match self.what {
             Some(what) => find(&self.folder.dir, &[what])?,
@@ -91,14 +91,18 @@ impl Reissue {
 pub fn sign_revocations(steward: &mut Steward) -> Result<()> {
     let mut entries = ledger::read(&steward.dir)?;
     entries.retain(|entry| entry.revoked.is_some());
-    let (revoked, pieces) = List::new(entries.iter().map(Entry::item));
+    let (revoked, pieces) = List::new(entries.iter().map(Issued::item));
     let Steward { notices, network, key, .. } = steward;
     notices.amend_steward(network, &key.secret, |notice| notice.revoked = revoked)?;
     notices.add_pieces(&pieces);
     Ok(())
 }
 
-async fn revoke(announcement: &Announcement, entries: &[Entry], yes: bool) -> Result<Signed> {
+async fn revoke(
+    announcement: &Announcement,
+    entries: &[Issued],
+    yes: bool,
+) -> Result<StoredNotice> {
     note(format_args!(
         "{}\nA revoked grant writes nothing more, and what it has saved stays. A revoked invite admits \
          nobody, and its node is removed.",
@@ -108,19 +112,19 @@ async fn revoke(announcement: &Announcement, entries: &[Entry], yes: bool) -> Re
     let sign = |steward: &mut Steward| {
         let new = entries.iter().filter(|entry| entry.revoked.is_none()).cloned();
         let new =
-            Vec::from_iter(new.map(|entry| Entry { revoked: Some(ledger::today()), ..entry }));
+            Vec::from_iter(new.map(|entry| Issued { revoked: Some(ledger::today()), ..entry }));
         ledger::append(&steward.dir, &new)?;
         sign_revocations(steward)
     };
     announcement.sign(sign).await
 }
 
-fn find(dir: &Path, given: &[String]) -> Result<Vec<Entry>> {
+fn find(dir: &Path, given: &[String]) -> Result<Vec<Issued>> {
     let (network, all) = (Steward::open(dir)?.network, ledger::read(dir)?);
     let found = given.iter().map(|given| ledger::find(&all, &network, given));
     Ok(found.collect::<Result<Vec<_>>>()?.concat())
 }
 
-fn lines(entries: &[Entry]) -> String {
+fn lines(entries: &[Issued]) -> String {
     Vec::from_iter(entries.iter().map(ToString::to_string)).join("\n")
 }

@@ -11,7 +11,7 @@ use super::announce::Announcement;
 use super::folder::{
     KEY_FILE, KEY_WORD, RootKey, SERVICE_KEY_FILE, SERVICE_KEY_WORD, Steward, lock,
 };
-use super::ledger::{self, Entry};
+use super::ledger::{self, Issued};
 use super::revoke::sign_revocations;
 use crate::console::{Console, count, note, quoted};
 use crate::secret::{self, fresh_key};
@@ -33,7 +33,7 @@ pub struct Contacts {
 #[derive(clap::Args)]
 pub struct ReplaceKey {
     /// Whose key is lost or stolen
-    whose: Role,
+    whose: KeyRole,
     /// Do it, and do not only say what would happen
     #[arg(long)]
     yes: bool,
@@ -44,7 +44,7 @@ pub struct ReplaceKey {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Role {
+enum KeyRole {
     Steward,
     Service,
 }
@@ -92,7 +92,7 @@ impl ReplaceKey {
         let pieces = steward.notices.clone();
         steward.take_roots(&theirs);
         let what = match self.whose {
-            Role::Steward => {
+            KeyRole::Steward => {
                 self.replace_stewards(&mut steward, &root, &members)?;
                 let Steward { notices, network, key, .. } = &mut steward;
                 notices.amend_steward(network, &key.secret, |notice| *notice = before)?;
@@ -100,7 +100,7 @@ impl ReplaceKey {
                 sign_revocations(&mut steward)?;
                 "replaced the steward's key"
             }
-            Role::Service => {
+            KeyRole::Service => {
                 self.replace_services(&mut steward, &root)?;
                 "replaced the service's key"
             }
@@ -116,7 +116,7 @@ impl ReplaceKey {
     ) -> Result<()> {
         let mut entries = ledger::read(&steward.dir)?;
         entries.retain(|entry| entry.revoked.is_none());
-        let items = BTreeSet::from_iter(entries.iter().map(Entry::item));
+        let items = BTreeSet::from_iter(entries.iter().map(Issued::item));
         note(format_args!(
             "All that the old key has signed becomes void, but for the {} invites and grants in the ledger.",
             items.len()

@@ -7,13 +7,13 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
-use sectionstore_client::cover::{Cover, Line, Outcome};
+use sectionstore_client::cover::{Cover, LineOutcome, TakedownLine};
 use sectionstore_client::{Client, Link, Reference, Root, audit};
 use sectionstore_protocol::notice::{List, Takedown};
 use sectionstore_protocol::{Address, PublicKey};
 use serde_json::json;
 
-use super::folder::{Folder, RootKey, Steward, lock};
+use super::folder::{RootKey, Steward, StewardDir, lock};
 use super::ledger;
 use super::withdrawals::{Withdrawal, Withdrawals};
 use crate::access::Access;
@@ -33,7 +33,7 @@ pub struct Withdraw {
     #[arg(long)]
     overrule: bool,
     #[command(flatten)]
-    common: Common,
+    common: SharedFlags,
 }
 
 #[derive(clap::Args)]
@@ -63,13 +63,13 @@ pub struct Purge {
     #[command(flatten)]
     root_key: RootKey,
     #[command(flatten)]
-    common: Common,
+    common: SharedFlags,
 }
 
 #[derive(clap::Args)]
-struct Common {
+struct SharedFlags {
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
     #[command(flatten)]
     access: Access,
     /// Do not ask before it acts
@@ -77,7 +77,7 @@ struct Common {
     yes: bool,
 }
 
-impl Common {
+impl SharedFlags {
     /// Runs `work` with a client that may read withdrawn chunks, and has the network's notices.
     async fn run(
         &self,
@@ -195,7 +195,7 @@ impl Withdraw {
         grants.retain(|entry| entry.kind != "invite");
         ensure!(!grants.is_empty(), "that is an invite, which writes nothing: give a grant");
         // A stamp says who has written a chunk, and not who needs it. So the list is of addresses.
-        let stored = [Line::of_chunks(audit::stored(client).await?)];
+        let stored = [TakedownLine::of_chunks(audit::stored(client).await?)];
         let Cover { lines, unread } = client.cover(&stored, &self.spare).await?;
         if let Some(cause) = unread {
             bail!("cannot tell what the collections use: {cause}");
@@ -215,7 +215,7 @@ impl Withdraw {
 }
 
 /// Says which of the two steps that should come first has been left out.
-async fn warn_of_what_stays(client: &Client, grant: &ledger::Entry) -> Result<()> {
+async fn warn_of_what_stays(client: &Client, grant: &ledger::Issued) -> Result<()> {
     let (publisher, program) = (PublicKey(grant.item()), program());
     if grant.revoked.is_none() {
         note(format_args!(
@@ -340,7 +340,7 @@ async fn announce(client: &Client, mut steward: Steward, dir: &Path) -> Result<(
     Ok(client.announce(steward.notices).await.map(drop)?)
 }
 
-fn effect(withdrawal: &Withdrawal, outcome: &Outcome) -> String {
+fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {
     let Withdrawal { number, what, place, withdrawn, .. } = withdrawal;
     let size = place.iter().map(|(.., link)| format!(", {}", ByteSize(link.bytes())));
     let mut text = format!(

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use sectionstore_client::Link;
-use sectionstore_client::cover::{Cover, Line, Target};
+use sectionstore_client::cover::{Cover, TakedownLine, Target};
 use sectionstore_protocol::Address;
 use serde::{Deserialize, Serialize};
 
@@ -38,11 +38,13 @@ pub struct Withdrawal {
 }
 
 impl Withdrawal {
-    pub fn line(&self) -> Line {
+    pub fn line(&self) -> TakedownLine {
         let known = Vec::from_iter(self.withdrawn.iter().copied());
         match self.place.clone() {
-            Some((root, path, link)) => Line { root, path, target: Target::Found(link), known },
-            None => Line::of_chunks(known),
+            Some((root, path, link)) => {
+                TakedownLine { root, path, target: Target::Found(link), known }
+            }
+            None => TakedownLine::of_chunks(known),
         }
     }
 }
@@ -80,7 +82,7 @@ impl Withdrawals {
         })
     }
 
-    pub fn lines(&self) -> Vec<Line> {
+    pub fn lines(&self) -> Vec<TakedownLine> {
         self.all.iter().map(Withdrawal::line).collect()
     }
 

@@ -121,7 +121,7 @@ fn a_pause_and_the_pages_address_outlast_a_restart() -> Result<()> {
 }
 
 #[test]
-fn other_sites_and_other_users_can_neither_read_the_page_nor_give_orders() -> Result<()> {
+fn other_sites_and_other_users_can_neither_read_the_page_nor_control_the_node() -> Result<()> {
     let shell = Shell::new();
     shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
     let (dir, _node) = (shell.path("founder"), shell.spawn("node --dir founder", "log"));

@@ -28,7 +28,7 @@ const PROOFS_AT_ONCE: usize = 4;
 
 /// What to count.
 #[derive(Clone, Debug)]
-pub struct Scope {
+pub struct CountScope {
     /// These chunks, or else all that any member has.
     pub chunks: Option<BTreeSet<Address>>,
     /// Whether a copy counts only once it is proved.
@@ -43,7 +43,7 @@ pub struct Copies {
     /// For each number of copies, how many chunks have it.
     pub chunks_by_copies: BTreeMap<usize, usize>,
     /// The chunks that are not on all five of their holders.
-    pub short: Vec<Shortfall>,
+    pub short: Vec<UnderReplicated>,
     /// Copies that spares have yet to fetch. That breaks no promise.
     pub missing_spares: usize,
     /// Copies on nodes that are neither holders nor spares. Nor does that.
@@ -54,7 +54,7 @@ pub struct Copies {
 
 /// A chunk that is not at full replication.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Shortfall {
+pub struct UnderReplicated {
     /// Its address.
     pub chunk: Address,
     /// Its copies, anywhere.
@@ -75,7 +75,7 @@ pub(super) async fn count(
     nodes: &impl Nodes,
     params: &Params,
     sections: &[Section],
-    (scope, takedowns): (&Scope, &Takedowns),
+    (scope, takedowns): (&CountScope, &Takedowns),
 ) -> Copies {
     let members =
         sections.iter().flat_map(|section| section.members.iter().map(move |m| (section, m)));
@@ -112,7 +112,7 @@ pub(super) async fn count(
 }
 
 pub(super) async fn stored(nodes: &impl Nodes, sections: &[Section]) -> Vec<Address> {
-    let (all, mut stored) = (&Scope { chunks: None, proved: false }, Vec::new());
+    let (all, mut stored) = (&CountScope { chunks: None, proved: false }, Vec::new());
     for section in sections {
         let lists = section.members.values().map(|member| list(nodes, section, member.key, all));
         let (mut lists, mut own) =
@@ -136,7 +136,7 @@ async fn list(
     nodes: &impl Nodes,
     section: &Section,
     key: PublicKey,
-    scope: &Scope,
+    scope: &CountScope,
 ) -> Option<BTreeMap<Address, u32>> {
     let mut prefixes = vec![Prefix::ROOT];
     if let Some(chunks) = &scope.chunks {
@@ -227,7 +227,7 @@ fn tally(
         found.missing_spares += missing_spares;
         found.surplus += copies - (keepers.len() - lacking.len() - missing_spares);
         if holders.len() - lacking.len() < HOLDERS {
-            found.short.push(Shortfall { chunk, copies, lacking });
+            found.short.push(UnderReplicated { chunk, copies, lacking });
         }
     }
     found

@@ -14,8 +14,8 @@ use crate::file::Shape;
 use crate::folder::MAX_NESTING;
 use crate::manifest::Manifest;
 use crate::reader::walk;
-use crate::tree::{Below, Branch, Seen};
-use crate::{Entry, Error, Link, Reader};
+use crate::tree::{Below, Branch, SeenManifests};
+use crate::{Error, FolderEntry, Link, Reader};
 
 /// All that lies under a link.
 pub struct Inventory {
@@ -29,7 +29,7 @@ pub struct Inventory {
 
 /// A file, or a folder's own listing.
 #[derive(Debug)]
-pub struct Item {
+pub struct InventoryItem {
     /// From the link, with `/` between names. The link itself has the empty path.
     pub path: String,
     /// Its own link.
@@ -55,7 +55,7 @@ pub enum Fixity {
 impl Inventory {
     /// Reads the manifests under `link`, and goes on past those that cannot be read.
     pub async fn take(reader: &Reader, link: &Link) -> Result<Self, Error> {
-        let (shape, seen) = (reader.shape(), Seen::default());
+        let (shape, seen) = (reader.shape(), SeenManifests::default());
         let (manifests, mut chunks) = (Mutex::new(HashMap::new()), BTreeSet::new());
         let open = async |branch: Branch| {
             if branch.is_data() || !seen.is_new(&branch) {
@@ -92,10 +92,13 @@ impl Inventory {
 
     /// Each item, given the `copies` of [`Self::chunks`]. A folder comes just before its entries, and
     /// those in the order of their names.
-    pub fn items(&self, copies: &Copies) -> impl Iterator<Item = Item> + use<'_> {
+    pub fn items(&self, copies: &Copies) -> impl Iterator<Item = InventoryItem> + use<'_> {
         let short = copies.short.iter().map(|short| (short.chunk, short.copies)).collect();
-        let root =
-            Step::Entry("".into(), Entry { name: String::new(), link: self.link.clone() }, 0);
+        let root = WalkItem::Entry(
+            "".into(),
+            FolderEntry { name: String::new(), link: self.link.clone() },
+            0,
+        );
         Items { inventory: self, short, judged: HashMap::new(), stack: vec![root] }
     }
 
@@ -109,56 +112,56 @@ struct Items<'a> {
     short: BTreeMap<Address, usize>,
     /// Manifests, by their identity.
     judged: HashMap<Hash, Fixity>,
-    stack: Vec<Step>,
+    stack: Vec<WalkItem>,
 }
 
 /// Each with the path of its folder, which is shared as it may be long, and how deep it lies.
-enum Step {
-    Entry(Arc<str>, Entry, u32),
+enum WalkItem {
+    Entry(Arc<str>, FolderEntry, u32),
     Page(Arc<str>, Branch, u32),
 }
 
 impl Iterator for Items<'_> {
-    type Item = Item;
+    type Item = InventoryItem;
 
-    fn next(&mut self) -> Option<Item> {
+    fn next(&mut self) -> Option<InventoryItem> {
         loop {
             match self.stack.pop()? {
-                Step::Entry(folder, Entry { name, link }, nesting) => {
+                WalkItem::Entry(folder, FolderEntry { name, link }, nesting) => {
                     let slash = if folder.is_empty() { "" } else { "/" };
                     return Some(self.item(format!("{folder}{slash}{name}"), link, nesting));
                 }
-                Step::Page(path, page, nesting) => self.turn(&path, &page, nesting),
+                WalkItem::Page(path, page, nesting) => self.turn(&path, &page, nesting),
             }
         }
     }
 }
 
 impl Items<'_> {
-    fn item(&mut self, path: String, link: Link, nesting: u32) -> Item {
+    fn item(&mut self, path: String, link: Link, nesting: u32) -> InventoryItem {
         let is_folder = matches!(link, Link::Folder(_));
         let top = Branch::top(self.inventory.shape, &link).ok();
         // `get` refuses a folder that lies so deep.
         let Some(top) = top.filter(|_| !is_folder || nesting < MAX_NESTING) else {
-            return Item { path, link, fixity: Fixity::Missing };
+            return InventoryItem { path, link, fixity: Fixity::Missing };
         };
         let fixity = self.worst(&top);
         if is_folder {
             self.stack.extend(
-                top.into_iter().map(|page| Step::Page(path.as_str().into(), page, nesting)),
+                top.into_iter().map(|page| WalkItem::Page(path.as_str().into(), page, nesting)),
             );
         }
-        Item { path, link, fixity }
+        InventoryItem { path, link, fixity }
     }
 
     fn turn(&mut self, path: &Arc<str>, page: &Branch, nesting: u32) {
         match self.inventory.open(page) {
             Some(Below::Branches(pages)) => {
-                let step = |page| Step::Page(path.clone(), page, nesting);
+                let step = |page| WalkItem::Page(path.clone(), page, nesting);
                 self.stack.extend(pages.into_iter().rev().map(step));
             }
             Some(Below::Entries(entries)) => {
-                let step = |entry| Step::Entry(path.clone(), entry, nesting + 1);
+                let step = |entry| WalkItem::Entry(path.clone(), entry, nesting + 1);
                 self.stack.extend(entries.into_iter().rev().map(step));
             }
             None => {}

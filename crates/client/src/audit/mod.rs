@@ -15,12 +15,12 @@ mod tests;
 use std::sync::Mutex;
 use std::time::Duration;
 
-pub use copies::{Copies, Scope, Shortfall};
-pub use fixity::{Fixity, Inventory, Item};
+pub use copies::{Copies, CountScope, UnderReplicated};
+pub use fixity::{Fixity, Inventory, InventoryItem};
 use futures_util::{StreamExt, stream};
 pub use records::Records;
 use replay::Replay;
-pub use replay::{Fault, Gap, Histories};
+pub use replay::{Gap, Histories, HistoryFault};
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::map::Map;
@@ -48,7 +48,7 @@ pub async fn histories(client: &Client, records: &Records) -> Result<Histories, 
 }
 
 /// Counts the copies of the chunks in `scope`, and compares them with where they should be.
-pub async fn copies(client: &Client, scope: &Scope) -> Result<Copies, Error> {
+pub async fn copies(client: &Client, scope: &CountScope) -> Result<Copies, Error> {
     let sections = client.sections().await?;
     let takedowns = client.fresh_takedowns().await?;
     Ok(copies::count(client, client.network().params(), &sections, (scope, &takedowns)).await)

@@ -35,7 +35,7 @@ pub struct Records {
 
 /// One item in a file of kept entries.
 #[derive(Serialize, Deserialize)]
-enum Item {
+enum RecordItem {
     Entry(Entry),
     /// The section that the entries since the last head lead to.
     Head(Section),
@@ -100,11 +100,11 @@ fn replay_file(path: &Path, network: &Network, start: &Bookmark, old: u32) -> io
     let (mut replay, mut entries) = (Replay::new(network, start, old, Vec::new()), BTreeMap::new());
     while !file.fill_buf()?.is_empty() {
         match read_item(&mut file)? {
-            Item::Entry(entry) => {
+            RecordItem::Entry(entry) => {
                 entry.verify(network).map_err(io::Error::other)?;
                 entries.insert(entry.header().hash(), entry);
             }
-            Item::Head(head) => drop(replay.follow(&head, std::mem::take(&mut entries))),
+            RecordItem::Head(head) => drop(replay.follow(&head, std::mem::take(&mut entries))),
         }
     }
     replay.finish().1.map_err(io::Error::other)
@@ -119,8 +119,8 @@ pub(super) struct Writer {
 impl Writer {
     pub fn append(&mut self, head: &Section, entries: &[Entry]) -> Result<(), Error> {
         let Some(file) = &mut self.entries else { return Ok(()) };
-        let items = entries.iter().cloned().map(Item::Entry);
-        items.chain([Item::Head(head.clone())]).try_for_each(|item| file.write(&item))
+        let items = entries.iter().cloned().map(RecordItem::Entry);
+        items.chain([RecordItem::Head(head.clone())]).try_for_each(|item| file.write(&item))
     }
 
     /// The entries go first. After a crash in between, the next audit fetches and writes them again.

@@ -44,7 +44,7 @@ pub struct Histories {
     /// Entries that follow a gap, and so could not be replayed. They are not among `entries`.
     pub unreplayed: usize,
     /// The first thing found wrong.
-    pub fault: Option<Fault>,
+    pub fault: Option<HistoryFault>,
 }
 
 /// An entry that a later one names, and that no member gives.
@@ -61,7 +61,7 @@ pub struct Gap {
 /// Why the histories cannot be called sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
-pub enum Fault {
+pub enum HistoryFault {
     #[error("no member gives entry {entry} of section /{prefix}: audit again when more are up")]
     Withheld { prefix: Prefix, entry: Hash },
     #[error("entry {entry} of section /{prefix} breaks the rules ({why}): tell the steward")]
@@ -76,8 +76,8 @@ pub enum Fault {
     Untiled,
 }
 
-fn fork(header: &Header) -> Fault {
-    Fault::Fork { prefix: header.authority.prefix, entry: header.hash() }
+fn fork(header: &Header) -> HistoryFault {
+    HistoryFault::Fork { prefix: header.authority.prefix, entry: header.hash() }
 }
 
 /// Where an audit has ended, and the next one begins.
@@ -127,7 +127,7 @@ pub(super) fn parents(entry: &Entry) -> impl Iterator<Item = (Hash, Prefix)> {
 
 /// Checks that each entry is signed by elders whom its parent names. For entries that cannot be
 /// replayed, nothing else does.
-fn check_signers(entries: &[Entry]) -> Result<(), Fault> {
+fn check_signers(entries: &[Entry]) -> Result<(), HistoryFault> {
     let headers = BTreeMap::from_iter(entries.iter().map(|e| (e.header().hash(), e.header())));
     let names = |parent: &&Header, header: &Header| {
         parent.outcomes.iter().any(|outcome| outcome.authority == header.authority.id())
@@ -148,7 +148,7 @@ pub(super) struct Replay<'a> {
     /// For each authority that has signed, the generations in which all its entries are known.
     terms: BTreeMap<Hash, RangeInclusive<Generation>>,
     /// The gaps and the entries that follow from them, each with the fault that it is for a head.
-    unjudged: BTreeMap<Hash, Option<Fault>>,
+    unjudged: BTreeMap<Hash, Option<HistoryFault>>,
     /// What members stand at, by its hash, until the replay meets it.
     shown: BTreeMap<Hash, Vec<Arc<Certified>>>,
     heads: Vec<Section>,
@@ -223,9 +223,9 @@ impl<'a> Replay<'a> {
     }
 
     /// What has been found, and if there is no fault, where the next audit can begin.
-    pub fn finish(mut self) -> (Histories, Result<Bookmark, Fault>) {
+    pub fn finish(mut self) -> (Histories, Result<Bookmark, HistoryFault>) {
         let prefixes = self.heads.iter().map(|head| head.prefix());
-        let untiled = (!tiles(Prefix::ROOT, prefixes)).then_some(Fault::Untiled);
+        let untiled = (!tiles(Prefix::ROOT, prefixes)).then_some(HistoryFault::Untiled);
         let conflicting = self.shown.values().flatten().find(|seen| self.is_fork(seen));
         self.found.fault =
             untiled.or(self.found.fault).or(conflicting.map(|seen| fork(&seen.header)));
@@ -253,7 +253,7 @@ impl<'a> Replay<'a> {
                 picked.push(entry);
             } else {
                 let dropped = depth >= self.old;
-                let fault = Fault::Withheld { prefix, entry: hash };
+                let fault = HistoryFault::Withheld { prefix, entry: hash };
                 self.unjudged.insert(hash, (!dropped).then_some(fault));
                 self.found.gaps.push(Gap { prefix, entry: hash, dropped });
             }
@@ -262,7 +262,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Notes an entry of the history. No term has two for one generation.
-    fn place(&mut self, certified: &Certified) -> Result<(), Fault> {
+    fn place(&mut self, certified: &Certified) -> Result<(), HistoryFault> {
         let header = &certified.header;
         let (term, generation) = (header.authority.id(), header.generation);
         self.shown.remove(&header.hash());
@@ -283,7 +283,7 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn apply(&mut self, entry: &Entry) -> Result<(), Fault> {
+    fn apply(&mut self, entry: &Entry) -> Result<(), HistoryFault> {
         let header = entry.header();
         let prefix = header.authority.prefix;
         if self.start.is_past(header) {
@@ -309,12 +309,12 @@ impl<'a> Replay<'a> {
         }
         let parent = self.take(prefix, header.parent).ok_or_else(|| fork(header))?;
         if !Release::OWN.knows_rules(parent.protocol) {
-            return Err(Fault::Newer { prefix, protocol: parent.protocol });
+            return Err(HistoryFault::Newer { prefix, protocol: parent.protocol });
         }
         let draft = Draft { header: header.clone(), change: entry.change.clone() };
         let next = (parent.check(self.network, &draft))
             .and_then(|()| parent.advance(self.network, entry))
-            .map_err(|why| Fault::Invalid { prefix, entry: header.hash(), why })?;
+            .map_err(|why| HistoryFault::Invalid { prefix, entry: header.hash(), why })?;
         match &*entry.change {
             Change::Handover { .. } => self.found.handovers += 1,
             Change::Split { .. } => self.found.splits += 1,
@@ -333,7 +333,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Ends the chain of the `sealed` side. If that has a gap, the merge commit brings the state to go on with.
-    fn absorb(&mut self, absorb: &Header, sealed: &Section) -> Result<(), Fault> {
+    fn absorb(&mut self, absorb: &Header, sealed: &Section) -> Result<(), HistoryFault> {
         if !self.unjudged.contains_key(&sealed.head()) {
             return self.take(sealed.prefix(), sealed.head()).map(drop).ok_or_else(|| fork(absorb));
         }
@@ -351,13 +351,13 @@ impl<'a> Replay<'a> {
         self.owners.remove(&prefix).filter(|section| section.head() == head)
     }
 
-    fn ends_in(&mut self, head: &Section) -> Result<(), Fault> {
+    fn ends_in(&mut self, head: &Section) -> Result<(), HistoryFault> {
         let (prefix, entry) = (head.prefix(), head.head());
         if let Some(fault) = self.unjudged.get(&entry) {
             return fault.map_or(Ok(()), Err);
         }
         let replayed = self.take(prefix, entry).filter(|section| section.state == head.state);
-        replayed.map(drop).ok_or(Fault::Fork { prefix, entry })
+        replayed.map(drop).ok_or(HistoryFault::Fork { prefix, entry })
     }
 
     /// An entry outside the history is harmless if it is forged or abandoned, or if it lies before or

@@ -21,9 +21,9 @@ const FILTER_WORDS: usize = 1 << 19;
 const COLLECTION: u32 = u32::MAX;
 
 /// An address, and the index of the line that it lies under, in big-endian order.
-type Record = [u8; 36];
+type JoinRow = [u8; 36];
 
-pub(super) struct Join {
+pub(super) struct HashJoin {
     /// Keyed, as a publisher can name any addresses, and could otherwise fill one partition.
     hasher: RandomState,
     filter: Vec<u64>,
@@ -34,12 +34,12 @@ pub(super) struct Join {
 
 #[derive(Clone, Default)]
 struct Partition {
-    records: Vec<Record>,
+    records: Vec<JoinRow>,
     /// Where its full blocks start in the file.
     blocks: Vec<u64>,
 }
 
-impl Join {
+impl HashJoin {
     pub fn new() -> Self {
         Self {
             hasher: RandomState::new(),
@@ -71,7 +71,7 @@ impl Join {
     pub fn finish(self, mut each: impl FnMut(usize, Address, bool)) -> io::Result<()> {
         for Partition { mut records, blocks } in self.partitions {
             for offset in blocks {
-                let mut block = vec![[0; size_of::<Record>()]; BLOCK_RECORDS];
+                let mut block = vec![[0; size_of::<JoinRow>()]; BLOCK_RECORDS];
                 let file = self.file.as_ref().expect("a block has been written");
                 file.read_exact_at(block.as_flattened_mut(), offset)?;
                 records.append(&mut block);
@@ -98,7 +98,7 @@ impl Join {
 
     fn push(&mut self, partition: usize, chunk: &Address, line: u32) -> io::Result<()> {
         let Partition { records, blocks } = &mut self.partitions[partition];
-        let mut record = [0; size_of::<Record>()];
+        let mut record = [0; size_of::<JoinRow>()];
         record[..32].copy_from_slice(&chunk.0);
         record[32..].copy_from_slice(&line.to_be_bytes());
         records.push(record);
@@ -116,6 +116,6 @@ impl Join {
     }
 }
 
-fn split(&[chunk @ .., a, b, c, d]: &Record) -> (Address, u32) {
+fn split(&[chunk @ .., a, b, c, d]: &JoinRow) -> (Address, u32) {
     (Address(chunk), u32::from_be_bytes([a, b, c, d]))
 }

@@ -1,6 +1,6 @@
 //! What a takedown covers.
 //!
-//! A [`Line`] names a file or a folder. It covers the paths that lead through it ([`Paths`]), and the
+//! A [`TakedownLine`] names a file or a folder. It covers the paths that lead through it ([`Paths`]), and the
 //! chunks under it, less those that a collection reaches by a path that no line covers
 //! ([`compute`]). Those are *spared*. So taking down one BagIt bag leaves `bagit.txt` in all the
 //! others, and taking down a stranger's folder that lists the collection leaves the collection.
@@ -22,11 +22,11 @@ use std::sync::{Mutex, MutexGuard};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_protocol::Address;
 
-use self::join::Join;
-pub use self::paths::{Paths, Position};
+use self::join::HashJoin;
+pub use self::paths::{PathCursor, Paths};
 use crate::error::blocking;
 use crate::reader::walk;
-use crate::tree::{Below, Branch, Seen};
+use crate::tree::{Below, Branch, SeenManifests};
 use crate::{Error, FileLink, Link, Reader};
 
 /// So that a line with many unavailable manifests does not hold up all the others.
@@ -36,7 +36,7 @@ const EXAMPLES: usize = 16_384;
 
 /// A file or folder that is to be taken down.
 #[derive(Clone, Debug)]
-pub struct Line {
+pub struct TakedownLine {
     /// Where its path starts.
     pub root: Link,
     /// Names with `/` between them, or none.
@@ -58,7 +58,7 @@ pub enum Target {
     Found(Link),
 }
 
-impl Line {
+impl TakedownLine {
     /// A line that has not been resolved, unless it has no path.
     pub fn new(root: Link, path: String) -> Self {
         let target = if path.is_empty() { Target::Found(root.clone()) } else { Target::Unknown };
@@ -89,14 +89,14 @@ impl Line {
 #[derive(Debug)]
 pub struct Cover {
     /// For each line, in their order.
-    pub lines: Vec<Outcome>,
+    pub lines: Vec<LineOutcome>,
     /// Why a part of a collection could not be read. Less may then be spared than should be.
     pub unread: Option<Error>,
 }
 
 /// What one line covers and spares.
 #[derive(Clone, Debug, Default)]
-pub struct Outcome {
+pub struct LineOutcome {
     /// The chunks under it that are not spared, in no order.
     pub covered: Vec<Address>,
     /// How many are spared.
@@ -114,15 +114,15 @@ pub struct Outcome {
 /// takes long, so `found` is told at once of each chunk under a line, with that line's index.
 pub async fn compute(
     reader: &Reader,
-    lines: &[Line],
+    lines: &[TakedownLine],
     collections: &[Link],
     found: &(dyn Fn(usize, Address) + Sync),
 ) -> Result<Cover, Error> {
-    let cover = Cover { lines: vec![Outcome::default(); lines.len()], unread: None };
+    let cover = Cover { lines: vec![LineOutcome::default(); lines.len()], unread: None };
     if lines.is_empty() {
         return Ok(cover);
     }
-    let state = Mutex::new(State { join: Join::new(), examples: HashMap::new(), cover });
+    let state = Mutex::new(SearchState { join: HashJoin::new(), examples: HashMap::new(), cover });
     let search = Search { reader, paths: Paths::new(lines, collections), state, found };
     let indices = stream::iter(0..lines.len()).map(Ok);
     indices.try_for_each_concurrent(LINES_AT_ONCE, |at| search.under(at, &lines[at])).await?;
@@ -135,29 +135,29 @@ pub async fn compute(
 struct Search<'a> {
     reader: &'a Reader,
     paths: Paths,
-    state: Mutex<State>,
+    state: Mutex<SearchState>,
     found: &'a (dyn Fn(usize, Address) + Sync),
 }
 
-struct State {
-    join: Join,
+struct SearchState {
+    join: HashJoin,
     examples: HashMap<Address, String>,
     cover: Cover,
 }
 
 /// A manifest of a collection, and the way to its file or folder.
-struct Visit {
+struct PendingManifest {
     branch: Branch,
     path: String,
-    position: Position,
+    position: PathCursor,
 }
 
 impl Search<'_> {
-    async fn under(&self, index: usize, line: &Line) -> Result<(), Error> {
+    async fn under(&self, index: usize, line: &TakedownLine) -> Result<(), Error> {
         let add = |chunk: Address| self.state().join.add_under(index, &chunk).map_err(temporary);
         line.known.iter().copied().try_for_each(add)?;
         let Target::Found(link) = &line.target else { return Ok(()) };
-        let (shape, seen) = (self.reader.shape(), Seen::default());
+        let (shape, seen) = (self.reader.shape(), SeenManifests::default());
         let failed = |cause| note(&mut self.state().cover.lines[index].unread, cause);
         // Notes all of them, and gives those that must be opened.
         let meet = |mut branches: Vec<Branch>| {
@@ -184,7 +184,7 @@ impl Search<'_> {
     }
 
     async fn reached(&self, collections: &[Link]) -> Result<(), Error> {
-        let (seen, mut visits) = (&Seen::default(), Vec::new());
+        let (seen, mut visits) = (&SeenManifests::default(), Vec::new());
         for collection in collections {
             if let Some(position) = self.paths.start(collection) {
                 visits.extend(self.enter(collection, "", &position, seen)?);
@@ -193,8 +193,12 @@ impl Search<'_> {
         walk(visits, |visit| self.visit(visit, seen)).await
     }
 
-    async fn visit(&self, visit: Visit, seen: &Seen) -> Result<Vec<Visit>, Error> {
-        let Visit { branch, path, position } = visit;
+    async fn visit(
+        &self,
+        visit: PendingManifest,
+        seen: &SeenManifests,
+    ) -> Result<Vec<PendingManifest>, Error> {
+        let PendingManifest { branch, path, position } = visit;
         let entries = match self.reader.open(&branch).await {
             Ok(Below::Branches(branches)) => return self.meet(branches, &path, &position, seen),
             Ok(Below::Entries(entries)) => entries,
@@ -216,9 +220,9 @@ impl Search<'_> {
         &self,
         link: &Link,
         path: &str,
-        at: &Position,
-        seen: &Seen,
-    ) -> Result<Vec<Visit>, Error> {
+        at: &PathCursor,
+        seen: &SeenManifests,
+    ) -> Result<Vec<PendingManifest>, Error> {
         self.meet(Branch::top(self.reader.shape(), link).unwrap_or_default(), path, at, seen)
     }
 
@@ -227,9 +231,9 @@ impl Search<'_> {
         &self,
         branches: Vec<Branch>,
         path: &str,
-        position: &Position,
-        seen: &Seen,
-    ) -> Result<Vec<Visit>, Error> {
+        position: &PathCursor,
+        seen: &SeenManifests,
+    ) -> Result<Vec<PendingManifest>, Error> {
         let (mut state, mut visits) = (self.state(), Vec::new());
         for branch in branches {
             let may_be_spared = state.join.add_reached(&branch.address()).map_err(temporary)?;
@@ -238,22 +242,26 @@ impl Search<'_> {
             }
             // On the way to a line, a part of this is covered that need not be when it is met again.
             if !branch.is_data() && (!position.is_clear() || seen.is_new(&branch)) {
-                visits.push(Visit { branch, path: path.to_owned(), position: position.clone() });
+                visits.push(PendingManifest {
+                    branch,
+                    path: path.to_owned(),
+                    position: position.clone(),
+                });
             }
         }
         Ok(visits)
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, SearchState> {
         self.state.lock().expect("nothing panics under this lock")
     }
 }
 
-impl State {
+impl SearchState {
     fn finish(self) -> std::io::Result<Cover> {
         let Self { join, examples, mut cover } = self;
         join.finish(|line, chunk, is_spared| {
-            let Outcome { covered, spared, spared_by, .. } = &mut cover.lines[line];
+            let LineOutcome { covered, spared, spared_by, .. } = &mut cover.lines[line];
             if is_spared {
                 *spared += 1;
                 *spared_by = spared_by.take().or_else(|| examples.get(&chunk).cloned());

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::{Line, Target};
+use super::{TakedownLine, Target};
 use crate::Link;
 
 /// The lines' paths as a trie, so that following a path costs the same however many there are.
@@ -14,11 +14,11 @@ use crate::Link;
 #[derive(Default)]
 pub struct Paths {
     roots: HashMap<Link, usize>,
-    nodes: Vec<Node>,
+    nodes: Vec<TrieNode>,
 }
 
 #[derive(Default)]
-struct Node {
+struct TrieNode {
     children: HashMap<String, usize>,
     /// The path is covered, whatever it leads to.
     is_covered: bool,
@@ -28,9 +28,9 @@ struct Node {
 
 /// How far a path that is not covered has come along those that are.
 #[derive(Clone, Debug, Default)]
-pub struct Position(Vec<usize>);
+pub struct PathCursor(Vec<usize>);
 
-impl Position {
+impl PathCursor {
     /// Whether all that lies below is covered or not regardless of how it was reached.
     pub(super) fn is_clear(&self) -> bool {
         self.0.is_empty()
@@ -39,7 +39,7 @@ impl Position {
 
 impl Paths {
     /// The paths that `lines` cover, given these `collections`.
-    pub fn new(lines: &[Line], collections: &[Link]) -> Self {
+    pub fn new(lines: &[TakedownLine], collections: &[Link]) -> Self {
         let mut paths = Self::default();
         for (index, line) in lines.iter().enumerate() {
             paths.node(&line.root, &line.path).is_covered = true;
@@ -65,12 +65,12 @@ impl Paths {
     }
 
     /// Where a path from `root` starts, unless that is covered.
-    pub fn start(&self, root: &Link) -> Option<Position> {
+    pub fn start(&self, root: &Link) -> Option<PathCursor> {
         self.arrive(Vec::new(), root)
     }
 
     /// Where the entry `name` with `link` leads, unless that is covered.
-    pub fn step(&self, from: &Position, name: &str, link: &Link) -> Option<Position> {
+    pub fn step(&self, from: &PathCursor, name: &str, link: &Link) -> Option<PathCursor> {
         let children = from.0.iter().filter_map(|node| self.nodes[*node].children.get(name));
         self.arrive(children.copied().collect(), link)
     }
@@ -88,26 +88,26 @@ impl Paths {
     }
 
     /// The lines whose names lead here too, but under their own root to another link.
-    pub(super) fn namesakes(&self, at: &Position) -> impl Iterator<Item = usize> {
+    pub(super) fn namesakes(&self, at: &PathCursor) -> impl Iterator<Item = usize> {
         at.0.iter().flat_map(|node| &self.nodes[*node].namesakes).map(|(line, _)| *line)
     }
 
-    fn arrive(&self, mut nodes: Vec<usize>, link: &Link) -> Option<Position> {
+    fn arrive(&self, mut nodes: Vec<usize>, link: &Link) -> Option<PathCursor> {
         nodes.extend(self.roots.get(link));
-        let covers = |node: &Node| {
+        let covers = |node: &TrieNode| {
             node.is_covered || node.namesakes.iter().any(|(_, namesake)| namesake == link)
         };
-        (!nodes.iter().any(|node| covers(&self.nodes[*node]))).then_some(Position(nodes))
+        (!nodes.iter().any(|node| covers(&self.nodes[*node]))).then_some(PathCursor(nodes))
     }
 
-    fn node(&mut self, root: &Link, path: &str) -> &mut Node {
+    fn node(&mut self, root: &Link, path: &str) -> &mut TrieNode {
         let mut at = *self.roots.entry(root.clone()).or_insert(self.nodes.len());
         for name in names(path) {
-            self.nodes.resize_with(self.nodes.len().max(at + 1), Node::default);
+            self.nodes.resize_with(self.nodes.len().max(at + 1), TrieNode::default);
             let fresh = self.nodes.len();
             at = *self.nodes[at].children.entry(name.to_owned()).or_insert(fresh);
         }
-        self.nodes.resize_with(self.nodes.len().max(at + 1), Node::default);
+        self.nodes.resize_with(self.nodes.len().max(at + 1), TrieNode::default);
         &mut self.nodes[at]
     }
 }

@@ -6,13 +6,14 @@ use sectionstore_protocol::Address;
 
 use super::hostile::{page, store};
 use super::*;
-use crate::cover::{Cover, Line, compute};
+use crate::cover::{Cover, TakedownLine, compute};
 use crate::link::Size;
 use crate::manifest::Manifest;
-use crate::{Entry, FolderLink};
+use crate::{FolderEntry, FolderLink};
 
 async fn cover(memory: &Arc<Memory>, lines: &[(Link, String)], collections: &[Link]) -> Cover {
-    let mut lines = Vec::from_iter(lines.iter().cloned().map(|(root, path)| Line::new(root, path)));
+    let mut lines =
+        Vec::from_iter(lines.iter().cloned().map(|(root, path)| TakedownLine::new(root, path)));
     for line in &mut lines {
         line.resolve(&memory.reader()).await.unwrap();
     }
@@ -25,7 +26,7 @@ async fn all_paths(memory: &Arc<Memory>, root: &Link) -> Vec<(Vec<Link>, Vec<Str
     while let Some((links, names)) = paths.get(next).cloned() {
         if let Some(Link::Folder(folder)) = links.last() {
             let entries: Vec<_> = memory.reader().list(folder).try_collect().await.unwrap();
-            paths.extend(entries.into_iter().map(|Entry { name, link }| {
+            paths.extend(entries.into_iter().map(|FolderEntry { name, link }| {
                 ([&links[..], &[link]].concat(), [&names[..], &[name]].concat())
             }));
         }

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use super::*;
-use crate::{Difference, Edit, Entry};
+use crate::{Difference, Edit, FolderEntry};
 
 type Listing = BTreeMap<String, Link>;
 
@@ -13,7 +13,7 @@ fn file(number: u64) -> Link {
 }
 
 fn folder(memory: &Memory, listing: &Listing) -> Link {
-    memory.save_folder(listing.clone().into_iter().map(|(name, link)| Entry { name, link }))
+    memory.save_folder(listing.clone().into_iter().map(|(name, link)| FolderEntry { name, link }))
 }
 
 async fn commit(memory: &Arc<Memory>, edit: &Edit) {

@@ -171,7 +171,7 @@ async fn a_file_that_changes_during_put_is_refused() {
     // Once between listing and reading, and once while it is read.
     for after_bytes in [0, KIB as u64] {
         fs::write(&path, random(1000 * KIB)).unwrap();
-        let meddle = |progress: crate::Progress| {
+        let meddle = |progress: crate::TransferProgress| {
             if progress.done_bytes == after_bytes {
                 fs::write(&path, random(1001 * KIB)).unwrap();
             }
@@ -187,7 +187,7 @@ async fn a_file_that_is_swapped_for_a_link_during_put_gives_nothing_away() {
     fs::write(&secret, random(100 * KIB)).unwrap();
     fs::create_dir(&folder).unwrap();
     fs::write(folder.join("scan"), "harmless").unwrap();
-    let meddle = |progress: crate::Progress| {
+    let meddle = |progress: crate::TransferProgress| {
         if progress.done_bytes == 0 {
             fs::remove_file(folder.join("scan")).unwrap();
             std::os::unix::fs::symlink(&secret, folder.join("scan")).unwrap();

@@ -6,7 +6,7 @@ use sectionstore_protocol::Address;
 use tempfile::tempdir;
 
 use super::*;
-use crate::{Entry, Progress, folder};
+use crate::{FolderEntry, TransferProgress, folder};
 
 #[tokio::test]
 async fn nested_and_empty_folders_come_back_as_they_were() {
@@ -46,7 +46,7 @@ async fn two_names_that_end_up_as_one_are_an_error() {
     }
     let link = memory.publisher().put(dir.path(), |_| {}).await.unwrap();
     // What a disk that ignores case makes of them.
-    let merge = |progress: Progress| {
+    let merge = |progress: TransferProgress| {
         if progress.done_bytes == progress.total_bytes {
             fs::rename(&upper, &lower).unwrap();
         }
@@ -57,7 +57,7 @@ async fn two_names_that_end_up_as_one_are_an_error() {
 
 #[tokio::test]
 async fn an_inventory_names_each_path_once_with_the_fixity_of_its_worst_chunk() {
-    use crate::audit::{Copies, Fixity, Inventory, Shortfall};
+    use crate::audit::{Copies, Fixity, Inventory, UnderReplicated};
     let (memory, dir, scan) = (Memory::new(KIB), tempdir().unwrap(), random(70 * KIB));
     for folder in ["a", "b"].map(|name| dir.path().join(name)) {
         fs::create_dir(&folder).unwrap();
@@ -69,7 +69,7 @@ async fn an_inventory_names_each_path_once_with_the_fixity_of_its_worst_chunk() 
     assert!(inventory.chunks().iter().eq(memory.state().chunks.keys()));
 
     let chunk = sectionstore_protocol::Address::of_chunk(&scan[69 * KIB..]);
-    let short = vec![Shortfall { chunk, copies: 3, lacking: Vec::new() }];
+    let short = vec![UnderReplicated { chunk, copies: 3, lacking: Vec::new() }];
     let items = Vec::from_iter(inventory.items(&Copies { short, ..Copies::default() }));
     assert!(items[1..].iter().map(|item| Path::new(&item.path)).eq(contents(dir.path()).keys()));
     let unsound = items.iter().filter(|item| item.fixity != Fixity::Sound);
@@ -102,9 +102,9 @@ async fn skipped_chunks_are_not_written_and_the_link_is_the_same() {
     assert!(first.state().chunks == second.state().chunks);
 }
 
-fn scan(number: u64) -> Entry {
+fn scan(number: u64) -> FolderEntry {
     let link = Link::File(FileLink { bytes: number + 1, top: vec![Address([1; 32])] });
-    Entry { name: format!("page-{number:06}.tiff"), link }
+    FolderEntry { name: format!("page-{number:06}.tiff"), link }
 }
 
 #[test]
@@ -133,7 +133,7 @@ async fn a_name_among_100_000_is_found_in_a_few_reads() {
             Ok(hostile::store(&memory, chunk))
         });
         let (folder, reader) = (folder.unwrap(), memory.reader());
-        for Entry { name, link } in entries.iter().step_by(997).chain(entries.last()) {
+        for FolderEntry { name, link } in entries.iter().step_by(997).chain(entries.last()) {
             memory.state().reads = 0;
             assert_eq!(reader.resolve(&Link::Folder(folder), name).await.unwrap(), *link);
             assert_eq!(memory.state().reads, levels);

@@ -7,7 +7,7 @@ use tempfile::tempdir;
 use super::*;
 use crate::link::Size;
 use crate::manifest::Manifest;
-use crate::{Entry, Flaw, FolderLink};
+use crate::{Flaw, FolderEntry, FolderLink};
 
 pub fn store(memory: &Memory, chunk: Bytes) -> Address {
     let address = Address::of_chunk(&chunk);
@@ -19,7 +19,8 @@ pub fn store(memory: &Memory, chunk: Bytes) -> Address {
 pub fn page(memory: &Memory, entries: &[(&str, &Link)]) -> FolderLink {
     let own = Size { bytes: 0, entries: entries.len() as u64 };
     let size = Size::total(entries.iter().map(|(_, link)| link.size()).chain([own])).unwrap();
-    let entry = |&(name, link): &(&str, &Link)| Entry { name: name.into(), link: link.clone() };
+    let entry =
+        |&(name, link): &(&str, &Link)| FolderEntry { name: name.into(), link: link.clone() };
     let page = store(memory, Manifest::Entries(entries.iter().map(entry).collect()).encode());
     FolderLink { size, page }
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use sectionstore_client::{Error, Source};
+use sectionstore_client::{ChunkSource, Error};
 use sectionstore_protocol::{Address, chunk};
 use tokio::time::sleep;
 
 use super::allowance::Bucket;
-use super::{Cache, Cause, Part};
+use super::{Cache, ChunkPart, FetchCause};
 
 /// How often a walk that has used up its allowance looks again.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ impl Files {
     }
 }
 
-impl Source for Files {
+impl ChunkSource for Files {
     fn chunk_bytes(&self) -> usize {
         self.0.chunk_bytes()
     }
@@ -49,7 +49,8 @@ impl Source for Files {
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
-            let (tiers, key) = (&self.0.tiers, (address, range.map_or(Part::Whole, Part::Range)));
+            let (tiers, key) =
+                (&self.0.tiers, (address, range.map_or(ChunkPart::Whole, ChunkPart::Range)));
             let is_near = tiers.memory.has(address)
                 || tiers.disk.has(&key)
                 || self.0.fetches().contains_key(&key);
@@ -57,7 +58,7 @@ impl Source for Files {
                 return Err(Error::Unavailable(address));
             }
             tiers.allowances.files.spend(len.into());
-            let (fetch, _seat) = self.0.join(&key, len, Cause::ReadAhead);
+            let (fetch, _seat) = self.0.join(&key, len, FetchCause::ReadAhead);
             fetch.await
         })
     }
@@ -82,7 +83,7 @@ impl Folders {
     }
 }
 
-impl Source for Folders {
+impl ChunkSource for Folders {
     fn chunk_bytes(&self) -> usize {
         self.cache.chunk_bytes()
     }
@@ -122,7 +123,7 @@ impl Cache {
         may_fetch: impl Future<Output = bool>,
         bucket: Option<&Bucket>,
     ) -> Result<Bytes, Error> {
-        let (tiers, key) = (&self.tiers, (address, Part::Manifest));
+        let (tiers, key) = (&self.tiers, (address, ChunkPart::Manifest));
         let bytes = match tiers.memory.get(&key) {
             Some(bytes) => bytes,
             None => {
@@ -133,7 +134,7 @@ impl Cache {
                     }
                     tiers.budget.until_quiet().await;
                 }
-                let (fetch, _seat) = self.join(&key, 0, Cause::ReadAhead);
+                let (fetch, _seat) = self.join(&key, 0, FetchCause::ReadAhead);
                 let bytes = fetch.await?;
                 bucket.filter(|_| is_far).inspect(|bucket| bucket.spend(bytes.len() as u64));
                 bytes

@@ -27,7 +27,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
-use super::{Cause, Key, Part, chunk_file, latest};
+use super::{ChunkPart, FetchCause, FetchKey, chunk_file, latest};
 use crate::metrics::Metrics;
 
 /// Manifests get a quarter of the room, up to this: the folders of 250 million files.
@@ -46,11 +46,11 @@ const READ_WITHIN: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// It may be absent, and then has nothing.
-pub(super) struct Disk(Option<Open>);
+pub(super) struct DiskCache(Option<OpenCache>);
 
-struct Open {
-    store: Arc<Store>,
-    jobs: mpsc::Sender<Job>,
+struct OpenCache {
+    store: Arc<CacheStore>,
+    jobs: mpsc::Sender<CacheJob>,
     queued_bytes: Arc<Semaphore>,
     reads: Arc<Semaphore>,
     reads_ahead: Semaphore,
@@ -59,7 +59,7 @@ struct Open {
 }
 
 /// What the writing thread shares with readers.
-struct Store {
+struct CacheStore {
     dir: PathBuf,
     chunks: Tier,
     manifests: Tier,
@@ -73,8 +73,8 @@ struct Tier {
     index: Cache<Address, u64, ByRoom, DefaultHashBuilder, ReportEvicted>,
 }
 
-enum Job {
-    Write { key: Key, bytes: Bytes, may_evict: bool, _queued: OwnedSemaphorePermit },
+enum CacheJob {
+    Write { key: FetchKey, bytes: Bytes, may_evict: bool, _queued: OwnedSemaphorePermit },
     Delete(PathBuf),
 }
 
@@ -99,12 +99,12 @@ impl Lifecycle<Address, u64> for ReportEvicted {
     }
 }
 
-impl Disk {
+impl DiskCache {
     /// Uses up to `capacity` bytes in `dir`. What is there already is found in the background.
     pub fn open(dir: Option<&Path>, capacity: u64, metrics: &Arc<Metrics>) -> Self {
         Self(dir.and_then(|dir| {
             let manifest_bytes = MOST_MANIFEST_BYTES.min(capacity / 4);
-            let store = Arc::new(Store {
+            let store = Arc::new(CacheStore {
                 dir: dir.to_owned(),
                 // A node's `chunks` must not be taken for ours, whichever folder we are given.
                 chunks: Tier::new(dir.join("cached-chunks"), capacity - manifest_bytes),
@@ -116,7 +116,7 @@ impl Disk {
             // Unlike a blocking task, a thread that hangs does not keep the process from ending.
             let thread = std::thread::Builder::new().name("disk cache".into());
             thread.spawn(move || writer.run(queue)).inspect_err(|e| store.note(dir, e)).ok()?;
-            Some(Open {
+            Some(OpenCache {
                 store,
                 jobs,
                 queued_bytes: Arc::new(Semaphore::new(QUEUED_BYTES)),
@@ -138,15 +138,15 @@ impl Disk {
         self.0.as_ref().map_or(0, |open| open.store.manifests.index.capacity())
     }
 
-    pub fn has(&self, (address, part): &Key) -> bool {
+    pub fn has(&self, (address, part): &FetchKey) -> bool {
         self.0.as_ref().is_some_and(|open| open.store.tier(part).index.contains_key(address))
     }
 
     /// The verified bytes if they are here, or else the outcome of `fetch`. A late read is hedged with that.
     pub async fn read_or<E>(
         &self,
-        key: &Key,
-        cause: Cause,
+        key: &FetchKey,
+        cause: FetchCause,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
         let Some(open) = self.0.as_ref().filter(|_| self.has(key)) else { return fetch.await };
@@ -165,19 +165,24 @@ impl Disk {
     }
 
     /// Counts a read that has given `bytes`, wherever they came from, and may keep them.
-    pub fn note_read(&self, key @ (address, part): &Key, bytes: &Bytes) {
+    pub fn note_read(&self, key @ (address, part): &FetchKey, bytes: &Bytes) {
         let Some(open) = &self.0 else { return };
         let tier = open.store.tier(part);
         // A range alone could not be verified later.
-        if tier.index.get(address).is_some() || matches!(part, Part::Range(_)) {
+        if tier.index.get(address).is_some() || matches!(part, ChunkPart::Range(_)) {
             return;
         }
-        let may_evict = *part == Part::Manifest || open.is_second_read(address);
+        let may_evict = *part == ChunkPart::Manifest || open.is_second_read(address);
         let room = chunk::footprint(bytes.len() as u32);
         if (may_evict || tier.has_room(room))
             && let Ok(_queued) = open.queued_bytes.clone().try_acquire_many_owned(room as u32)
         {
-            open.send(Job::Write { key: key.clone(), bytes: bytes.clone(), may_evict, _queued });
+            open.send(CacheJob::Write {
+                key: key.clone(),
+                bytes: bytes.clone(),
+                may_evict,
+                _queued,
+            });
         }
     }
 
@@ -185,17 +190,17 @@ impl Disk {
         let Some(open) = &self.0 else { return };
         for tier in open.store.tiers() {
             if tier.index.remove(&address).is_some() {
-                open.send(Job::Delete(tier.path(address)));
+                open.send(CacheJob::Delete(tier.path(address)));
             }
         }
     }
 }
 
-impl Open {
-    async fn read(&self, key: Key, cause: Cause) -> Option<Bytes> {
+impl OpenCache {
+    async fn read(&self, key: FetchKey, cause: FetchCause) -> Option<Bytes> {
         let _behind_readers = match cause {
-            Cause::Reader => None,
-            Cause::ReadAhead => self.reads_ahead.acquire().await.ok(),
+            FetchCause::Reader => None,
+            FetchCause::ReadAhead => self.reads_ahead.acquire().await.ok(),
         };
         let (store, permit) = (self.store.clone(), self.reads.clone().acquire_owned().await);
         let read = move || {
@@ -214,24 +219,24 @@ impl Open {
         is_known
     }
 
-    fn send(&self, job: Job) {
+    fn send(&self, job: CacheJob) {
         // If the thread has given up on the folder, it has said so.
         self.jobs.send(job).ok();
     }
 }
 
-impl Store {
+impl CacheStore {
     fn tiers(&self) -> [&Tier; 2] {
         [&self.manifests, &self.chunks]
     }
 
-    fn tier(&self, part: &Part) -> &Tier {
-        if *part == Part::Manifest { &self.manifests } else { &self.chunks }
+    fn tier(&self, part: &ChunkPart) -> &Tier {
+        if *part == ChunkPart::Manifest { &self.manifests } else { &self.chunks }
     }
 
-    fn read(&self, (address, part): Key) -> Option<Bytes> {
+    fn read(&self, (address, part): FetchKey) -> Option<Bytes> {
         let tier = self.tier(&part);
-        let range = if let Part::Range(range) = part { Some(range) } else { None };
+        let range = if let ChunkPart::Range(range) = part { Some(range) } else { None };
         let path = tier.path(address);
         let read = chunk_file::read(&path, address, range).inspect_err(|error| {
             // It may have been evicted just now. If not, the next read of all of it writes it anew.
@@ -244,14 +249,14 @@ impl Store {
     }
 
     /// Finds what earlier runs have left, and then does `jobs` until the cache is dropped.
-    fn run(&self, jobs: mpsc::Receiver<Job>) {
+    fn run(&self, jobs: mpsc::Receiver<CacheJob>) {
         let opened = self.lock().and_then(|lock| self.scan().map(|()| lock));
         self.scanned.cancel();
         let Ok(_lock) = opened.inspect_err(|error| self.note(&self.dir, error)) else { return };
         for job in jobs {
             match job {
-                Job::Write { key, bytes, may_evict, .. } => self.write(key, &bytes, may_evict),
-                Job::Delete(path) => self.delete(&path),
+                CacheJob::Write { key, bytes, may_evict, .. } => self.write(key, &bytes, may_evict),
+                CacheJob::Delete(path) => self.delete(&path),
             }
             self.report_size();
         }
@@ -309,11 +314,11 @@ impl Store {
         Ok(())
     }
 
-    fn write(&self, (address, part): Key, bytes: &[u8], may_evict: bool) {
+    fn write(&self, (address, part): FetchKey, bytes: &[u8], may_evict: bool) {
         let (tier, room) = (self.tier(&part), chunk::footprint(bytes.len() as u32));
         let is_wanted = !tier.index.contains_key(&address) && (may_evict || tier.has_room(room));
         // What a link names as a manifest may be only the start of a longer chunk.
-        if !is_wanted || (part == Part::Manifest && Address::of_chunk(bytes) != address) {
+        if !is_wanted || (part == ChunkPart::Manifest && Address::of_chunk(bytes) != address) {
             return;
         }
         let path = tier.path(address);
@@ -394,7 +399,7 @@ mod tests {
             disk.free as f64
         };
         let before = free();
-        let disk = Disk::open(Some(dir.path()), 1 << 55, &Arc::new(Metrics::new()));
+        let disk = DiskCache::open(Some(dir.path()), 1 << 55, &Arc::new(Metrics::new()));
         disk.until_scanned().await;
         let capacity = disk.0.unwrap().store.chunks.index.capacity() as f64;
         // Others may be writing to the same disk.

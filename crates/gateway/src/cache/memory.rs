@@ -14,7 +14,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use sectionstore_protocol::Address;
 use tokio::time::Instant;
 
-use super::{Key, Part};
+use super::{ChunkPart, FetchKey};
 
 /// What an entry takes beside its bytes: the key, the tables and the rest of its message.
 const ENTRY_BYTES: u64 = 512;
@@ -26,13 +26,13 @@ const READ_AHEAD_SHARE: u64 = 2;
 /// their readers came, all would have been fetched in vain.
 const LEAST_WAIT: Duration = Duration::from_secs(15);
 
-type Pool = quick_cache::sync::Cache<Key, Bytes, ByLength>;
+type Pool = quick_cache::sync::Cache<FetchKey, Bytes, ByLength>;
 
 #[derive(Clone)]
 struct ByLength;
 
-impl Weighter<Key, Bytes> for ByLength {
-    fn weight(&self, _: &Key, bytes: &Bytes) -> u64 {
+impl Weighter<FetchKey, Bytes> for ByLength {
+    fn weight(&self, _: &FetchKey, bytes: &Bytes) -> u64 {
         weight(bytes.len() as u64)
     }
 }
@@ -47,17 +47,17 @@ pub(super) struct Memory {
     /// Whole chunks and ranges. It has the room that the others have never needed.
     chunks: Pool,
     manifests: Pool,
-    read_ahead: Mutex<Queue>,
+    read_ahead: Mutex<ReadAheadQueue>,
 }
 
 #[derive(Default)]
-struct Queue {
-    chunks: HashMap<Address, Waiting>,
+struct ReadAheadQueue {
+    chunks: HashMap<Address, Prefetched>,
     by_age: BTreeMap<(Instant, Address), u64>,
     weight: u64,
 }
 
-struct Waiting {
+struct Prefetched {
     bytes: Bytes,
     since: Instant,
     /// How many bytes readers have yet to take, if each takes other ones.
@@ -81,23 +81,23 @@ impl Memory {
     }
 
     /// Counts as a read of it. What was read ahead is not looked at.
-    pub fn get(&self, key @ (address, part): &Key) -> Option<Bytes> {
+    pub fn get(&self, key @ (address, part): &FetchKey) -> Option<Bytes> {
         match part {
-            Part::Manifest => self.manifests.get(key),
-            Part::Whole => self.chunks.get(key),
-            Part::Range(_) => (self.chunks.get(key))
-                .or_else(|| Some(cut(&self.chunks.get(&(*address, Part::Whole))?, part))),
+            ChunkPart::Manifest => self.manifests.get(key),
+            ChunkPart::Whole => self.chunks.get(key),
+            ChunkPart::Range(_) => (self.chunks.get(key))
+                .or_else(|| Some(cut(&self.chunks.get(&(*address, ChunkPart::Whole))?, part))),
         }
     }
 
     /// Whether it has all of that chunk. This counts as no read.
     pub fn has(&self, address: Address) -> bool {
-        self.chunks.contains_key(&(address, Part::Whole))
+        self.chunks.contains_key(&(address, ChunkPart::Whole))
             || self.queue().chunks.contains_key(&address)
     }
 
-    pub fn keep(&self, key: Key, bytes: Bytes) {
-        if key.1 == Part::Manifest {
+    pub fn keep(&self, key: FetchKey, bytes: Bytes) {
+        if key.1 == ChunkPart::Manifest {
             self.manifests.insert(key, bytes);
             self.make_room(&self.queue());
         } else {
@@ -123,7 +123,7 @@ impl Memory {
         queue.remove(address);
         queue.weight += weight(unread);
         queue.by_age.insert((since, address), weight(unread));
-        queue.chunks.insert(address, Waiting { bytes, since, unread });
+        queue.chunks.insert(address, Prefetched { bytes, since, unread });
         while queue.weight > self.capacity / READ_AHEAD_SHARE
             && let Some(&(_, oldest)) = queue.by_age.keys().next()
         {
@@ -133,36 +133,36 @@ impl Memory {
     }
 
     /// What was read ahead for `key`, and how many of the chunk's bytes that puts to use.
-    pub fn take_read_ahead(&self, (address, part): &Key) -> Option<(Bytes, u64)> {
+    pub fn take_read_ahead(&self, (address, part): &FetchKey) -> Option<(Bytes, u64)> {
         let mut queue = self.queue();
         // A chunk may be longer than a manifest is read.
-        let waiting = queue.chunks.get_mut(address).filter(|_| *part != Part::Manifest)?;
+        let waiting = queue.chunks.get_mut(address).filter(|_| *part != ChunkPart::Manifest)?;
         let bytes = cut(&waiting.bytes, part);
         let used = waiting.unread.min(bytes.len() as u64);
         waiting.unread -= used;
         if waiting.unread == 0 {
-            self.chunks.insert((*address, Part::Whole), waiting.bytes.clone());
+            self.chunks.insert((*address, ChunkPart::Whole), waiting.bytes.clone());
             queue.remove(*address);
         }
         Some((bytes, used))
     }
 
     /// The pool of chunks never grows back. It would take in new chunks without probation each time.
-    fn make_room(&self, queue: &Queue) {
+    fn make_room(&self, queue: &ReadAheadQueue) {
         let left = self.capacity - self.manifests.weight() - queue.weight;
         if left < self.chunks.capacity() {
             self.chunks.set_capacity(left);
         }
     }
 
-    fn queue(&self) -> MutexGuard<'_, Queue> {
+    fn queue(&self) -> MutexGuard<'_, ReadAheadQueue> {
         self.read_ahead.lock().expect("nothing panics under this lock")
     }
 }
 
-impl Queue {
+impl ReadAheadQueue {
     fn remove(&mut self, address: Address) {
-        if let Some(Waiting { since, .. }) = self.chunks.remove(&address) {
+        if let Some(Prefetched { since, .. }) = self.chunks.remove(&address) {
             self.weight -= self.by_age.remove(&(since, address)).expect("each is in both");
         }
     }
@@ -179,8 +179,8 @@ fn pool(capacity: u64, typical_bytes: u64) -> Pool {
     Pool::with_options(options, ByLength, DefaultHashBuilder::default(), Default::default())
 }
 
-fn cut(whole: &Bytes, part: &Part) -> Bytes {
-    let Part::Range(range) = part else { return whole.clone() };
+fn cut(whole: &Bytes, part: &ChunkPart) -> Bytes {
+    let ChunkPart::Range(range) = part else { return whole.clone() };
     let within = |at: u32| whole.len().min(at as usize);
     let part = &whole[within(range.start)..within(range.end)];
     // A slice would let a slow reader of a few bytes hold all of an evicted chunk.
@@ -203,12 +203,12 @@ mod tests {
     async fn the_three_pools_together_keep_to_the_bound() {
         let memory = Memory::new(32 * WEIGHT);
         for (address, bytes) in (0..100).map(chunk) {
-            memory.keep((address, Part::Whole), bytes);
+            memory.keep((address, ChunkPart::Whole), bytes);
         }
         assert_eq!(memory.bytes(), 32 * WEIGHT);
         for (address, bytes) in (100..200).map(chunk) {
             memory.keep_read_ahead(address, bytes.clone());
-            memory.keep((address, Part::Manifest), bytes);
+            memory.keep((address, ChunkPart::Manifest), bytes);
             assert_eq!(memory.bytes(), 32 * WEIGHT);
         }
         assert_eq!((memory.queue().weight, memory.manifests.weight()), (16 * WEIGHT, 4 * WEIGHT));
@@ -218,8 +218,11 @@ mod tests {
     async fn a_chunk_that_was_read_ahead_waits_until_all_of_it_is_used_and_counts_once() {
         let (memory, (address, bytes)) = (Memory::new(32 * WEIGHT), chunk(0));
         memory.keep_read_ahead(address, bytes.clone());
-        let used = |range| Some(memory.take_read_ahead(&(address, Part::Range(range)))?.1);
+        let used = |range| Some(memory.take_read_ahead(&(address, ChunkPart::Range(range)))?.1);
         assert_eq!([used(0..600), used(0..600), used(0..600)], [Some(600), Some(400), None]);
-        assert_eq!((memory.get(&(address, Part::Whole)), memory.bytes()), (Some(bytes), WEIGHT));
+        assert_eq!(
+            (memory.get(&(address, ChunkPart::Whole)), memory.bytes()),
+            (Some(bytes), WEIGHT)
+        );
     }
 }

@@ -27,18 +27,18 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
-use sectionstore_client::{Error, Source};
+use sectionstore_client::{ChunkSource, Error};
 use sectionstore_protocol::Address;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::allowance::Allowances;
-use self::disk::Disk;
+use self::disk::DiskCache;
 use self::memory::Memory;
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::metrics::Metrics;
 
-type Key = (Address, Part);
+type FetchKey = (Address, ChunkPart);
 type Fetch = Shared<BoxFuture<'static, Result<Bytes, Error>>>;
 
 tokio::task_local! {
@@ -48,14 +48,14 @@ tokio::task_local! {
 
 /// What is asked of a chunk.
 #[derive(Clone, PartialEq, Eq, Hash)]
-enum Part {
+enum ChunkPart {
     Whole,
     Range(Range<u32>),
-    /// What [`Source::read_manifest`] gives. These are kept apart, as they are small and save most.
+    /// What [`ChunkSource::read_manifest`] gives. These are kept apart, as they are small and save most.
     Manifest,
 }
 
-impl Part {
+impl ChunkPart {
     /// What `bytes` are, that were read for this.
     fn proved_by(self, bytes: &[u8]) -> Self {
         match self {
@@ -68,7 +68,7 @@ impl Part {
 
 /// Why a fetch was begun.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Cause {
+enum FetchCause {
     Reader,
     ReadAhead,
 }
@@ -76,14 +76,14 @@ enum Cause {
 pub(crate) struct Cache {
     tiers: Arc<Tiers>,
     /// Each with the number of its readers.
-    fetches: Mutex<HashMap<Key, (Fetch, usize)>>,
+    fetches: Mutex<HashMap<FetchKey, (Fetch, usize)>>,
 }
 
 /// Where chunks come from, the nearest first.
 struct Tiers {
     memory: Memory,
-    disk: Disk,
-    network: Arc<dyn Source>,
+    disk: DiskCache,
+    network: Arc<dyn ChunkSource>,
     allowances: Allowances,
     budget: Arc<Budget>,
     metrics: Arc<Metrics>,
@@ -91,7 +91,7 @@ struct Tiers {
 
 impl Cache {
     pub fn new(
-        network: Arc<dyn Source>,
+        network: Arc<dyn ChunkSource>,
         config: &Config,
         budget: Arc<Budget>,
         metrics: Arc<Metrics>,
@@ -100,7 +100,7 @@ impl Cache {
         let memory = Memory::new(bytes(config.cache_mib));
         let is_on = config.cache_mib > 0 && config.disk_cache_mib > 0;
         let dir = config.cache_dir.as_deref().filter(|_| is_on);
-        let disk = Disk::open(dir, bytes(config.disk_cache_mib), &metrics);
+        let disk = DiskCache::open(dir, bytes(config.disk_cache_mib), &metrics);
         let allowances = Allowances::new();
         let tiers = Arc::new(Tiers { memory, disk, network, allowances, budget, metrics });
         Self { tiers, fetches: Mutex::default() }
@@ -116,7 +116,7 @@ impl Cache {
         self.tiers.disk.until_scanned().await;
     }
 
-    async fn read_now(&self, key: Key, len: u32) -> Result<Bytes, Error> {
+    async fn read_now(&self, key: FetchKey, len: u32) -> Result<Bytes, Error> {
         let bytes = match self.tiers.take(&key) {
             Some(bytes) => {
                 self.tiers.metrics.hits.inc();
@@ -128,9 +128,9 @@ impl Cache {
         Ok(bytes)
     }
 
-    async fn fetch_now(&self, key: &Key, len: u32) -> Result<Bytes, Error> {
+    async fn fetch_now(&self, key: &FetchKey, len: u32) -> Result<Bytes, Error> {
         let is_on_disk = self.tiers.disk.has(key);
-        let (mut fetch, seat) = self.join(key, len, Cause::Reader);
+        let (mut fetch, seat) = self.join(key, len, FetchCause::Reader);
         let fetched = poll_fn(|cx| {
             let poll = fetch.poll_unpin(cx);
             if is_on_disk && poll.is_pending() {
@@ -142,7 +142,7 @@ impl Cache {
         match fetched.await {
             // It may have been saved since that fetch began. The next begins after this read did.
             Err(Error::Unavailable(_)) if seat.came_late => {
-                let (fetch, _seat) = self.join(key, len, Cause::Reader);
+                let (fetch, _seat) = self.join(key, len, FetchCause::Reader);
                 fetch.await
             }
             // This was its second read, which lets it stay when its probation ends. Or else it was being
@@ -153,7 +153,7 @@ impl Cache {
     }
 
     /// The fetch that is under way for `key`, or a new one.
-    fn join(&self, key: &Key, len: u32, cause: Cause) -> (Fetch, Seat<'_>) {
+    fn join(&self, key: &FetchKey, len: u32, cause: FetchCause) -> (Fetch, FetchReader<'_>) {
         let begin = || {
             let fetch = self.tiers.clone().fetch(key.clone(), len, cause);
             let task = AbortOnDropHandle::new(tokio::spawn(fetch));
@@ -170,17 +170,17 @@ impl Cache {
             *fetch = begin();
         }
         *readers += 1;
-        (fetch.clone(), Seat { cache: self, key: key.clone(), came_late })
+        (fetch.clone(), FetchReader { cache: self, key: key.clone(), came_late })
     }
 
-    fn fetches(&self) -> MutexGuard<'_, HashMap<Key, (Fetch, usize)>> {
+    fn fetches(&self) -> MutexGuard<'_, HashMap<FetchKey, (Fetch, usize)>> {
         self.fetches.lock().expect("nothing panics under this lock")
     }
 }
 
 impl Tiers {
     /// What memory has for a reader.
-    fn take(&self, key: &Key) -> Option<Bytes> {
+    fn take(&self, key: &FetchKey) -> Option<Bytes> {
         self.memory.get(key).or_else(|| {
             let (bytes, used) = self.memory.take_read_ahead(key)?;
             self.metrics.read_ahead_used_bytes.inc_by(used);
@@ -189,36 +189,48 @@ impl Tiers {
         })
     }
 
-    async fn fetch(self: Arc<Self>, key: Key, len: u32, cause: Cause) -> Result<Bytes, Error> {
+    async fn fetch(
+        self: Arc<Self>,
+        key: FetchKey,
+        len: u32,
+        cause: FetchCause,
+    ) -> Result<Bytes, Error> {
         // Another fetch may have ended since the reader looked.
-        if let Some(bytes) = (cause == Cause::Reader).then(|| self.take(&key)).flatten() {
+        if let Some(bytes) = (cause == FetchCause::Reader).then(|| self.take(&key)).flatten() {
             return Ok(bytes);
         }
         let bytes =
             self.disk.read_or(&key, cause, self.fetch_from_network(&key, len, cause)).await?;
         match (key.1.proved_by(&bytes), cause) {
-            (Part::Whole, Cause::ReadAhead) => self.memory.keep_read_ahead(key.0, bytes.clone()),
+            (ChunkPart::Whole, FetchCause::ReadAhead) => {
+                self.memory.keep_read_ahead(key.0, bytes.clone())
+            }
             (part, _) => self.memory.keep((key.0, part), bytes.clone()),
         }
         self.metrics.cache_bytes.set(self.memory.bytes() as i64);
         Ok(bytes)
     }
 
-    async fn fetch_from_network(&self, key: &Key, len: u32, cause: Cause) -> Result<Bytes, Error> {
+    async fn fetch_from_network(
+        &self,
+        key: &FetchKey,
+        len: u32,
+        cause: FetchCause,
+    ) -> Result<Bytes, Error> {
         let read = async {
             self.metrics.misses.inc();
             match key.clone() {
-                (address, Part::Whole) => self.network.read(address, None, len),
-                (address, Part::Range(range)) => self.network.read(address, Some(range), len),
-                (address, Part::Manifest) => self.network.read_manifest(address),
+                (address, ChunkPart::Whole) => self.network.read(address, None, len),
+                (address, ChunkPart::Range(range)) => self.network.read(address, Some(range), len),
+                (address, ChunkPart::Manifest) => self.network.read_manifest(address),
             }
             .await
         };
         let bytes = self.budget.in_turn(len, read).await?;
         self.metrics.fetched_bytes.inc_by(bytes.len() as u64);
         match cause {
-            Cause::Reader => self.allowances.earn(bytes.len() as u64),
-            Cause::ReadAhead => drop(self.metrics.read_ahead_bytes.inc_by(bytes.len() as u64)),
+            FetchCause::Reader => self.allowances.earn(bytes.len() as u64),
+            FetchCause::ReadAhead => drop(self.metrics.read_ahead_bytes.inc_by(bytes.len() as u64)),
         }
         Ok(bytes)
     }
@@ -253,14 +265,14 @@ pub(crate) fn latest<K: Eq + Hash, V: Clone>(items: usize) -> quick_cache::sync:
 }
 
 /// One reader's place at a fetch.
-struct Seat<'a> {
+struct FetchReader<'a> {
     cache: &'a Cache,
-    key: Key,
+    key: FetchKey,
     /// Whether the fetch was under way already.
     came_late: bool,
 }
 
-impl Drop for Seat<'_> {
+impl Drop for FetchReader<'_> {
     fn drop(&mut self) {
         let mut fetches = self.cache.fetches();
         let (_, readers) = fetches.get_mut(&self.key).expect("a seat keeps its fetch");
@@ -271,7 +283,7 @@ impl Drop for Seat<'_> {
     }
 }
 
-impl Source for Cache {
+impl ChunkSource for Cache {
     fn chunk_bytes(&self) -> usize {
         self.tiers.network.chunk_bytes()
     }
@@ -282,10 +294,10 @@ impl Source for Cache {
         range: Option<Range<u32>>,
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
-        Box::pin(self.read_now((address, range.map_or(Part::Whole, Part::Range)), len))
+        Box::pin(self.read_now((address, range.map_or(ChunkPart::Whole, ChunkPart::Range)), len))
     }
 
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
-        Box::pin(self.read_now((address, Part::Manifest), 0))
+        Box::pin(self.read_now((address, ChunkPart::Manifest), 0))
     }
 }

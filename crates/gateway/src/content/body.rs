@@ -48,7 +48,7 @@ pub(crate) fn paced(first: Bytes, rest: impl Pieces, lease: Lease) -> impl Paced
         };
         Ok(bytes.map(|bytes| {
             let (_dropped, dropped) = oneshot::channel();
-            let piece = Bytes::from_owner(Piece { bytes, _lease: lease.clone(), _dropped });
+            let piece = Bytes::from_owner(BodyPiece { bytes, _lease: lease.clone(), _dropped });
             ((piece, waited), (Last::Given(Instant::now(), dropped), rest, lease))
         }))
     })
@@ -91,13 +91,13 @@ enum Last {
     Given(Instant, oneshot::Receiver<()>),
 }
 
-struct Piece {
+struct BodyPiece {
     bytes: Bytes,
     _lease: Lease,
     _dropped: oneshot::Sender<()>,
 }
 
-impl AsRef<[u8]> for Piece {
+impl AsRef<[u8]> for BodyPiece {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

@@ -55,13 +55,13 @@ pub(crate) struct Download {
     /// The next chunks, the first of which had `at` when they were looked up.
     spans: Vec<Span>,
     /// They follow each other without a gap, and the first has `at`.
-    fetches: VecDeque<Fetch>,
+    fetches: VecDeque<RangeFetch>,
     window_bytes: u64,
     /// For how long the reader has kept us waiting, in all.
     waited: Duration,
 }
 
-struct Fetch {
+struct RangeFetch {
     range: Range<u64>,
     bytes: MaybeDone<BoxFuture<'static, Result<Bytes, Error>>>,
     /// None for the download's own block.
@@ -93,7 +93,7 @@ impl Download {
         }
     }
 
-    fn next_fetch(&self) -> Option<Fetch> {
+    fn next_fetch(&self) -> Option<RangeFetch> {
         let start = self.fetches.back().map_or(self.at, |last| last.range.end);
         let rest = start..self.range.end;
         let span = *self.spans.iter().find(|span| !span.part_of(&rest).is_empty())?;
@@ -136,12 +136,12 @@ impl Download {
         FAR_BYTES.min(taken.saturating_mul(FAR_GROWTH)).min(by_speed as u64)
     }
 
-    fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> Fetch {
+    fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> RangeFetch {
         let (reader, wanted) = (self.reader.clone(), range.clone());
         let mut bytes = maybe_done(async move { reader.data(&span, &wanted).await }.boxed());
         // The first poll starts the cache's task, which then needs no more.
         (&mut bytes).now_or_never();
-        Fetch { range, bytes, loan, began: self.waited }
+        RangeFetch { range, bytes, loan, began: self.waited }
     }
 }
 

@@ -24,10 +24,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The requests that have no headers yet.
 #[derive(Default)]
-pub(crate) struct Fairness(Mutex<Sources>);
+pub(crate) struct Fairness(Mutex<WaitingBySource>);
 
 #[derive(Default)]
-struct Sources {
+struct WaitingBySource {
     /// How many each has, and what ends them.
     waiting: BTreeMap<Source, (usize, CancellationToken)>,
     /// Those that have enough to be greedy, so that the others need not be looked at.
@@ -64,12 +64,12 @@ impl Fairness {
         }
     }
 
-    fn sources(&self) -> MutexGuard<'_, Sources> {
+    fn sources(&self) -> MutexGuard<'_, WaitingBySource> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }
 
-impl Sources {
+impl WaitingBySource {
     fn enter(&mut self, source: Source) -> CancellationToken {
         let (count, ended) = self.waiting.entry(source).or_default();
         *count += 1;

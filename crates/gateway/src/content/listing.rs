@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
 use maud::html;
-use sectionstore_client::{Entry, Error, FolderLink, Link, escape};
+use sectionstore_client::{Error, FolderEntry, FolderLink, Link, escape};
 use serde_json::json;
 
 use super::body::{PIECE_BYTES, Pieces};
 use crate::budget::{Budget, Loan};
-use crate::deny::{Admitted, Listed};
+use crate::deny::{Admitted, ListedRow};
 use crate::gzip::Gzip;
 use crate::html::{size, top};
 
@@ -22,12 +22,12 @@ use crate::html::{size, top};
 const HELD_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
-pub(crate) enum Format {
+pub(crate) enum ListingFormat {
     Html,
     Json,
 }
 
-impl Format {
+impl ListingFormat {
     pub fn accepted(headers: &HeaderMap) -> Self {
         let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
         if accept.is_some_and(|accept| accept.contains(Self::Json.mime())) {
@@ -49,7 +49,7 @@ impl Format {
 pub(crate) struct Listing {
     admitted: Arc<Admitted>,
     folder: FolderLink,
-    format: Format,
+    format: ListingFormat,
     gzip: Option<Gzip>,
     budget: Arc<Budget>,
     /// What links start with.
@@ -59,7 +59,7 @@ pub(crate) struct Listing {
     /// Empty before the first row, and none after the last.
     after: Option<String>,
     /// The entries after that, which save fetching their pages again.
-    rest: Option<(BoxStream<'static, Result<Listed, Error>>, Loan)>,
+    rest: Option<(BoxStream<'static, Result<ListedRow, Error>>, Loan)>,
     /// For how long the reader has kept us waiting since those were fetched.
     waited: Duration,
 }
@@ -69,7 +69,7 @@ impl Listing {
     pub fn new(
         admitted: Admitted,
         folder: FolderLink,
-        format: Format,
+        format: ListingFormat,
         gzip: Option<Gzip>,
         path: &str,
         budget: Arc<Budget>,
@@ -80,8 +80,8 @@ impl Listing {
             name => format!("{}/", escape(name)),
         };
         let top = match format {
-            Format::Html => html_top(path, &base),
-            Format::Json => "{\"entries\":[".to_owned(),
+            ListingFormat::Html => html_top(path, &base),
+            ListingFormat::Json => "{\"entries\":[".to_owned(),
         };
         let (admitted, after, waited) = (Arc::new(admitted), Some(String::new()), Duration::ZERO);
         Self { admitted, folder, format, gzip, budget, base, top, after, rest: None, waited }
@@ -94,13 +94,15 @@ impl Listing {
         }
     }
 
-    fn row(&self, entry: &Listed, is_first: bool) -> String {
+    fn row(&self, entry: &ListedRow, is_first: bool) -> String {
         let comma = if is_first { "" } else { "," };
         match (self.format, entry) {
-            (Format::Html, Listed::Served(entry)) => html_row(entry, &self.base),
-            (Format::Html, Listed::Denied(name)) => html_denied_row(name),
-            (Format::Json, Listed::Served(entry)) => format!("{comma}{}", json_row(entry)),
-            (Format::Json, Listed::Denied(name)) => {
+            (ListingFormat::Html, ListedRow::Served(entry)) => html_row(entry, &self.base),
+            (ListingFormat::Html, ListedRow::Denied(name)) => html_denied_row(name),
+            (ListingFormat::Json, ListedRow::Served(entry)) => {
+                format!("{comma}{}", json_row(entry))
+            }
+            (ListingFormat::Json, ListedRow::Denied(name)) => {
                 format!("{comma}{}", json!({ "name": name, "kind": "denied" }))
             }
         }
@@ -120,7 +122,7 @@ impl Pieces for Listing {
         let mut text = std::mem::take(&mut self.top);
         while let Some(entry) = entries.try_next().await? {
             text += &self.row(&entry, after.is_empty());
-            let (Listed::Served(Entry { name, .. }) | Listed::Denied(name)) = entry;
+            let (ListedRow::Served(FolderEntry { name, .. }) | ListedRow::Denied(name)) = entry;
             after = name;
             if text.len() >= PIECE_BYTES {
                 self.after = Some(after);
@@ -131,8 +133,8 @@ impl Pieces for Listing {
             }
         }
         text += match self.format {
-            Format::Html => "</table>\n",
-            Format::Json => "]}\n",
+            ListingFormat::Html => "</table>\n",
+            ListingFormat::Json => "]}\n",
         };
         Ok(Some(self.piece(&text, true)))
     }
@@ -155,7 +157,7 @@ fn html_top(path: &str, base: &str) -> String {
     start.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }
 
-fn html_row(Entry { name, link }: &Entry, base: &str) -> String {
+fn html_row(FolderEntry { name, link }: &FolderEntry, base: &str) -> String {
     let slash = if matches!(link, Link::Folder(_)) { "/" } else { "" };
     let href = format!("{base}{}{slash}", escape(name));
     let row = html! {
@@ -171,7 +173,7 @@ fn html_denied_row(name: &str) -> String {
     html! { tr { td .name { (name) } td .n colspan="2" { "taken down" } } }.into_string() + "\n"
 }
 
-fn json_row(Entry { name, link }: &Entry) -> serde_json::Value {
+fn json_row(FolderEntry { name, link }: &FolderEntry) -> serde_json::Value {
     let kind = if matches!(link, Link::Folder(_)) { "folder" } else { "file" };
     json!({ "name": name, "kind": kind, "bytes": link.bytes(), "link": link.to_string() })
 }

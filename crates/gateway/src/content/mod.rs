@@ -32,10 +32,10 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use self::body::{Paced, Pieces};
-use self::browse::Asked;
+use self::browse::PageQuery;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
-use self::listing::{Format, Listing};
+use self::listing::{Listing, ListingFormat};
 use self::media::SNIFF_BYTES;
 use self::misses::Misses;
 use self::popularity::Popularity;
@@ -43,9 +43,9 @@ use crate::deny::Admitted;
 use crate::gzip::{self, Gzip};
 use crate::html;
 use crate::names::Start;
-use crate::place::Place;
+use crate::place::Location;
 use crate::problem::Problem;
-use crate::read_ahead::Read;
+use crate::read_ahead::FileRead;
 use crate::shared::Shared;
 
 /// A reader should hear "unavailable" before its own client gives up, commonly at 30 s.
@@ -124,14 +124,14 @@ impl Content {
         let admitted = deny.admit(&place, &self.reader).await?;
         drop(lease);
         let link = admitted.link.clone();
-        if let Some(query) = Asked::of(request, &link) {
+        if let Some(query) = PageQuery::of(request, &link) {
             return self
                 .page(request, (&asked.root, version.as_ref()), &place, &admitted, &query)
                 .await;
         }
         let headers = &request.headers;
         let format = matches!(link, Link::Folder(_))
-            .then(|| (Format::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
+            .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
         let mut response = match &link {
             // What a listing leaves out changes with the deny list, so it has no lasting tag.
@@ -158,7 +158,7 @@ impl Content {
         &self,
         file: &FileLink,
         admitted: &Admitted,
-        place: &Place,
+        place: &Location,
         etag: &str,
         request: &Parts,
         began: Instant,
@@ -186,7 +186,7 @@ impl Content {
         let pieces = self.timed(pieces, end - start, began);
         let delivered = self.shared.read_ahead.as_ref().filter(|_| !head).and_then(|read_ahead| {
             let (place, file, source) = (place.clone(), file.clone(), source(request));
-            let read = Read { place, file, range: start..end, source, asked: began };
+            let read = FileRead { place, file, range: start..end, source, asked: began };
             read_ahead.follow(read, text(&request.headers, header::USER_AGENT).unwrap_or_default())
         });
         let pieces = body::tell_at_the_end(pieces, end - start, delivered);
@@ -238,7 +238,7 @@ impl Content {
     ) -> Result<Response, Problem> {
         let budget = &self.shared.budget;
         let lease = budget.lease(0).await?;
-        let (format, gzip) = (Format::accepted(request), Gzip::accepted(request));
+        let (format, gzip) = (ListingFormat::accepted(request), Gzip::accepted(request));
         let encoding = gzip.is_some().then_some(gzip::ENCODING);
         let mut listing = Listing::new(admitted, *folder, format, gzip, path, budget.clone());
         let first = listing.next().await?.unwrap_or_default();

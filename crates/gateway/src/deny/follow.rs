@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use sectionstore_client::cover::{self, Line, Outcome, Target};
+use sectionstore_client::cover::{self, LineOutcome, TakedownLine, Target};
 use sectionstore_client::{Error, Reader, Reference, Root};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info};
@@ -21,7 +21,7 @@ use super::DenyList;
 use super::named::{Expansion, NamedLine};
 use crate::metrics::Metrics;
 use crate::names::Names;
-use crate::place::Place;
+use crate::place::Location;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Before manifests that could not be read are tried again.
@@ -34,32 +34,32 @@ const RESOLVED_AT_ONCE: usize = 32;
 /// addresses. A stranger's folder that lists the whole collection must not fill the memory.
 const MOST_UNDECIDED: usize = 200_000;
 
-pub(super) struct Follower<'a> {
+pub(super) struct DenyFollower<'a> {
     list: &'a DenyList,
     reader: Reader,
     names: &'a Names,
     metrics: &'a Metrics,
     /// Those in force. Each knows the chunks that it covers.
-    lines: Vec<Line>,
+    lines: Vec<TakedownLine>,
     /// Those that are in the file, with their numbers there.
-    listed: HashMap<Place, usize>,
+    listed: HashMap<Location, usize>,
     /// Those in force that start with a name, each with its number if it is in the file.
     named: HashMap<NamedLine, (Option<usize>, Expansion)>,
     /// How many others in the file are malformed.
     malformed: usize,
     /// Those whose chunks need not be held back during the next search.
-    followed: HashSet<Place>,
+    followed: HashSet<Location>,
 }
 
 /// The lines of the file that are well formed, with their numbers, and what is wrong with the others.
 #[derive(Default)]
-pub(super) struct Listed {
-    pub places: HashMap<Place, usize>,
+pub(super) struct ParsedList {
+    pub places: HashMap<Location, usize>,
     pub named: HashMap<NamedLine, usize>,
     pub mistakes: Vec<String>,
 }
 
-impl<'a> Follower<'a> {
+impl<'a> DenyFollower<'a> {
     pub fn new(list: &'a DenyList, reader: Reader, names: &'a Names, metrics: &'a Metrics) -> Self {
         let (lines, listed, followed) =
             (list.denied().lines.clone(), HashMap::new(), HashSet::new());
@@ -71,7 +71,7 @@ impl<'a> Follower<'a> {
     pub async fn watch(&mut self, file: &Path) -> Infallible {
         loop {
             let (seen, path) = (stamp(file).await, file.to_owned());
-            let Listed { places, named, mistakes } =
+            let ParsedList { places, named, mistakes } =
                 (tokio::task::spawn_blocking(move || read(&path)).await)
                     .expect("reading does not panic");
             mistakes.iter().for_each(|mistake| error!("{mistake}; no line is lifted"));
@@ -100,7 +100,8 @@ impl<'a> Follower<'a> {
         }
         let in_force: HashSet<_> = self.lines.iter().map(place).collect();
         let new = self.listed.keys().filter(|place| !in_force.contains(place));
-        self.lines.extend(new.map(|place| Line::new(place.root.clone(), place.path.clone())));
+        self.lines
+            .extend(new.map(|place| TakedownLine::new(place.root.clone(), place.path.clone())));
         self.publish_paths();
     }
 
@@ -153,8 +154,8 @@ impl<'a> Follower<'a> {
         let (reader, listed) = (&self.reader, &self.listed);
         let resolve = |line| resolve(line, reader, listed);
         stream::iter(&mut self.lines).for_each_concurrent(RESOLVED_AT_ONCE, resolve).await;
-        let is_listed = |line: &Line| self.listed.contains_key(&place(line));
-        let is_found = |line: &Line| matches!(line.target, Target::Found(_));
+        let is_listed = |line: &TakedownLine| self.listed.contains_key(&place(line));
+        let is_found = |line: &TakedownLine| matches!(line.target, Target::Found(_));
         let lost = self.lines.iter().filter(|line| is_listed(line) && !is_found(line));
         let mistakes = self.malformed + unexpanded + lost.count();
         if mistakes == 0 {
@@ -205,9 +206,9 @@ impl<'a> Follower<'a> {
     }
 
     fn publish_paths(&self) {
-        let bare = |line: &Line| Line {
+        let bare = |line: &TakedownLine| TakedownLine {
             target: line.target.clone(),
-            ..Line::new(line.root.clone(), line.path.clone())
+            ..TakedownLine::new(line.root.clone(), line.path.clone())
         };
         let held = |(line, (_, found)): (&NamedLine, &(_, Expansion))| NamedLine {
             number: line.number.filter(|_| !found.places.is_empty()),
@@ -220,7 +221,7 @@ impl<'a> Follower<'a> {
     }
 }
 
-async fn resolve(line: &mut Line, reader: &Reader, listed: &HashMap<Place, usize>) {
+async fn resolve(line: &mut TakedownLine, reader: &Reader, listed: &HashMap<Location, usize>) {
     let (resolved, name) = (line.resolve(reader).await, name(line, listed));
     if let Err(cause) = resolved {
         error!("{name} cannot be followed yet, and no line is lifted until it can: {cause}");
@@ -230,8 +231,8 @@ async fn resolve(line: &mut Line, reader: &Reader, listed: &HashMap<Place, usize
 }
 
 /// Logs what a line covers and spares. Says whether that is what its author can have meant.
-fn report(name: &str, outcome: &Outcome) -> bool {
-    let Outcome { covered, spared, spared_by, has_namesake, unread } = outcome;
+fn report(name: &str, outcome: &LineOutcome) -> bool {
+    let LineOutcome { covered, spared, spared_by, has_namesake, unread } = outcome;
     let example = spared_by.as_ref().map(|path| format!(", as at {:?}", format!("/{path}")));
     let effect = format!(
         "{name} covers {} chunks, and spares {spared} that the collection reaches by other paths{}",
@@ -255,12 +256,12 @@ fn report(name: &str, outcome: &Outcome) -> bool {
     false
 }
 
-fn place(line: &Line) -> Place {
-    Place { root: line.root.clone(), path: line.path.clone() }
+fn place(line: &TakedownLine) -> Location {
+    Location { root: line.root.clone(), path: line.path.clone() }
 }
 
 /// How the log calls a line.
-fn name(line: &Line, listed: &HashMap<Place, usize>) -> String {
+fn name(line: &TakedownLine, listed: &HashMap<Location, usize>) -> String {
     let place = place(line);
     match listed.get(&place) {
         Some(number) => format!("line {number} of the deny list ({})", place.url()),
@@ -273,8 +274,8 @@ async fn stamp(file: &Path) -> Option<impl PartialEq + use<>> {
     Some(sectionstore_os::revision(&tokio::fs::metadata(file).await.ok()?))
 }
 
-pub(super) fn read(file: &Path) -> Listed {
-    let (mut listed, name) = (Listed::default(), file.display());
+pub(super) fn read(file: &Path) -> ParsedList {
+    let (mut listed, name) = (ParsedList::default(), file.display());
     let text = std::fs::read_to_string(file).unwrap_or_else(|cause| {
         listed.mistakes.push(format!("cannot read the deny list {name}: {cause}"));
         String::new()
@@ -283,7 +284,7 @@ pub(super) fn read(file: &Path) -> Listed {
     for (line, at) in lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')) {
         match line.parse() {
             Ok(Reference { root: Root::Link(root), path }) => {
-                listed.places.insert(Place { root, path }, at);
+                listed.places.insert(Location { root, path }, at);
             }
             // A mistyped link may well be a name, and would take nothing down.
             Ok(Reference { root: Root::Name(_, None), .. }) if !line.contains('/') => {

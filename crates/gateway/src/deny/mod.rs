@@ -20,18 +20,18 @@ use std::time::Duration;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
-use sectionstore_client::cover::{Line, Paths, Position};
-use sectionstore_client::{Entry, Error, FileLink, FolderLink, Link, Name, Reader};
+use sectionstore_client::cover::{PathCursor, Paths, TakedownLine};
+use sectionstore_client::{Error, FileLink, FolderEntry, FolderLink, Link, Name, Reader};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use self::follow::Follower;
+use self::follow::DenyFollower;
 use self::named::NamedLine;
 use crate::metrics::Metrics;
 use crate::names::Names;
-use crate::place::Place;
+use crate::place::Location;
 use crate::problem::Problem;
 
 /// A million covered chunks take a tenth of a second each time.
@@ -51,7 +51,7 @@ struct Denied {
     /// The link that is spared. It changes with each version of a collection that has a name.
     collection: Option<Link>,
     /// Those in force, without their chunks.
-    lines: Vec<Line>,
+    lines: Vec<TakedownLine>,
     /// Those in force that start with a name. One that has not been followed yet holds in every version.
     named: Vec<NamedLine>,
     /// What `lines` cover, given `collection`.
@@ -77,15 +77,15 @@ pub(crate) struct Admitted {
     /// All of the answer must be read with this.
     pub reader: Reader,
     paths: Arc<Paths>,
-    position: Position,
+    position: PathCursor,
     list: Arc<DenyList>,
     /// Whether the path is in the collection, whose chunks no line covers.
     is_spared: bool,
 }
 
 /// A row of a folder's listing.
-pub(crate) enum Listed {
-    Served(Entry),
+pub(crate) enum ListedRow {
+    Served(FolderEntry),
     /// Only its name.
     Denied(String),
 }
@@ -94,11 +94,12 @@ impl DenyList {
     /// Reads the list in `file`, all of which must be well formed. It spares what `collection`
     /// reaches, or else the newest version of the gateway's collection, if that has a name.
     pub fn open(file: PathBuf, collection: Option<Link>) -> io::Result<Self> {
-        let follow::Listed { places, named, mistakes } = follow::read(&file);
+        let follow::ParsedList { places, named, mistakes } = follow::read(&file);
         if !mistakes.is_empty() {
             return Err(io::Error::other(mistakes.join("; ")));
         }
-        let lines = Vec::from_iter(places.into_keys().map(|at| Line::new(at.root, at.path)));
+        let lines =
+            Vec::from_iter(places.into_keys().map(|at| TakedownLine::new(at.root, at.path)));
         let named = named.into_keys().map(|line| NamedLine { number: None, ..line }).collect();
         let mut denied = Denied { collection, lines, named, ..Denied::default() };
         denied.find_paths();
@@ -131,7 +132,7 @@ impl DenyList {
         metrics: &Metrics,
     ) -> Infallible {
         let Some(file) = &self.file else { return std::future::pending().await };
-        Follower::new(self, reader, names, metrics).watch(file).await
+        DenyFollower::new(self, reader, names, metrics).watch(file).await
     }
 
     /// Gives each covered chunk to `purge`: after each change, and now and then for what was still on its
@@ -167,7 +168,7 @@ impl DenyList {
     /// Follows `place` with `reader`, unless it is denied.
     pub(crate) async fn admit(
         self: &Arc<Self>,
-        place: &Place,
+        place: &Location,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
         let (paths, is_collection) = {
@@ -239,16 +240,20 @@ impl Admitted {
         self: Arc<Self>,
         folder: &FolderLink,
         name: &str,
-    ) -> BoxStream<'static, Result<Listed, Error>> {
+    ) -> BoxStream<'static, Result<ListedRow, Error>> {
         let entries = self.reader.list_after(folder, name);
-        let judge = move |entry: Entry| {
-            if self.serves(&entry) { Listed::Served(entry) } else { Listed::Denied(entry.name) }
+        let judge = move |entry: FolderEntry| {
+            if self.serves(&entry) {
+                ListedRow::Served(entry)
+            } else {
+                ListedRow::Denied(entry.name)
+            }
         };
         entries.map_ok(judge).boxed()
     }
 
     /// Whether an entry of the folder that the path leads to may be shown with more than its name.
-    pub fn serves(&self, entry: &Entry) -> bool {
+    pub fn serves(&self, entry: &FolderEntry) -> bool {
         self.paths.step(&self.position, &entry.name, &entry.link).is_some()
             && self.check(entry.link.top()).is_ok()
     }

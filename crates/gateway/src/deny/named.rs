@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use sectionstore_client::{Error, Link, Name, Reader};
 
 use crate::names::Names;
-use crate::place::Place;
+use crate::place::Location;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct NamedLine {
@@ -22,7 +22,7 @@ pub(super) struct NamedLine {
 pub(super) struct Expansion {
     /// One for each different file or folder that its path has led to. Those cover its chunks, which
     /// does for the other versions that have it.
-    pub places: Vec<Place>,
+    pub places: Vec<Location>,
     targets: HashSet<Link>,
     /// The last version that has been looked at.
     reached: u64,
@@ -55,7 +55,7 @@ impl NamedLine {
             let look = async {
                 let root = names.before(&latest, number).await?.link().clone();
                 let target = reader.resolve(&root, &self.path).await?;
-                Ok((Place { root, path: self.path.clone() }, target))
+                Ok((Location { root, path: self.path.clone() }, target))
             };
             match look.await {
                 Ok((place, target)) => {

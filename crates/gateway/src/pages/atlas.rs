@@ -6,7 +6,7 @@ use sectionstore_protocol::history::{Role, Section};
 use sectionstore_protocol::{Address, Prefix};
 
 use super::{sign, words};
-use crate::health::{Health, Verdict};
+use crate::health::{NetworkHealth, SectionHealth};
 
 /// With more members than this, their dots would hide the sections on a phone.
 const MOST_DOTS: usize = 600;
@@ -51,11 +51,11 @@ fn percent(value: f32) -> String {
 }
 
 /// Whether members are drawn, and not only sections.
-pub(super) fn shows_members(health: &Health) -> bool {
+pub(super) fn shows_members(health: &NetworkHealth) -> bool {
     health.total.members <= MOST_DOTS
 }
 
-pub(super) fn draw(health: &Health) -> Markup {
+pub(super) fn draw(health: &NetworkHealth) -> Markup {
     html! {
         svg .crowded[!shows_members(health)] aria-label="The address space, cut into sections" {
             @for (prefix, verdict) in &health.sections { (tile(health, *prefix, verdict)) }
@@ -63,7 +63,11 @@ pub(super) fn draw(health: &Health) -> Markup {
     }
 }
 
-fn tile(health: &Health, prefix: Prefix, Verdict { condition, tally, .. }: &Verdict) -> Markup {
+fn tile(
+    health: &NetworkHealth,
+    prefix: Prefix,
+    SectionHealth { condition, tally, .. }: &SectionHealth,
+) -> Markup {
     let area = Area::ALL.narrow(&prefix.first(), 0..prefix.depth());
     let ([x, y, width, height], [middle_x, middle_y]) = (area.0.map(percent), area.middle());
     let section = health.map.anchors()[&prefix].section().filter(|_| shows_members(health));
@@ -81,7 +85,7 @@ fn tile(health: &Health, prefix: Prefix, Verdict { condition, tally, .. }: &Verd
     }
 }
 
-fn dots(health: &Health, section: &Section, area: Area) -> Markup {
+fn dots(health: &NetworkHealth, section: &Section, area: Area) -> Markup {
     let depth = section.prefix().depth();
     let unit = if health.total.members <= MOST_DOTS / 6 { 1.6 } else { 0.8 };
     html! {

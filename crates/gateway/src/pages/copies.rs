@@ -15,7 +15,7 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{Site, home, section_link, short, sign};
-use crate::health::{Condition, Health};
+use crate::health::{NetworkHealth, SectionCondition};
 use crate::html::{page, size};
 use crate::names::Start;
 use crate::problem::Problem;
@@ -25,13 +25,13 @@ const CHUNKS_SHOWN: usize = 16;
 const FOUND_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
-pub(super) struct Asked {
+pub(super) struct CopiesQuery {
     link: String,
 }
 
 pub(super) async fn get(
     State(site): State<Arc<Site>>,
-    Query(asked): Query<Asked>,
+    Query(asked): Query<CopiesQuery>,
 ) -> Result<Response, Problem> {
     let (mut asked, reader) =
         (asked.link.trim().parse::<Reference>()?, Reader::new(site.shared.cache.clone()));
@@ -73,7 +73,7 @@ pub(super) async fn get(
     Ok(page("Where the copies are", body))
 }
 
-async fn row(site: &Site, health: &Health, chunk: Address) -> Markup {
+async fn row(site: &Site, health: &NetworkHealth, chunk: Address) -> Markup {
     let client = &site.shared.monitor.client;
     let Some(section) = health.map.section(&chunk) else {
         return html! { tr { td { (short(&chunk)) } td colspan="2" { "Its section has not been reached." } } };
@@ -98,9 +98,9 @@ async fn row(site: &Site, health: &Health, chunk: Address) -> Markup {
 
 fn mark(held: Option<bool>, label: impl maud::Render) -> Markup {
     let (condition, sign) = match held {
-        Some(true) => (Condition::Sound, "✓"),
-        Some(false) => (Condition::Short, sign(Condition::Short)),
-        None => (Condition::NoQuorum, sign(Condition::NoQuorum)),
+        Some(true) => (SectionCondition::Sound, "✓"),
+        Some(false) => (SectionCondition::Short, sign(SectionCondition::Short)),
+        None => (SectionCondition::NoQuorum, sign(SectionCondition::NoQuorum)),
     };
     html! { span class={ "badge " (condition.name()) } { i { (sign) } (label) } }
 }

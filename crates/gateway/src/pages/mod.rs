@@ -17,7 +17,7 @@ use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::{Address, Hash, Prefix};
 use tokio::sync::Semaphore;
 
-use crate::health::Condition;
+use crate::health::SectionCondition;
 use crate::html::number;
 use crate::shared::Shared;
 
@@ -62,29 +62,29 @@ fn short(address: &Address) -> Markup {
 }
 
 /// A sign and words, so that nothing is told by colour alone.
-fn badge(condition: Condition) -> Markup {
+fn badge(condition: SectionCondition) -> Markup {
     html! { span class={ "badge " (condition.name()) } { i { (sign(condition)) } (words(condition)) } }
 }
 
-fn sign(condition: Condition) -> &'static str {
+fn sign(condition: SectionCondition) -> &'static str {
     match condition {
-        Condition::Forked => "‼",
-        Condition::NoQuorum => "×",
-        Condition::Short => "!",
-        Condition::Mending => "~",
-        Condition::Unknown => "?",
-        Condition::Sound => "",
+        SectionCondition::Forked => "‼",
+        SectionCondition::NoQuorum => "×",
+        SectionCondition::Short => "!",
+        SectionCondition::Mending => "~",
+        SectionCondition::Unknown => "?",
+        SectionCondition::Sound => "",
     }
 }
 
-fn words(condition: Condition) -> &'static str {
+fn words(condition: SectionCondition) -> &'static str {
     match condition {
-        Condition::Forked => "forked",
-        Condition::NoQuorum => "no quorum",
-        Condition::Short => "short of copies",
-        Condition::Mending => "mending",
-        Condition::Unknown => "not yet asked",
-        Condition::Sound => "sound",
+        SectionCondition::Forked => "forked",
+        SectionCondition::NoQuorum => "no quorum",
+        SectionCondition::Short => "short of copies",
+        SectionCondition::Mending => "mending",
+        SectionCondition::Unknown => "not yet asked",
+        SectionCondition::Sound => "sound",
     }
 }
 

@@ -9,9 +9,9 @@ use maud::{Markup, html};
 use sectionstore_protocol::Prefix;
 
 use super::{Site, atlas, badge, figure, number, section_link};
-use crate::health::{Condition, Health, Verdict};
+use crate::health::{NetworkHealth, SectionCondition, SectionHealth};
 use crate::html::{page, size};
-use crate::waits::Waits;
+use crate::waits::RecentWaits;
 
 /// The sections that are listed: the worst, and so all in a small network. The picture has the rest.
 const ROWS: usize = 32;
@@ -42,8 +42,8 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
     page("The network", body)
 }
 
-fn alarms(health: &Health) -> Markup {
-    let stopped = health.count(Condition::NoQuorum);
+fn alarms(health: &NetworkHealth) -> Markup {
+    let stopped = health.count(SectionCondition::NoQuorum);
     html! {
         @for fork in health.map.forks() {
             p role="alert" {
@@ -62,7 +62,7 @@ fn alarms(health: &Health) -> Markup {
     }
 }
 
-fn figures(Health { sections, total, most_wanted, .. }: &Health) -> Markup {
+fn figures(NetworkHealth { sections, total, most_wanted, .. }: &NetworkHealth) -> Markup {
     let repair = html! {
         @if total.wanted == 0 { "nothing to fetch" } @else {
             "of " (number(most_wanted)) " copies still to fetch"
@@ -79,7 +79,7 @@ fn figures(Health { sections, total, most_wanted, .. }: &Health) -> Markup {
     }
 }
 
-fn room(health: &Health) -> Markup {
+fn room(health: &NetworkHealth) -> Markup {
     let Some((prefix, room, bytes)) = health.tightest() else {
         return figure("Room", "–", "the members are being asked");
     };
@@ -89,7 +89,7 @@ fn room(health: &Health) -> Markup {
     figure("Room", size(bytes), tightest)
 }
 
-fn reads(waits: &Waits) -> Markup {
+fn reads(waits: &RecentWaits) -> Markup {
     let show = |wait: Option<Duration>| match wait {
         Some(wait) if wait < Duration::from_millis(10) => {
             format!("{:.1}\u{a0}ms", wait.as_secs_f32() * 1e3)
@@ -109,10 +109,10 @@ fn reads(waits: &Waits) -> Markup {
     )
 }
 
-fn legend(health: &Health) -> Markup {
+fn legend(health: &NetworkHealth) -> Markup {
     html! {
         p .legend {
-            @for condition in Condition::ALL.into_iter().rev() {
+            @for condition in SectionCondition::ALL.into_iter().rev() {
                 @let count = health.count(condition);
                 @if count > 0 { span { (badge(condition)) ": " (count) } }
             }
@@ -125,7 +125,7 @@ fn legend(health: &Health) -> Markup {
     }
 }
 
-fn table(health: &Health) -> Markup {
+fn table(health: &NetworkHealth) -> Markup {
     let mut worst = Vec::from_iter(&health.sections);
     worst.sort_by_key(|(_, verdict)| verdict.condition);
     html! {
@@ -142,7 +142,11 @@ fn table(health: &Health) -> Markup {
     }
 }
 
-fn row(health: &Health, prefix: Prefix, Verdict { condition, tally, room }: &Verdict) -> Markup {
+fn row(
+    health: &NetworkHealth,
+    prefix: Prefix,
+    SectionHealth { condition, tally, room }: &SectionHealth,
+) -> Markup {
     let anchor = &health.map.anchors()[&prefix];
     html! {
         tr {

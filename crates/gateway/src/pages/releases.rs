@@ -3,9 +3,9 @@
 use maud::{Markup, html};
 
 use super::number;
-use crate::health::Health;
+use crate::health::NetworkHealth;
 
-pub(super) fn table(health: &Health) -> Markup {
+pub(super) fn table(health: &NetworkHealth) -> Markup {
     let releases = health.releases();
     let answered: usize = releases.values().sum();
     html! {

@@ -10,7 +10,7 @@ use sectionstore_protocol::history::{Batch, Change, Entry, Intent, Observation, 
 use sectionstore_protocol::{Address, Network, Prefix, Radius};
 
 use super::{Site, badge, figure, home, number, section_link, short};
-use crate::health::Health;
+use crate::health::NetworkHealth;
 use crate::html::{page, size};
 use crate::problem::Problem;
 
@@ -42,7 +42,7 @@ pub(super) async fn get(
 }
 
 /// Someone who has the page open when its section ends keeps the history that they were reading.
-async fn bygone(site: &Site, health: &Health, prefix: Prefix) -> Markup {
+async fn bygone(site: &Site, health: &NetworkHealth, prefix: Prefix) -> Markup {
     let heirs = health.map.anchors().iter().filter(|(heir, _)| heir.overlaps(prefix));
     html! {
         p { "It has split or merged. Its addresses now belong to:" }
@@ -53,7 +53,7 @@ async fn bygone(site: &Site, health: &Health, prefix: Prefix) -> Markup {
     }
 }
 
-fn summary(health: &Health, section: &Section) -> Markup {
+fn summary(health: &NetworkHealth, section: &Section) -> Markup {
     let verdict = &health.sections[&section.prefix()];
     let (tally, seats) = (verdict.tally, &section.authority.seats);
     let answering = seats.iter().filter(|seat| !health.is_silent(&seat.key)).count();
@@ -78,7 +78,7 @@ fn summary(health: &Health, section: &Section) -> Markup {
     }
 }
 
-fn members(health: &Health, section: &Section) -> Markup {
+fn members(health: &NetworkHealth, section: &Section) -> Markup {
     let seats = &section.authority.seats;
     let is_elder = |key| section.authority.has(key);
     let mut members = Vec::from_iter(&section.members);

@@ -26,7 +26,7 @@ use crate::budget::Budget;
 use crate::cache::background::Files;
 use crate::cache::{Cache, latest};
 use crate::deny::DenyList;
-use crate::place::Place;
+use crate::place::Location;
 
 /// The most that is read ahead for one request. The rest of a larger page comes while this is sent.
 const MOST_BYTES: u64 = 8 << 20;
@@ -62,8 +62,8 @@ pub(crate) struct ReadAhead {
 }
 
 /// A request for a file, which is being answered.
-pub(crate) struct Read {
-    pub place: Place,
+pub(crate) struct FileRead {
+    pub place: Location,
     pub file: FileLink,
     pub range: Range<u64>,
     pub source: Source,
@@ -106,7 +106,11 @@ impl ReadAhead {
 
     /// Takes note of `read`. If there may be something to fetch after it, this gives a sender to tell
     /// when its last byte is there.
-    pub fn follow(self: &Arc<Self>, read: Read, user_agent: &str) -> Option<oneshot::Sender<()>> {
+    pub fn follow(
+        self: &Arc<Self>,
+        read: FileRead,
+        user_agent: &str,
+    ) -> Option<oneshot::Sender<()>> {
         let user_agent = user_agent.to_ascii_lowercase();
         if self.budget.is_overloaded() || CRAWLERS.iter().any(|word| user_agent.contains(word)) {
             return None;
@@ -130,7 +134,7 @@ impl ReadAhead {
     }
 
     /// Like TCP's slow start, it reads twice as far ahead as the run is long.
-    fn next_range(&self, Read { file, range, .. }: &Read) -> Option<Range<u64>> {
+    fn next_range(&self, FileRead { file, range, .. }: &FileRead) -> Option<Range<u64>> {
         let before = self.range_runs.remove(&self.key((file, range.start))).unwrap_or_default().1;
         let bytes = before.bytes.saturating_add(range.end - range.start).min(MOST_BYTES);
         let run = RangeRun { ranges: before.ranges.saturating_add(1), bytes };
@@ -139,7 +143,7 @@ impl ReadAhead {
         (run.ranges >= SEQUENTIAL_RANGES).then_some(range.end..end)
     }
 
-    fn extend_page_run(&self, read: &Read) -> PageRun {
+    fn extend_page_run(&self, read: &FileRead) -> PageRun {
         let delivered = Instant::now();
         let Some((_, run)) = self.page_runs.remove(&self.key(&read.place)) else {
             return PageRun { pages: 1, hurried: 0, delivered };
@@ -154,7 +158,7 @@ impl ReadAhead {
 
     async fn next_page(
         self: Arc<Self>,
-        read: Read,
+        read: FileRead,
         run: PageRun,
         delivered: oneshot::Receiver<()>,
     ) -> Option<()> {
@@ -175,9 +179,9 @@ impl ReadAhead {
         self.fetch(&next, 0..MOST_BYTES, || self.page_runs.contains_key(&key)).await
     }
 
-    async fn successor(&self, place: &Place) -> Option<Place> {
+    async fn successor(&self, place: &Location) -> Option<Location> {
         let (folder, name) = place.path.rsplit_once('/').unwrap_or(("", &place.path));
-        let at = |path: &str| Place { root: place.root.clone(), path: path.to_owned() };
+        let at = |path: &str| Location { root: place.root.clone(), path: path.to_owned() };
         let admitted = self.deny.admit(&at(folder), &self.reader()).await.ok()?;
         let Link::Folder(link) = admitted.link else { return None };
         let next = order::next_file(&admitted.reader, link, name).await.ok()??;
@@ -187,7 +191,7 @@ impl ReadAhead {
     /// Fetches the chunks that `range` of the file at `place` touches, if it `is_wanted` by then.
     async fn fetch(
         &self,
-        place: &Place,
+        place: &Location,
         range: Range<u64>,
         is_wanted: impl Fn() -> bool,
     ) -> Option<()> {

@@ -4,10 +4,10 @@
 //! neither `page-9.xml` nor `page-90.tiff`. But a folder is sorted by its names' bytes.
 
 use futures_util::{StreamExt, TryStreamExt};
-use sectionstore_client::{Entry, Error, FolderLink, Link, Reader};
+use sectionstore_client::{Error, FolderEntry, FolderLink, Link, Reader};
 
 use crate::content::media;
-use crate::natural::Key;
+use crate::natural::SortKey;
 
 /// A folder with up to so many entries is searched in full. That is three or four manifests.
 const SMALL_FOLDER: usize = 1000;
@@ -23,17 +23,17 @@ pub(super) async fn next_file(
     let link = Link::Folder(folder);
     let is_small = link.entries() <= SMALL_FOLDER as u64;
     let (after, count) = if is_small { ("", SMALL_FOLDER) } else { (name, NEIGHBOURS) };
-    let mut entries: Vec<Entry> =
+    let mut entries: Vec<FolderEntry> =
         reader.list_after(&folder, after).take(count).try_collect().await?;
     if let Some(name) = with_next_number(name).filter(|_| !is_small) {
         match reader.resolve(&link, &name).await {
-            Ok(link) => entries.push(Entry { name, link }),
+            Ok(link) => entries.push(FolderEntry { name, link }),
             Err(Error::NoSuchPath(_)) => {}
             Err(error) => return Err(error),
         }
     }
     let files = entries.into_iter().filter(|entry| matches!(entry.link, Link::File(_)));
-    let (key, own) = (|name: &String| Key::new(name, true), Key::new(name, true));
+    let (key, own) = (|name: &String| SortKey::new(name, true), SortKey::new(name, true));
     let later = files.map(|file| file.name).filter(|other| key(other) > own);
     let mime = media::by_name(name);
     Ok(later.filter(|other| media::by_name(other) == mime).min_by_key(key))

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use sectionstore_client::Entry;
+use sectionstore_client::FolderEntry;
 
 use super::*;
 use crate::metrics::Metrics;
@@ -214,7 +214,7 @@ async fn a_citation_names_its_version_and_a_page_says_what_a_later_one_has_made_
     assert!(page.contains("href=\"/c/maps/2.png?view\"") && !page.contains("class=\"note\""));
 
     let entry =
-        async |name: &str, path| Entry { name: name.into(), link: archive.link(path).await };
+        async |name: &str, path| FolderEntry { name: name.into(), link: archive.link(path).await };
     let second = [entry("1.png", "a/1.png").await, entry("2.png", "b/2.png").await];
     site.publish("maps", &site.memory.save_folder(second));
     for (name, fate, newest) in [

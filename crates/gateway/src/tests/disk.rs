@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use sectionstore_client::Entry;
+use sectionstore_client::FolderEntry;
 use tempfile::{TempDir, tempdir};
 use tokio::time::{sleep, timeout};
 
@@ -246,7 +246,7 @@ async fn it_is_served_in_an_overload() {
 async fn the_collections_folders_outlast_a_restart_and_any_number_of_scans() {
     let (dir, memory) = (tempdir().unwrap(), Memory::new(CHUNK));
     let page = memory.publisher().put_stream(&b"page"[..]).await.unwrap();
-    let entry = |name: String, link| Entry { name, link };
+    let entry = |name: String, link| FolderEntry { name, link };
     let book = |n| memory.save_folder([entry(format!("{n}.txt"), page.clone())]);
     // More than the memory has room for.
     let root = memory.save_folder((0..100).map(|n| entry(format!("book-{n}"), book(n))));
@@ -279,7 +279,7 @@ async fn a_chunk_that_is_named_as_a_manifest_is_not_kept_cut_short() {
 
 #[tokio::test]
 async fn any_read_gives_what_the_network_would_whichever_tier_answers() {
-    use sectionstore_client::Source;
+    use sectionstore_client::ChunkSource;
 
     let (dir, memory) = (tempdir().unwrap(), Memory::new(CHUNK));
     let lens = [1, 1024, 16_384, 16_385, 32_768, 32_769, 32_770, 50_000, CHUNK];
@@ -296,7 +296,7 @@ async fn any_read_gives_what_the_network_would_whichever_tier_answers() {
             let mut edge = || if rng.bool() { 0 } else { *rng.choice(&edges).unwrap() as u32 };
             let range = Some(edge()..edge()).filter(|range| !range.is_empty());
             let (is_manifest, is_ahead) = (rng.u8(..4) == 0, rng.u8(..4) == 0);
-            let read = async |source: &dyn Source| match is_manifest {
+            let read = async |source: &dyn ChunkSource| match is_manifest {
                 true => source.read_manifest(address).await.ok(),
                 false => source.read(address, range.clone(), 0).await.ok(),
             };

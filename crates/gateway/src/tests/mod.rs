@@ -18,7 +18,7 @@ use axum::response::Response;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt};
 use sectionstore_client::testing::Memory;
-use sectionstore_client::{Link, Root, Version};
+use sectionstore_client::{CollectionVersion, Link, Root};
 use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params, Prefix};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -41,8 +41,10 @@ struct Site {
     monitor: Arc<Monitor>,
     shared: Shared,
     /// The generation of a made-up section that has all names, and their newest versions.
-    decided:
-        std::sync::Mutex<(u64, std::collections::BTreeMap<sectionstore_client::Name, Version>)>,
+    decided: std::sync::Mutex<(
+        u64,
+        std::collections::BTreeMap<sectionstore_client::Name, CollectionVersion>,
+    )>,
 }
 
 impl Site {
@@ -82,13 +84,13 @@ impl Site {
     }
 
     /// Makes `link` the next version of `name`, which is current for five seconds.
-    fn publish(&self, name: &str, link: &Link) -> Version {
+    fn publish(&self, name: &str, link: &Link) -> CollectionVersion {
         let previous = self.decided.lock().unwrap().1.get(&name.parse().unwrap()).cloned();
         self.decide(self.memory.save_version(name, previous.as_ref(), link))
     }
 
     /// Has the next generation, with `version` as its name's newest, confirmed.
-    fn decide(&self, version: Version) -> Version {
+    fn decide(&self, version: CollectionVersion) -> CollectionVersion {
         let (generation, newest) = &mut *self.decided.lock().unwrap();
         *generation += 1;
         newest.insert(version.name().clone(), version.clone());

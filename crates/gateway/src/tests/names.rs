@@ -1,6 +1,6 @@
 //! Reading by name. What a quorum confirms is given by hand here; real processes test the following.
 
-use sectionstore_client::Entry;
+use sectionstore_client::FolderEntry;
 
 use super::*;
 
@@ -8,7 +8,7 @@ async fn folder(site: &Site, files: &[(&str, &str)]) -> Link {
     let mut entries = Vec::new();
     for (name, text) in files {
         let link = site.memory.publisher().put_stream(text.as_bytes()).await.unwrap();
-        entries.push(Entry { name: (*name).to_owned(), link });
+        entries.push(FolderEntry { name: (*name).to_owned(), link });
     }
     site.memory.save_folder(entries)
 }
@@ -138,7 +138,7 @@ async fn the_folders_of_each_new_version_of_the_collection_are_read_into_the_cac
     let site = Site::with(Config { collection, ..Config::default() }, Memory::new(CHUNK)).await;
     let _tending = site.tend_cache();
     for name in ["one", "two"] {
-        let inner = Entry { name: name.into(), link: folder(&site, &[(name, "")]).await };
+        let inner = FolderEntry { name: name.into(), link: folder(&site, &[(name, "")]).await };
         site.publish("maps", &site.memory.save_folder([inner]));
         sleep(Duration::from_secs(1)).await;
         let reads = site.memory.state().reads;

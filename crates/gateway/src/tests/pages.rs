@@ -8,7 +8,7 @@ use sectionstore_protocol::wire::custody::Stats;
 use sectionstore_protocol::{Hash, Prefix, PublicKey, Release};
 
 use super::*;
-use crate::health::{Answers, Condition, Health};
+use crate::health::{MemberAnswers, NetworkHealth, SectionCondition};
 
 #[tokio::test]
 async fn the_page_shows_sections_and_a_fork() {
@@ -56,24 +56,24 @@ fn a_section_is_as_well_as_its_members_say() {
     let grown = cast.grow(&Section::genesis(&cast.network), 1..20).1;
     let section = cast.decide(&grown, cast.succession(&grown).unwrap()).1.remove(0);
     let map = map_of([section.clone()]);
-    let judge = |answers: &Answers| {
-        Health::new(&Default::default(), map.clone(), answers.clone(), 0).sections
+    let judge = |answers: &MemberAnswers| {
+        NetworkHealth::new(&Default::default(), map.clone(), answers.clone(), 0).sections
             [&section.prefix()]
             .condition
     };
-    assert_eq!(judge(&Answers::new()), Condition::Unknown);
+    assert_eq!(judge(&MemberAnswers::new()), SectionCondition::Unknown);
 
     let mut answers =
-        Answers::from_iter(section.keys().into_iter().zip([Some(Stats::default()); 20]));
-    assert_eq!(judge(&answers), Condition::Sound);
+        MemberAnswers::from_iter(section.keys().into_iter().zip([Some(Stats::default()); 20]));
+    assert_eq!(judge(&answers), SectionCondition::Sound);
     let seats = &section.authority.seats;
     answers.extend(seats[..4].iter().map(|seat| (seat.key, None)));
-    assert_eq!(judge(&answers), Condition::Mending);
+    assert_eq!(judge(&answers), SectionCondition::Mending);
     let boast = Some(Stats { wanted: u64::MAX, short: u64::MAX, ..Stats::default() });
     answers.extend(seats[5..7].iter().map(|seat| (seat.key, boast)));
-    assert_eq!(judge(&answers), Condition::Short);
+    assert_eq!(judge(&answers), SectionCondition::Short);
     answers.insert(seats[4].key, None);
-    assert_eq!(judge(&answers), Condition::NoQuorum);
+    assert_eq!(judge(&answers), SectionCondition::NoQuorum);
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! What is fetched before it is asked for. Times are simulated, and count round trips.
 
-use sectionstore_client::Entry;
+use sectionstore_client::FolderEntry;
 use tokio::time::sleep;
 
 use super::*;
@@ -28,7 +28,7 @@ fn files(memory: &Memory, names: impl IntoIterator<Item = String>, len: usize) -
             address
         });
         let link = made_up(len, &Vec::from_iter(chunks))["/a/".len()..].parse().unwrap();
-        Entry { name, link }
+        FolderEntry { name, link }
     }))
 }
 
@@ -220,8 +220,9 @@ async fn a_file_that_is_read_range_by_range_is_read_ahead_but_tiles_are_not() {
 /// Boxes of books of two pages, and the path of a book that is read late.
 fn collection(memory: &Memory, boxes: usize) -> (Link, String) {
     let folder = |name: &str, count, inner: &dyn Fn(usize) -> Link| {
-        memory
-            .save_folder((0..count).map(|n| Entry { name: format!("{name}-{n}"), link: inner(n) }))
+        memory.save_folder(
+            (0..count).map(|n| FolderEntry { name: format!("{name}-{n}"), link: inner(n) }),
+        )
     };
     let root = folder("box", boxes, &|b| {
         folder("book", 30, &|n| book(memory, &format!("{b}.{n}"), 2, 1000))
@@ -261,13 +262,13 @@ async fn so_does_one_in_any_tree_that_a_reader_has_opened() {
 #[tokio::test(start_paused = true)]
 async fn a_vast_tree_is_read_only_as_far_as_the_allowance_or_the_cache_goes() {
     let memory = Memory::new(MIB);
-    let page = Entry {
+    let page = FolderEntry {
         name: "page".into(),
         link: memory.publisher().put_stream(&b"a"[..]).await.unwrap(),
     };
-    let entry = |name: String| Entry { name, ..page.clone() };
+    let entry = |name: String| FolderEntry { name, ..page.clone() };
     let book = |n| memory.save_folder((0..100).map(|page| entry(format!("{n:0200}{page}"))));
-    let books = (0..1500).map(|n| Entry { name: n.to_string(), link: book(n) });
+    let books = (0..1500).map(|n| FolderEntry { name: n.to_string(), link: book(n) });
     let root = memory.save_folder(books.chain([page.clone()]));
     for (config, most) in [
         (Config::default(), 18 * MIB),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::Role;
+use crate::config::PartyRole;
 use crate::sync::lock;
 
 /// Covers two to four tries of the first packet, so a peer that comes back is found within 2 s.
@@ -33,8 +33,8 @@ pub struct Dialler {
 }
 
 impl Dialler {
-    pub fn new(role: Role) -> Self {
-        let (turns, least_turn) = if role == Role::Node { NODE_TURNS } else { CLIENT_TURNS };
+    pub fn new(role: PartyRole) -> Self {
+        let (turns, least_turn) = if role == PartyRole::Node { NODE_TURNS } else { CLIENT_TURNS };
         Self { turns: Semaphore::new(turns), least_turn, usual: Mutex::default() }
     }
 
@@ -94,7 +94,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_hears_nothing_dials_at_a_bounded_rate_and_only_for_those_who_wait() {
-        let (dialler, start) = (Arc::new(Dialler::new(Role::Client)), Instant::now());
+        let (dialler, start) = (Arc::new(Dialler::new(PartyRole::Client)), Instant::now());
         let begun = Arc::new(AtomicUsize::new(0));
         for _ in 0..5000 {
             let (dialler, begun) = (dialler.clone(), begun.clone());

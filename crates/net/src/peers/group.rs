@@ -46,10 +46,10 @@ pub struct Asker {
 
 impl Delivery {
     /// A request, and where its reply will come.
-    pub fn request(from: Origin, call: Call, room: Option<Claim>) -> (Self, Answer) {
+    pub fn request(from: Origin, call: Call, room: Option<Claim>) -> (Self, PendingReply) {
         let (reply, replied) = oneshot::channel();
         (Self::Request(from, call, Asker { reply, _room: room }), replied)
     }
 }
 
-type Answer = oneshot::Receiver<Reply>;
+type PendingReply = oneshot::Receiver<Reply>;

@@ -18,7 +18,7 @@ const SHARED: usize = 64 * CALM;
 
 /// What to do with a peer's first packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum Decision {
     Admit,
     /// Have it prove its address, which costs it a round trip and us no memory.
     Retry,
@@ -39,21 +39,21 @@ impl HandshakeLimiter {
         Self { since: Instant::now(), total: 0, proved: BTreeMap::new() }
     }
 
-    pub fn knock(&mut self, source: Source, is_proved: bool) -> Verdict {
+    pub fn knock(&mut self, source: Source, is_proved: bool) -> Decision {
         if self.since.elapsed() >= PERIOD {
             *self = Self::new();
         }
         if is_proved {
             let count = self.proved.entry(source).or_default();
             if *count * self.total >= SHARED {
-                return Verdict::Ignore;
+                return Decision::Ignore;
             }
             *count += 1;
         } else if self.total >= CALM {
-            return Verdict::Retry;
+            return Decision::Retry;
         }
         self.total += 1;
-        Verdict::Admit
+        Decision::Admit
     }
 }
 
@@ -67,14 +67,14 @@ mod tests {
         let mut handshake_limiter = HandshakeLimiter::new();
         let mut admitted = |source, is_proved| {
             (0..10_000)
-                .filter(|_| handshake_limiter.knock(source, is_proved) == Verdict::Admit)
+                .filter(|_| handshake_limiter.knock(source, is_proved) == Decision::Admit)
                 .count()
         };
         // The first flood forges the honest peer's address.
         assert_eq!([admitted(honest, false), admitted(flood, true)], [CALM, 47]);
-        assert_eq!(handshake_limiter.knock(honest, false), Verdict::Retry);
-        assert_eq!(handshake_limiter.knock(honest, true), Verdict::Admit);
+        assert_eq!(handshake_limiter.knock(honest, false), Decision::Retry);
+        assert_eq!(handshake_limiter.knock(honest, true), Decision::Admit);
         tokio::time::advance(PERIOD).await;
-        assert_eq!(handshake_limiter.knock(flood, false), Verdict::Admit);
+        assert_eq!(handshake_limiter.knock(flood, false), Decision::Admit);
     }
 }

@@ -22,14 +22,14 @@ pub struct Quota {
     size: usize,
     /// The most for one key.
     each: usize,
-    ledger: Mutex<Ledger>,
+    ledger: Mutex<Usage>,
 }
 
 #[derive(Debug, Default)]
-struct Ledger {
+struct Usage {
     used: usize,
     issued: u64,
-    sources: BTreeMap<Source, Holding<PublicKey, Holding<u64, Part>>>,
+    sources: BTreeMap<Source, Holding<PublicKey, Holding<u64, Reservation>>>,
 }
 
 /// Parts, and the sum of their amounts.
@@ -46,7 +46,7 @@ impl<K, V> Default for Holding<K, V> {
 }
 
 #[derive(Debug)]
-struct Part {
+struct Reservation {
     amount: usize,
     /// Ends the exchange that holds it. None while the machine has it, which cannot be hurried.
     evict: Option<CancellationToken>,
@@ -87,12 +87,12 @@ impl Quota {
             let victim = ledger.victim(source, &by.key, amount).ok_or(Fault::Busy)?;
             ledger.remove(victim).and_then(|part| part.evict).inspect(|evict| evict.cancel());
         }
-        let id = ledger.insert(source, by.key, Part { amount, evict: Some(evict.clone()) });
+        let id = ledger.insert(source, by.key, Reservation { amount, evict: Some(evict.clone()) });
         Ok(Claim { quota: self.clone(), id })
     }
 }
 
-impl Ledger {
+impl Usage {
     /// What a source holds, and what a key within it does.
     fn held(&self, source: Source, key: &PublicKey) -> (usize, usize) {
         let Some(keys) = self.sources.get(&source) else { return (0, 0) };
@@ -108,14 +108,14 @@ impl Ledger {
             Some((other, keys)) => (*other, keys, 0),
             None => (source, self.sources.get(&source)?, of_key + amount),
         };
-        let newest = |(key, claims): (&PublicKey, &Holding<u64, Part>)| {
+        let newest = |(key, claims): (&PublicKey, &Holding<u64, Reservation>)| {
             let (number, _) = claims.parts.iter().rfind(|(_, part)| part.evict.is_some())?;
             (claims.amount > least).then_some((claims.amount, *number, *key))
         };
         keys.parts.iter().filter_map(newest).max().map(|(_, number, key)| (source, key, number))
     }
 
-    fn insert(&mut self, source: Source, key: PublicKey, part: Part) -> ClaimId {
+    fn insert(&mut self, source: Source, key: PublicKey, part: Reservation) -> ClaimId {
         self.issued += 1;
         self.used += part.amount;
         let keys = self.sources.entry(source).or_default();
@@ -126,7 +126,7 @@ impl Ledger {
         (source, key, self.issued)
     }
 
-    fn remove(&mut self, (source, key, number): ClaimId) -> Option<Part> {
+    fn remove(&mut self, (source, key, number): ClaimId) -> Option<Reservation> {
         let keys = self.sources.get_mut(&source)?;
         let claims = keys.parts.get_mut(&key)?;
         let part = claims.parts.remove(&number)?;

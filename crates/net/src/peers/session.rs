@@ -19,12 +19,12 @@ const MAX_CONNS: usize = 3;
 const MAX_NOTES: usize = 256;
 
 #[derive(Default)]
-struct State {
+struct SessionState {
     conns: Vec<Arc<Conn>>,
     dialling: Vec<Arc<Reach>>,
 }
 
-impl State {
+impl SessionState {
     fn best(&self, except: Option<&Arc<Conn>>) -> Option<Arc<Conn>> {
         let others = self.conns.iter().filter(|conn| except.is_none_or(|e| !Arc::ptr_eq(e, conn)));
         others.filter(|conn| conn.is_open()).max_by_key(|conn| conn.rank).cloned()
@@ -43,7 +43,7 @@ pub struct Session {
     pub notes: Arc<Semaphore>,
     /// Whether we have asked it for more than a glance.
     pub is_worth_keeping: AtomicBool,
-    state: watch::Sender<State>,
+    state: watch::Sender<SessionState>,
 }
 
 impl Session {
@@ -90,7 +90,7 @@ impl Session {
         dial: impl Fn(),
     ) -> Result<Arc<Conn>, Fault> {
         let best = || self.state.borrow().best(except).ok_or(Fault::Unreachable);
-        let settled = |s: &State| s.best(except).is_some() || !s.dialling.contains(reach);
+        let settled = |s: &SessionState| s.best(except).is_some() || !s.dialling.contains(reach);
         // Another's dial may have been about to fail, so it does not count as our try.
         for _ in 0..2 {
             if best().is_ok() || reach.is_empty() {

@@ -52,7 +52,7 @@ impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut config = Bbr3Config::default();
         config.initial_window(INITIAL_WINDOW);
-        let path = Path {
+        let path = PathState {
             estimator: self.0.clone(),
             in_flight: 0,
             best: BestTrip::new(now),
@@ -71,12 +71,12 @@ impl ControllerFactory for Factory {
 #[derive(Debug)]
 struct Bbr {
     inner: Box<dyn Controller>,
-    path: Path,
+    path: PathState,
 }
 
 /// What we know of a path ourselves.
 #[derive(Clone, Debug)]
-struct Path {
+struct PathState {
     estimator: Arc<UplinkEstimator>,
     in_flight: u64,
     best: BestTrip,
@@ -102,7 +102,7 @@ struct Floor {
     rate: u64,
 }
 
-impl Path {
+impl PathState {
     fn end_acks(&mut self, now: Instant) {
         let Some((bytes @ 1.., first, last)) = self.acked.take() else { return };
         let trip = now - last;
@@ -128,7 +128,7 @@ impl Path {
 
 impl Controller for Bbr {
     fn metrics(&self) -> ControllerMetrics {
-        let (mut metrics, Path { in_flight, delay, floor, burst_rate, .. }) =
+        let (mut metrics, PathState { in_flight, delay, floor, burst_rate, .. }) =
             (self.inner.metrics(), &self.path);
         let measured = metrics.bandwidth_estimate.unwrap_or(0) / 8;
         metrics.congestion_window = self.window();

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use iroh::endpoint::StreamId;
 
-use crate::frame::{Frame, Header};
+use crate::frame::{Frame, FrameHeader};
 
 /// A longer frame is not copied. That of a read is about a third of this.
 const FRAME_BYTES: usize = 256;
@@ -23,15 +23,15 @@ pub const DATAGRAM_BUFFER_BYTES: usize = KEPT * FRAME_BYTES;
 /// The datagram for a request, if that is short: its stream's number in 8 bytes, and its frame.
 pub fn datagram(stream: StreamId, frame: &Frame) -> Option<Bytes> {
     let [first, payload] = &frame.parts;
-    let is_short = Header::BYTES + frame.header.len() <= FRAME_BYTES;
+    let is_short = FrameHeader::BYTES + frame.header.len() <= FRAME_BYTES;
     is_short.then(|| [&stream.index().to_le_bytes()[..], first, payload].concat().into())
 }
 
 /// One connection's copies, by the numbers of their streams.
 #[derive(Default)]
-pub struct Copies(VecDeque<(u64, Bytes)>);
+pub struct RequestCopies(VecDeque<(u64, Bytes)>);
 
-impl Copies {
+impl RequestCopies {
     /// Takes any datagram.
     pub fn keep(&mut self, datagram: &[u8]) {
         if let Some((stream, frame)) = datagram.split_first_chunk()

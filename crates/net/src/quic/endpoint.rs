@@ -14,8 +14,8 @@ use iroh::{Endpoint, RelayMap, RelayMode};
 use super::copies::DATAGRAM_BUFFER_BYTES;
 use super::estimator::UplinkEstimator;
 use super::{alpn, congestion};
-use crate::config::{Config, Role};
-use crate::relays::{Known, pin};
+use crate::config::{Config, PartyRole};
+use crate::relays::{KnownRelays, pin};
 use crate::tls;
 
 /// Calls that one peer may have open. Enough for a gateway to keep a node's disk busy.
@@ -71,7 +71,7 @@ impl BindError {
 /// Binds the socket.
 pub async fn bind(
     config: &Config,
-    relays: &Known,
+    relays: &KnownRelays,
     estimator: &Arc<UplinkEstimator>,
 ) -> Result<Endpoint, BindError> {
     let listen = config.listen;
@@ -89,7 +89,7 @@ pub async fn bind(
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
         .transport_config(quic(config, estimator).initial_rtt(CALLEE_RTT).build())
         .clear_ip_transports();
-    if config.role == Role::Node {
+    if config.role == PartyRole::Node {
         builder = builder.alpns(alpn::names(config));
     }
     // Many homes have no IPv6, so "everywhere" must not depend on it.
@@ -117,8 +117,8 @@ pub fn for_dial(
 
 fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfigBuilder {
     let (stream_window, window, calls, notes) = match config.role {
-        Role::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
-        Role::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
+        PartyRole::Node => (NODE_STREAM_WINDOW, NARROW_WINDOW, CALL_STREAMS, NOTE_STREAMS),
+        PartyRole::Client => (CLIENT_STREAM_WINDOW, CLIENT_WINDOW, 0, 0),
     };
     // A download limit is kept by reading slowly, and each sender runs one window ahead of that.
     let limited = config.download.map(|rate| (rate / 8).max(MIN_STREAM_WINDOW));

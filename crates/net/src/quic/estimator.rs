@@ -58,10 +58,10 @@ const LOSS_MEMORY_BYTES: f64 = 4_000_000.0;
 
 /// What all connections of one party know of its uplink.
 #[derive(Debug)]
-pub struct UplinkEstimator(Mutex<State>);
+pub struct UplinkEstimator(Mutex<EstimatorState>);
 
 #[derive(Debug)]
-struct State {
+struct EstimatorState {
     rate: f64,
     least_rate: f64,
     /// The most that two looks in a row have proved, in the last spell and in this one.
@@ -121,8 +121,18 @@ impl Default for UplinkEstimator {
         let (rate, least_rate) = (HOME_RATE, 0.0);
         let (peaks, spell, speed, loss) = ([0.0; 2], look, Speed::new(HOME_RATE), HOME_LOSS);
         Self(
-            State { rate, least_rate, peaks, clear_looks: 0, last, look, spell, speed, loss }
-                .into(),
+            EstimatorState {
+                rate,
+                least_rate,
+                peaks,
+                clear_looks: 0,
+                last,
+                look,
+                spell,
+                speed,
+                loss,
+            }
+            .into(),
         )
     }
 }
@@ -135,7 +145,7 @@ impl UplinkEstimator {
 
     /// How fast a path may send while it shows no congestion, in bytes a second.
     pub fn burst_rate(&self) -> f64 {
-        let State { speed, peaks, .. } = &*lock(&self.0);
+        let EstimatorState { speed, peaks, .. } = &*lock(&self.0);
         // Trains that share the link each show only their part of it.
         speed.rate.max(peaks[0]).max(peaks[1]).clamp(BURST_RATES.0, BURST_RATES.1)
     }
@@ -177,7 +187,7 @@ impl UplinkEstimator {
     }
 }
 
-impl State {
+impl EstimatorState {
     /// It takes two looks to be sure, as acknowledgments come in bunches.
     fn adjust(&mut self, look: Look) {
         let last = std::mem::replace(&mut self.last, look);

@@ -21,7 +21,7 @@ use tracing::warn;
 use super::endpoint::{self, BindError};
 use super::estimator::UplinkEstimator;
 use crate::config::Config;
-use crate::relays::Known;
+use crate::relays::KnownRelays;
 
 /// Time for goodbyes to leave, and between tries to bind. Nothing waits for a peer's answer.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -48,14 +48,14 @@ pub struct Socket {
     bound: watch::Sender<Option<Bound>>,
     /// With the port that the first endpoint was given.
     config: Config,
-    relays: Known,
+    relays: KnownRelays,
     estimator: Arc<UplinkEstimator>,
 }
 
 impl Socket {
     pub async fn bind(
         mut config: Config,
-        relays: Known,
+        relays: KnownRelays,
         estimator: Arc<UplinkEstimator>,
     ) -> Result<Self, BindError> {
         let endpoint = endpoint::bind(&config, &relays, &estimator).await?;

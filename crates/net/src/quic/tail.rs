@@ -56,7 +56,7 @@ mod tests {
     use super::*;
     use crate::config::Config;
     use crate::quic::{alpn, endpoint};
-    use crate::relays::Known;
+    use crate::relays::KnownRelays;
 
     #[tokio::test]
     async fn a_far_readers_burst_is_followed_by_a_datagram_that_the_peer_accepts() {
@@ -65,7 +65,7 @@ mod tests {
         let config = |number| Config::node(network.clone(), key("node", number), listen);
         let bind = async |number| {
             let config = config(number);
-            endpoint::bind(&config, &Known::new(&config), &Arc::default()).await.unwrap()
+            endpoint::bind(&config, &KnownRelays::new(&config), &Arc::default()).await.unwrap()
         };
         let (us, peer, alpn) = (bind(0).await, bind(1).await, alpn::names(&config(0)).remove(0));
         let address = EndpointAddr::new(peer.id()).with_ip_addr(peer.bound_sockets()[0]);

@@ -20,7 +20,7 @@ use crate::config::Config;
 
 /// The newest notices that this party has seen, and so its relays. Clones share them.
 #[derive(Clone, Debug)]
-pub struct Known {
+pub struct KnownRelays {
     network: Network,
     key: PublicKey,
     /// From loopback, only loopback is dialled.
@@ -30,7 +30,7 @@ pub struct Known {
     check_requests: watch::Sender<()>,
 }
 
-impl Known {
+impl KnownRelays {
     pub fn new(config: &Config) -> Self {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
         let (latest, check_requests) = Default::default();

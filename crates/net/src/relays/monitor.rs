@@ -18,7 +18,7 @@ use futures_util::stream::FuturesUnordered;
 use iroh::{Endpoint, RelayUrl};
 use tokio::time::{Instant, timeout_at};
 
-use super::Known;
+use super::KnownRelays;
 use super::sources::Sources;
 use crate::sync::lock;
 
@@ -27,12 +27,12 @@ use crate::sync::lock;
 const CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct RelayMonitor {
-    relays: Known,
-    seen: Mutex<Seen>,
+    relays: KnownRelays,
+    seen: Mutex<RelayChecks>,
 }
 
 #[derive(Default)]
-struct Seen {
+struct RelayChecks {
     /// Whether each answered when it was last checked.
     alive: BTreeMap<SocketAddrV4, bool>,
     /// Those that the endpoint has been told of.
@@ -40,7 +40,7 @@ struct Seen {
 }
 
 impl RelayMonitor {
-    pub fn new(relays: Known) -> Self {
+    pub fn new(relays: KnownRelays) -> Self {
         Self { relays, seen: Mutex::default() }
     }
 

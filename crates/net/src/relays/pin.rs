@@ -13,10 +13,10 @@ use rustls::server::ParsedCertificate;
 use rustls::sign::public_key_to_spki;
 use rustls::{CertificateError, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme};
 
-use super::Known;
+use super::KnownRelays;
 
 /// Trusts those that `known` has at the time of each handshake.
-pub fn to(known: &Known) -> CaTlsConfig {
+pub fn to(known: &KnownRelays) -> CaTlsConfig {
     let known = known.clone();
     CaTlsConfig::custom_server_cert_verifier(Arc::new(move |provider| {
         let algorithms = provider.signature_verification_algorithms;
@@ -26,7 +26,7 @@ pub fn to(known: &Known) -> CaTlsConfig {
 
 #[derive(Debug)]
 struct Pinned {
-    known: Known,
+    known: KnownRelays,
     algorithms: WebPkiSupportedAlgorithms,
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
 use tracing::debug;
 
-use super::{Known, pin};
+use super::{KnownRelays, pin};
 use crate::sync::lock;
 use crate::tls;
 
@@ -30,17 +30,17 @@ const MAX_KEYS: usize = 2048;
 /// It would then seem dead to us, at the will of any stranger with as many keys.
 const QUESTIONS_AT_ONCE: usize = 16;
 
-type Answer = Arc<OnceCell<Option<IpAddr>>>;
+type SourceLookup = Arc<OnceCell<Option<IpAddr>>>;
 
 pub struct Sources {
-    relays: Known,
+    relays: KnownRelays,
     http: OnceLock<reqwest::Client>,
     turns: Semaphore,
-    answers: Mutex<(Instant, HashMap<PublicKey, Answer>)>,
+    answers: Mutex<(Instant, HashMap<PublicKey, SourceLookup>)>,
 }
 
 impl Sources {
-    pub fn new(relays: Known) -> Self {
+    pub fn new(relays: KnownRelays) -> Self {
         let answers = Mutex::new((Instant::now(), HashMap::new()));
         Self { relays, http: OnceLock::new(), turns: Semaphore::new(QUESTIONS_AT_ONCE), answers }
     }
@@ -82,7 +82,7 @@ impl Sources {
         }
     }
 
-    fn answer(&self, key: PublicKey) -> Option<Answer> {
+    fn answer(&self, key: PublicKey) -> Option<SourceLookup> {
         let (since, answers) = &mut *lock(&self.answers);
         if since.elapsed() >= PERIOD {
             (*since, *answers) = (Instant::now(), HashMap::new());
@@ -128,7 +128,7 @@ mod tests {
         let config = sectionstore_relay::Config { network, key: key("relay", 0), listen, limits };
         // The port that TCP draws may be another test's for UDP.
         let relay = loop {
-            if let Ok(relay) = sectionstore_relay::Relay::bind(config.clone()).await {
+            if let Ok(relay) = sectionstore_relay::RelayServer::bind(config.clone()).await {
                 break relay;
             }
         };
@@ -136,7 +136,8 @@ mod tests {
         let list = vec![Relay { socket, key: config.key.public() }];
         let (steward, mut notices) = (&cast.steward().secret, cast.ticket().notices);
         notices.amend_steward(&cast.network, steward, |notice| notice.relays = list).unwrap();
-        let known = Known::new(&Config::node(cast.network.clone(), key("node", 0), listen.into()));
+        let known =
+            KnownRelays::new(&Config::node(cast.network.clone(), key("node", 0), listen.into()));
         known.learn(&notices);
         let sources = Sources::new(known);
         let flood = async {

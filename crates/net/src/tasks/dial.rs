@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
 use super::{gossip, serve};
-use crate::config::Role;
+use crate::config::PartyRole;
 use crate::meter::HANDSHAKE_BYTES;
 use crate::peers::conn::Conn;
 use crate::peers::session::Session;
@@ -101,7 +101,7 @@ async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
         EndpointAddr::from_parts(id, sockets.clone().copied().map(TransportAddr::Ip).chain(relays))
     };
     // A reader waits for a client's dial. Through a relay, punching holes is what makes it direct.
-    let is_eager = shared.config.role == Role::Client || reach.is_behind_nat();
+    let is_eager = shared.config.role == PartyRole::Client || reach.is_behind_nat();
     let rtt = if is_eager { EAGER_RTT } else { shared.dialler.patient_rtt().max(EAGER_RTT) };
     let settings = for_dial(&shared.config, &shared.estimator, rtt);
     lock(&shared.counted).dials += 1;
@@ -123,7 +123,7 @@ async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
         };
         let handshake = shared.dialler.run(|| session.is_awaited(), async {
             let home = shared.relay_monitor.at_home(reach.relay);
-            if shared.config.role == Role::Client
+            if shared.config.role == PartyRole::Client
                 && reach.is_behind_nat()
                 && let (Some(home), Some(ours)) = (home.clone(), punch::public_socket(&endpoint))
             {
@@ -149,7 +149,7 @@ async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
 
 fn adopt(shared: &Arc<Shared>, key: PublicKey, connection: Connection, retired: CancellationToken) {
     // Nobody dials a client, so it must ask even if it has no notices.
-    let is_client = shared.config.role == Role::Client;
+    let is_client = shared.config.role == PartyRole::Client;
     if is_client {
         // For the one call that a client takes: a later notice, while it can still hear it.
         connection.set_max_concurrent_bi_streams(1u32.into());

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tracing::debug;
 
 use super::outbound;
-use crate::config::Role;
+use crate::config::PartyRole;
 use crate::contacts;
 use crate::shared::Shared;
 
@@ -60,7 +60,7 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
     // Each call gives the notices or a piece, so an honest peer needs no more calls than this.
     for _ in 0..=ours().since(Default::default()).missing().count() {
         let offer = ours().swap(Some(&theirs));
-        let pushes = shared.config.role == Role::Client || offer.has.is_ahead_of(theirs.has);
+        let pushes = shared.config.role == PartyRole::Client || offer.has.is_ahead_of(theirs.has);
         if !pushes || offer.gives == Notices::default() {
             break;
         }
@@ -164,8 +164,8 @@ pub async fn fetch_lists(shared: Arc<Shared>) {
 /// Asks for later notices than `ours`, or else for a piece that this party needs.
 fn pull(shared: &Shared, ours: &Notices) -> Swap {
     let lacks = match shared.config.role {
-        Role::Node => ours.missing().next(),
-        Role::Client => ours.missing_for_client(),
+        PartyRole::Node => ours.missing().next(),
+        PartyRole::Client => ours.missing_for_client(),
     };
     Swap { pulls: true, lacks, ..ours.swap(None) }
 }

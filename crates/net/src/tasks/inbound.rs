@@ -13,13 +13,13 @@ use tracing::debug;
 
 use super::gossip;
 use crate::fault::{BUSY, Fault};
-use crate::frame::{Frame, Header, Message, SMALL_BYTES};
+use crate::frame::{Frame, FrameHeader, FrameMessage, SMALL_BYTES};
 use crate::parity::Encoder;
 use crate::peers::conn::{Conn, InUse};
 use crate::peers::group::{Delivery, PeerGroup};
 use crate::peers::quota::Claim;
 use crate::peers::session::Session;
-use crate::quic::copies::Copies;
+use crate::quic::copies::RequestCopies;
 use crate::quic::endpoint::{CALL_STREAMS, NARROW_WINDOW, NOTE_STREAMS};
 use crate::quic::estimator::NEAR;
 use crate::shared::Shared;
@@ -41,7 +41,7 @@ pub async fn serve(shared: &Arc<Shared>, session: &Arc<Session>, conn: &Arc<Conn
     };
     // QUIC frees a note's stream once it is read, so those that wait for the machine count here.
     let (mut calls, mut notes) = (JoinSet::new(), JoinSet::new());
-    let mut copies = Copies::default();
+    let mut copies = RequestCopies::default();
     let error = loop {
         tokio::select! {
             biased;
@@ -147,7 +147,7 @@ impl Caller {
     }
 
     /// Reads a request, and gives the machine's reply.
-    async fn request(&self, from: &mut Receiver, header: Header) -> Result<Frame, Fault> {
+    async fn request(&self, from: &mut Receiver, header: FrameHeader) -> Result<Frame, Fault> {
         let (call, room) = self.receive::<Call>(from, header).await?;
         if call.request.priority() != header.priority {
             return Err(Fault::Malformed);
@@ -183,10 +183,10 @@ impl Caller {
     }
 
     /// Makes room for the message that `header` announces, and reads it.
-    async fn receive<M: Message>(
+    async fn receive<M: FrameMessage>(
         &self,
         from: &mut Receiver,
-        header: Header,
+        header: FrameHeader,
     ) -> Result<(M, Option<Claim>), Fault> {
         let room = self.claim_bytes(header)?;
         if header.len() > NARROW_WINDOW as usize / 4 {
@@ -223,7 +223,7 @@ impl Caller {
     }
 
     /// Small frames are bounded by the number of tasks.
-    fn claim_bytes(&self, header: Header) -> Result<Option<Claim>, Fault> {
+    fn claim_bytes(&self, header: FrameHeader) -> Result<Option<Claim>, Fault> {
         let (room, origin) = (&self.group().bytes, self.conn.origin);
         let claim = || room.claim(origin, header.priority, header.len(), &self.evict);
         (header.len() > SMALL_BYTES).then(claim).transpose()

@@ -12,9 +12,9 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use super::serve;
-use crate::config::Role;
+use crate::config::PartyRole;
 use crate::meter::HANDSHAKE_BYTES;
-use crate::peers::handshake_limiter::{HandshakeLimiter, Verdict};
+use crate::peers::handshake_limiter::{Decision, HandshakeLimiter};
 use crate::quic::punch;
 use crate::quic::socket::Bound;
 use crate::relays;
@@ -53,20 +53,20 @@ async fn accept(
     let mut begun = 0;
     while begun < shared.config.handshakes {
         let incoming = bound.endpoint.accept().await?;
-        if shared.config.role == Role::Client {
+        if shared.config.role == PartyRole::Client {
             // Only the packets with which nodes open their routers come here.
             incoming.ignore();
             continue;
         }
-        let caller = Caller::of(&incoming, shared);
+        let caller = FirstPacketSender::of(&incoming, shared);
         let verdict = caller.knock(
             shared,
             handshake_limiter,
             handshakes.available_permits() < MAX_HANDSHAKES / 2,
         );
-        if verdict == Verdict::Retry {
+        if verdict == Decision::Retry {
             caller.challenge(shared, incoming);
-        } else if verdict == Verdict::Admit
+        } else if verdict == Decision::Admit
             && let Ok(permit) = handshakes.clone().try_acquire_owned()
         {
             begun += 1;
@@ -104,13 +104,13 @@ async fn accept(
 
 /// Who has sent a first packet. A relay vouches for the key of those who come through it.
 #[derive(Clone, Copy)]
-enum Caller {
+enum FirstPacketSender {
     Direct { ip: Option<IpAddr>, is_proved: bool },
     RelayedMember,
     RelayedStranger { relay: SocketAddrV4, key: PublicKey },
 }
 
-impl Caller {
+impl FirstPacketSender {
     fn of(incoming: &Incoming, shared: &Shared) -> Self {
         let unknown = Self::Direct { ip: None, is_proved: incoming.remote_addr_validated() };
         match incoming.remote_addr() {
@@ -149,16 +149,16 @@ impl Caller {
         shared: &Shared,
         handshake_limiter: &mut HandshakeLimiter,
         is_crowded: bool,
-    ) -> Verdict {
-        let Some((ip, is_proved)) = self.address(shared) else { return Verdict::Admit };
+    ) -> Decision {
+        let Some((ip, is_proved)) = self.address(shared) else { return Decision::Admit };
         let is_shut_out = |ip| shared.config.meter.shuts_out(Source::of(ip));
         if !is_proved && (is_crowded || is_shut_out(UNPROVED)) {
-            Verdict::Retry
+            Decision::Retry
         } else if ip == Some(shared.config.listen.ip()) {
             // A local network's nodes all have this one address.
-            Verdict::Admit
+            Decision::Admit
         } else if is_shut_out(ip) {
-            Verdict::Ignore
+            Decision::Ignore
         } else {
             handshake_limiter.knock(Source::of(ip), is_proved)
         }

@@ -21,7 +21,7 @@ use crate::frame::{Frame, SMALL_BYTES};
 use crate::peers::conn::Conn;
 use crate::peers::group::Delivery;
 use crate::peers::session::Session;
-use crate::progress::Watch;
+use crate::progress::CallWatch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
 use crate::shared::Shared;
 use crate::stream::{ReplyReceiver, Sender};
@@ -39,7 +39,7 @@ pub async fn call(
     to: Peer,
     call: Call,
     limit: Duration,
-    watch: Option<Watch>,
+    watch: Option<CallWatch>,
 ) -> CallResult {
     let tip = call.known;
     let replied = async {
@@ -66,7 +66,7 @@ async fn call_peer(
     shared: &Arc<Shared>,
     to: &Peer,
     call: Call,
-    watch: Option<&Watch>,
+    watch: Option<&CallWatch>,
 ) -> Result<Reply, Fault> {
     let glances = is_glance(&call.request);
     let (call, priority, len) = (&call, call.request.priority(), codec::encoded_len(&call));
@@ -99,7 +99,7 @@ async fn converse(
     shared: &Shared,
     conn: &Conn,
     call: Call,
-    watch: Option<&Watch>,
+    watch: Option<&CallWatch>,
 ) -> Result<Reply, Fault> {
     let frame = &Frame::new(conn.protocol, call.request.priority(), call);
     let (to, from) = conn.connection.open_bi().await.map_err(|_| Fault::Lost)?;

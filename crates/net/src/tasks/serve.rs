@@ -11,7 +11,7 @@ use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
 use super::inbound;
-use crate::config::Role;
+use crate::config::PartyRole;
 use crate::peers::conn::Conn;
 use crate::peers::session::Session;
 use crate::quic::alpn;
@@ -43,7 +43,7 @@ pub fn adopt(
         return connection.close(alpn::TOO_OLD, b"upgrade sectionstore");
     };
     let session = shared.peers.session(PublicKey(*connection.remote_id().as_bytes()));
-    let (dialled, is_node) = (connection.side().is_client(), shared.config.role == Role::Node);
+    let (dialled, is_node) = (connection.side().is_client(), shared.config.role == PartyRole::Node);
     let preferred = dialled == (shared.key < session.key);
     // Nobody asks a client anything, so its connections share no turns. It may have 25,000 to list.
     let others = if is_node { shared.peers.conns() } else { Vec::new() };
@@ -67,8 +67,8 @@ async fn serve(shared: Arc<Shared>, session: Arc<Session>, conn: Arc<Conn>) {
     let dialled = conn.connection.side().is_client();
     let linger = || match (session.is_worth_keeping.load(Relaxed), shared.config.role) {
         _ if !dialled => ACCEPTED_LINGER,
-        (true, Role::Node) => NODE_LINGER,
-        (true, Role::Client) => CLIENT_LINGER,
+        (true, PartyRole::Node) => NODE_LINGER,
+        (true, PartyRole::Client) => CLIENT_LINGER,
         (false, _) if shared.config.scanning.is_on() => SCAN_LINGER,
         (false, _) => GLANCE_LINGER,
     };

@@ -17,14 +17,14 @@ use sectionstore_relay::{self as relay, Limits};
 use crate::party::{Party, config, until};
 
 /// Runs until the test ends.
-async fn relay_of(network: Hash, limits: Limits) -> (Relay, Arc<relay::Relay>) {
+async fn relay_of(network: Hash, limits: Limits) -> (Relay, Arc<relay::RelayServer>) {
     static STARTED: AtomicU32 = AtomicU32::new(0);
     let (key, listen) =
         (key("relay", STARTED.fetch_add(1, Relaxed)), SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
     let config = relay::Config { network, key: key.clone(), listen, limits };
     // The port that TCP draws may be another test's for UDP.
     let running = loop {
-        if let Ok(running) = relay::Relay::bind(config.clone()).await {
+        if let Ok(running) = relay::RelayServer::bind(config.clone()).await {
             break Arc::new(running);
         }
     };
@@ -34,7 +34,7 @@ async fn relay_of(network: Hash, limits: Limits) -> (Relay, Arc<relay::Relay>) {
     (Relay { socket, key: key.public() }, running)
 }
 
-async fn relay(limits: Limits) -> (Relay, Arc<relay::Relay>) {
+async fn relay(limits: Limits) -> (Relay, Arc<relay::RelayServer>) {
     relay_of(config(0).network.id(), limits).await
 }
 

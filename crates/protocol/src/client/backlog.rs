@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::link::Link;
+use super::link::LinkEstimate;
 use crate::Time;
 use crate::io::{CallId, Progress};
 
@@ -34,7 +34,7 @@ struct Owed {
 
 impl Owed {
     /// The earliest that more of it can come.
-    fn starts(&self, link: &Link) -> Time {
+    fn starts(&self, link: &LinkEstimate) -> Time {
         if self.progress.bytes == 0 { self.sent + link.trip() } else { self.sent }
     }
 
@@ -109,7 +109,7 @@ impl Backlog {
     }
 
     /// How long it will take until the reply to `last` has come, or else all of them.
-    pub fn remaining(&self, now: Time, link: &Link, last: Option<CallId>) -> Duration {
+    pub fn remaining(&self, now: Time, link: &LinkEstimate, last: Option<CallId>) -> Duration {
         let Some(first) = self.owed.iter().map(|owed| owed.starts(link)).min() else {
             return Duration::ZERO;
         };

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use super::outcome::OpId;
 use super::proof::Confirmed;
-use super::round::{Ask, Line, Round};
+use super::round::{ConfirmCall, Round, RoundContext};
 use crate::io::{CallId, CallResult};
 use crate::{Address, Hash, Time};
 
 #[derive(Clone, Copy, Debug)]
-struct Waiter {
+struct WaitingOp {
     op: OpId,
     address: Address,
     digest: Hash,
@@ -19,18 +19,18 @@ struct Waiter {
 
 /// A section's round, and who waits.
 #[derive(Debug)]
-struct Running {
+struct RunningRound {
     round: Round,
-    waiters: Vec<Waiter>,
+    waiters: Vec<WaitingOp>,
     /// Those who came too late for this round.
-    queue: Vec<Waiter>,
+    queue: Vec<WaitingOp>,
 }
 
 /// The rounds of all sections.
 #[derive(Debug, Default)]
 pub(super) struct Rounds {
     /// By an address in their section.
-    rounds: BTreeMap<Address, Running>,
+    rounds: BTreeMap<Address, RunningRound>,
     calls: BTreeMap<CallId, Address>,
     timers: BTreeSet<(Time, Address)>,
     done: VecDeque<(OpId, Option<Arc<Confirmed>>)>,
@@ -38,8 +38,8 @@ pub(super) struct Rounds {
 
 impl Rounds {
     /// Has the section of `address` confirmed, in a round that begins no earlier than now.
-    pub fn request(&mut self, line: &mut Line, op: OpId, address: Address, digest: Hash) {
-        self.enrol(line, vec![Waiter { op, address, digest }]);
+    pub fn request(&mut self, rcx: &mut RoundContext, op: OpId, address: Address, digest: Hash) {
+        self.enrol(rcx, vec![WaitingOp { op, address, digest }]);
     }
 
     /// The end of each request: none if no quorum was found, or the map lacks the section.
@@ -48,24 +48,24 @@ impl Rounds {
     }
 
     /// Ignores calls that are no round's.
-    pub fn handle_reply(&mut self, line: &mut Line, id: CallId, result: CallResult) {
+    pub fn handle_reply(&mut self, rcx: &mut RoundContext, id: CallId, result: CallResult) {
         let Some(address) = self.calls.remove(&id) else { return };
-        self.update(line, address, |round, line| {
-            round.handle_reply(line, id, result);
+        self.update(rcx, address, |round, rcx| {
+            round.handle_reply(rcx, id, result);
             Vec::new()
         });
     }
 
     /// A lookup for `address` has ended.
-    pub fn handle_section(&mut self, line: &mut Line, address: &Address) {
-        if let Some((&address, _)) = self.round_of(line, address) {
-            self.update(line, address, |_, _| Vec::new());
+    pub fn handle_section(&mut self, rcx: &mut RoundContext, address: &Address) {
+        if let Some((&address, _)) = self.round_of(rcx, address) {
+            self.update(rcx, address, |_, _| Vec::new());
         }
     }
 
-    pub fn handle_timeout(&mut self, line: &mut Line) {
-        while let Some(&(_, address)) = self.timers.first().filter(|(due, _)| *due <= line.now) {
-            self.update(line, address, Round::retry);
+    pub fn handle_timeout(&mut self, rcx: &mut RoundContext) {
+        while let Some(&(_, address)) = self.timers.first().filter(|(due, _)| *due <= rcx.now) {
+            self.update(rcx, address, Round::retry);
         }
     }
 
@@ -73,24 +73,28 @@ impl Rounds {
         self.timers.first().map(|(due, _)| *due)
     }
 
-    fn round_of(&mut self, line: &Line, address: &Address) -> Option<(&Address, &mut Running)> {
-        let prefix = line.resolver.map().anchor(address).0;
+    fn round_of(
+        &mut self,
+        rcx: &RoundContext,
+        address: &Address,
+    ) -> Option<(&Address, &mut RunningRound)> {
+        let prefix = rcx.resolver.map().anchor(address).0;
         self.rounds.range_mut(prefix.range()).next()
     }
 
     /// Queues each waiter behind its section's round, or begins one.
-    fn enrol(&mut self, line: &mut Line, mut waiters: Vec<Waiter>) {
-        while let Some(&Waiter { address, .. }) = waiters.first() {
-            let (prefix, anchor) = line.resolver.map().anchor(&address);
+    fn enrol(&mut self, rcx: &mut RoundContext, mut waiters: Vec<WaitingOp>) {
+        while let Some(&WaitingOp { address, .. }) = waiters.first() {
+            let (prefix, anchor) = rcx.resolver.map().anchor(&address);
             let together: Vec<_> = waiters.extract_if(.., |w| prefix.covers(&w.address)).collect();
-            if let Some((_, running)) = self.round_of(line, &address) {
+            if let Some((_, running)) = self.round_of(rcx, &address) {
                 running.queue.extend(together);
             } else if let Some(section) = anchor.section().cloned() {
                 let covers = together.iter().map(|waiter| waiter.digest).collect();
-                let round = Round::new(line.now, address, section, covers);
+                let round = Round::new(rcx.now, address, section, covers);
                 self.rounds
-                    .insert(address, Running { round, waiters: together, queue: Vec::new() });
-                self.update(line, address, |round, _| round.elders());
+                    .insert(address, RunningRound { round, waiters: together, queue: Vec::new() });
+                self.update(rcx, address, |round, _| round.elders());
             } else {
                 self.done.extend(together.iter().map(|waiter| (waiter.op, None)));
             }
@@ -100,29 +104,29 @@ impl Rounds {
     /// Gives a round an event, asks the elders that the event names, and ends the round if it is over.
     fn update(
         &mut self,
-        line: &mut Line,
+        rcx: &mut RoundContext,
         address: Address,
-        event: impl FnOnce(&mut Round, &mut Line) -> Vec<Ask>,
+        event: impl FnOnce(&mut Round, &mut RoundContext) -> Vec<ConfirmCall>,
     ) {
         let mut running = self.rounds.remove(&address).expect("events end with their round");
         let round = &mut running.round;
         self.timers.remove(&(round.due(), address));
-        let mut elders = event(round, line);
-        if round.follow(line) {
+        let mut elders = event(round, rcx);
+        if round.follow(rcx) {
             elders = round.elders();
         }
-        if !round.is_over(line.now) {
-            self.calls.extend(elders.into_iter().map(|ask| (round.ask(line, ask), address)));
+        if !round.is_over(rcx.now) {
+            self.calls.extend(elders.into_iter().map(|ask| (round.ask(rcx, ask), address)));
             self.timers.insert((round.due(), address));
             self.rounds.insert(address, running);
             return;
         }
         for id in round.calls() {
             self.calls.remove(&id);
-            line.out.cancel(id);
+            rcx.out.cancel(id);
         }
         let result = running.round.finish().map(Arc::new);
         self.done.extend(running.waiters.iter().map(|waiter| (waiter.op, result.clone())));
-        self.enrol(line, running.queue);
+        self.enrol(rcx, running.queue);
     }
 }

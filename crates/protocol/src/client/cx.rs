@@ -9,8 +9,8 @@ use super::confirm::Rounds;
 use super::credit::Credits;
 use super::outcome::{OpId, Stats};
 use super::proof::Confirmed;
-use super::round::Line;
-use super::speeds::{Load, Speeds};
+use super::round::RoundContext;
+use super::speeds::{CallCost, Speeds};
 use super::stragglers::Stragglers;
 use crate::crypto::Nonces;
 use crate::history::{Member, Role, Section, Tip};
@@ -28,7 +28,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What moves an operation on.
 #[derive(Debug)]
-pub(super) enum Input {
+pub(super) enum OpInput {
     Start,
     /// Its timer is due.
     Wake,
@@ -58,7 +58,7 @@ pub(super) struct Shared {
     pub callers: BTreeMap<CallId, OpId>,
     /// Who waits for a lookup.
     waiting: BTreeSet<(Address, OpId)>,
-    inputs: VecDeque<(OpId, Input)>,
+    inputs: VecDeque<(OpId, OpInput)>,
     nudged: BTreeMap<Prefix, Time>,
 }
 
@@ -89,35 +89,35 @@ impl Shared {
         if self.resolver.awaits(id) {
             self.resolver.handle_reply(self.now, &mut self.out, id, result);
         } else if !self.stragglers.finish(id) {
-            let (rounds, mut line) = self.rounds();
-            rounds.handle_reply(&mut line, id, result);
+            let (rounds, mut rcx) = self.rounds();
+            rounds.handle_reply(&mut rcx, id, result);
         }
     }
 
     pub fn handle_timeout(&mut self) {
         self.resolver.handle_timeout(self.now, &mut self.out, Duration::ZERO);
-        let (rounds, mut line) = self.rounds();
-        rounds.handle_timeout(&mut line);
+        let (rounds, mut rcx) = self.rounds();
+        rounds.handle_timeout(&mut rcx);
     }
 
     /// The next result of a lookup or a round that an operation waits for.
-    pub fn poll_input(&mut self) -> Option<(OpId, Input)> {
+    pub fn poll_input(&mut self) -> Option<(OpId, OpInput)> {
         while let Some((address, result)) = self.resolver.poll_done() {
             if result.is_err_and(LookupError::is_unreachable) {
                 self.contacts.suspect_lost();
             }
             let all = (address, OpId(0))..=(address, OpId(u64::MAX));
             let waiting = self.waiting.extract_if(all, |_| true);
-            self.inputs.extend(waiting.map(|(_, op)| (op, Input::Refreshed(result))));
-            let (rounds, mut line) = self.rounds();
-            rounds.handle_section(&mut line, &address);
+            self.inputs.extend(waiting.map(|(_, op)| (op, OpInput::Refreshed(result))));
+            let (rounds, mut rcx) = self.rounds();
+            rounds.handle_section(&mut rcx, &address);
         }
-        let confirmed = || self.rounds.poll_done().map(|(op, done)| (op, Input::Confirmed(done)));
+        let confirmed = || self.rounds.poll_done().map(|(op, done)| (op, OpInput::Confirmed(done)));
         self.inputs.pop_front().or_else(confirmed)
     }
 
     /// Forgets an operation, and cancels the calls that it has left.
-    pub fn abandon(&mut self, id: OpId, op: Common) {
+    pub fn abandon(&mut self, id: OpId, op: OpState) {
         self.waiting.remove(&(op.address, id));
         for (call, sent) in op.calls {
             self.end_call(call, sent);
@@ -131,9 +131,9 @@ impl Shared {
         Sent { load: self.speeds.end(sent.to, sent.load), ..sent }
     }
 
-    fn rounds(&mut self) -> (&mut Rounds, Line<'_>) {
+    fn rounds(&mut self) -> (&mut Rounds, RoundContext<'_>) {
         let Self { now, network, out, resolver, rounds, .. } = self;
-        (rounds, Line { now: *now, network, out, resolver })
+        (rounds, RoundContext { now: *now, network, out, resolver })
     }
 }
 
@@ -142,16 +142,16 @@ impl Shared {
 pub(super) struct Sent {
     pub to: PublicKey,
     pub at: Time,
-    pub load: Load,
+    pub load: CallCost,
 }
 
 /// What every kind of operation keeps.
 #[derive(Debug)]
-pub(super) struct Common {
+pub(super) struct OpState {
     pub address: Address,
     pub began: Time,
     pub calls: BTreeMap<CallId, Sent>,
-    /// When it next wants [`Input::Wake`].
+    /// When it next wants [`OpInput::Wake`].
     pub due: Option<Time>,
     /// A node that has claimed to know a later generation than the map.
     pub ahead: Option<(PublicKey, Tip)>,
@@ -160,7 +160,7 @@ pub(super) struct Common {
 /// What an operation is lent for the length of one input.
 pub(super) struct Cx<'a> {
     pub id: OpId,
-    pub op: &'a mut Common,
+    pub op: &'a mut OpState,
     pub shared: &'a mut Shared,
 }
 
@@ -266,7 +266,7 @@ impl Cx<'_> {
         }
     }
 
-    /// Looks the section up, and then gives [`Input::Refreshed`].
+    /// Looks the section up, and then gives [`OpInput::Refreshed`].
     pub fn refresh(&mut self) {
         self.shared.waiting.insert((self.op.address, self.id));
         self.look_up();
@@ -286,10 +286,10 @@ impl Cx<'_> {
         }
     }
 
-    /// Has the section confirmed in a round that covers `digest`, and then gives [`Input::Confirmed`].
+    /// Has the section confirmed in a round that covers `digest`, and then gives [`OpInput::Confirmed`].
     pub fn confirm(&mut self, digest: Hash) {
-        let (rounds, mut line) = self.shared.rounds();
-        rounds.request(&mut line, self.id, self.op.address, digest);
+        let (rounds, mut rcx) = self.shared.rounds();
+        rounds.request(&mut rcx, self.id, self.op.address, digest);
     }
 
     /// Believes no tip beyond "later than the map", so an inflated one costs a few questions.

@@ -23,7 +23,7 @@ pub(super) enum Way {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(super) enum HolderStage {
     #[default]
     Idle,
     /// It has been asked for a receipt, without the bytes.
@@ -37,8 +37,8 @@ pub(super) enum Stage {
 
 #[derive(Debug, Default)]
 pub(super) struct Holder {
-    pub direct: Stage,
-    pub forwarded: Stage,
+    pub direct: HolderStage,
+    pub forwarded: HolderStage,
     /// Whom `forwarded` goes through.
     pub forwarder: Option<PublicKey>,
     /// Its verified receipt.
@@ -59,35 +59,35 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    pub fn stage(&mut self, way: Way) -> &mut Stage {
+    pub fn stage(&mut self, way: Way) -> &mut HolderStage {
         if way == Way::Direct { &mut self.direct } else { &mut self.forwarded }
     }
 
     /// Whether it has the chunk, or has room for it.
     pub fn is_willing(&self) -> bool {
-        let willing = |stage| matches!(stage, Stage::Invited | Stage::Sending);
+        let willing = |stage| matches!(stage, HolderStage::Invited | HolderStage::Sending);
         self.signature.is_some() || willing(self.direct) || willing(self.forwarded)
     }
 
     pub fn is_sending(&self) -> bool {
-        self.direct == Stage::Sending || self.forwarded == Stage::Sending
+        self.direct == HolderStage::Sending || self.forwarded == HolderStage::Sending
     }
 
     pub fn signed(&mut self, way: Way, signature: Signature) {
         (self.signature, self.was_full) = (Some(signature), false);
         self.needs_forwarder = way != Way::Direct;
-        *self.stage(way) = Stage::Idle;
+        *self.stage(way) = HolderStage::Idle;
     }
 
     /// It has given an answer that is of no use, or none. `spread` is random, from 0 to 1.
     pub fn failed(&mut self, now: Time, way: Way, response: Option<&Response>, spread: f32) {
         use Refusal::{Busy, Full, NotResponsible, Starting};
-        if *self.stage(way) == Stage::Sending {
+        if *self.stage(way) == HolderStage::Sending {
             let (count, until) = &mut self.wasted[usize::from(way != Way::Direct)];
             *until = now + back_off(PAUSES, *count).mul_f32(0.5 + spread);
             *count += 1;
         }
-        *self.stage(way) = Stage::Failed;
+        *self.stage(way) = HolderStage::Failed;
         if way == Way::Direct {
             self.was_busy = matches!(response, Some(Response::Refused(Busy)));
             self.says_revoked |= response == Some(&Response::Refused(Refusal::Chunk(Revoked)));
@@ -107,8 +107,8 @@ impl Holder {
     pub fn start_over(&mut self) {
         self.was_served |= self.signature.take().is_some() || self.is_sending();
         for stage in [&mut self.direct, &mut self.forwarded] {
-            if matches!(stage, Stage::Invited | Stage::Failed) {
-                *stage = Stage::Idle;
+            if matches!(stage, HolderStage::Invited | HolderStage::Failed) {
+                *stage = HolderStage::Idle;
             }
         }
     }
@@ -118,8 +118,8 @@ impl Holder {
         for (stage, (_, until)) in
             [&mut self.direct, &mut self.forwarded].into_iter().zip(self.wasted)
         {
-            if *stage == Stage::Failed && until <= now {
-                *stage = Stage::Idle;
+            if *stage == HolderStage::Failed && until <= now {
+                *stage = HolderStage::Idle;
             }
         }
     }

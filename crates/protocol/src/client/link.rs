@@ -18,7 +18,7 @@ const CAUTION: f64 = 2.0;
 const BOUNDS: (Duration, Duration) = (Duration::from_nanos(100), Duration::from_secs(10));
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Link {
+pub(super) struct LinkEstimate {
     /// The round trip, and the time for a KiB.
     times: [Duration; 2],
     /// The variances of their logarithms.
@@ -26,7 +26,7 @@ pub(super) struct Link {
     covariance: f64,
 }
 
-impl Link {
+impl LinkEstimate {
     pub fn guess(trip: Duration, per_kib: Duration) -> Self {
         Self { times: [trip, per_kib], variances: FIRST_VARIANCES, covariance: 0.0 }
     }
@@ -110,8 +110,11 @@ mod tests {
 
     use super::*;
 
-    fn link(trip_millis: u64, per_kib_micros: u64) -> Link {
-        Link::guess(Duration::from_millis(trip_millis), Duration::from_micros(per_kib_micros))
+    fn link(trip_millis: u64, per_kib_micros: u64) -> LinkEstimate {
+        LinkEstimate::guess(
+            Duration::from_millis(trip_millis),
+            Duration::from_micros(per_kib_micros),
+        )
     }
 
     #[test]

@@ -29,10 +29,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use cx::{Input, Shared};
+use cx::{OpInput, Shared};
 use op::{Kind, Op};
-pub use outcome::{OpId, Outcome, PublishError, ReadError, Stats, WriteError};
-pub use proof::{BadProof, Confirmed, Proof};
+pub use outcome::{OpId, OpOutcome, PublishError, ReadError, Stats, WriteError};
+pub use proof::{BadProof, Confirmed, WriteProof};
 use publish::Publish;
 use read::Read;
 use write::Write;
@@ -63,7 +63,7 @@ pub struct Client {
     notices: Notices,
     ops: BTreeMap<OpId, Op>,
     timers: BTreeSet<(Time, OpId)>,
-    done: VecDeque<(OpId, Outcome)>,
+    done: VecDeque<(OpId, OpOutcome)>,
     issued: u64,
 }
 
@@ -100,7 +100,7 @@ impl Client {
         }
     }
 
-    /// Reads a chunk, or a range of it. Ends in [`Outcome::Read`].
+    /// Reads a chunk, or a range of it. Ends in [`OpOutcome::Read`].
     ///
     /// `len` is how many bytes the caller expects, or 0 if it cannot tell. Only the speed depends
     /// on it: a read that is known to be long is shared among the chunk's copies.
@@ -115,7 +115,7 @@ impl Client {
         self.start(now, address, Kind::Read(Box::new(Read::new(range, len))))
     }
 
-    /// Saves the chunk of `address`. Ends in [`Outcome::Written`].
+    /// Saves the chunk of `address`. Ends in [`OpOutcome::Written`].
     pub fn write(
         &mut self,
         now: Time,
@@ -127,19 +127,19 @@ impl Client {
         self.start(now, address, Kind::Write(Box::new(write)))
     }
 
-    /// Fetches the section of `address` afresh. Ends in [`Outcome::Located`].
+    /// Fetches the section of `address` afresh. Ends in [`OpOutcome::Located`].
     pub fn locate(&mut self, now: Time, address: Address) -> OpId {
         self.start(now, address, Kind::Locate)
     }
 
     /// Asks the elders of the section of `address`, which must have been located, whether it is
-    /// current, and follows them if it is not. Ends in [`Outcome::Confirmed`].
+    /// current, and follows them if it is not. Ends in [`OpOutcome::Confirmed`].
     pub fn confirm(&mut self, now: Time, address: Address) -> OpId {
         self.start(now, address, Kind::Confirm)
     }
 
     /// Asks for a version to become its name's newest. All chunks under its link must have been saved,
-    /// and so should its own. Ends in [`Outcome::Published`].
+    /// and so should its own. Ends in [`OpOutcome::Published`].
     pub fn publish(&mut self, now: Time, stamped: StampedVersion) -> OpId {
         let address = stamped.version.name.address(&self.shared.network);
         self.start(now, address, Kind::Publish(Box::new(Publish::new(stamped))))
@@ -162,7 +162,7 @@ impl Client {
     pub fn handle_reply(&mut self, now: Time, id: CallId, result: CallResult) {
         self.shared.now = now;
         if let Some(op) = self.shared.callers.remove(&id) {
-            self.step(op, Input::Reply(id, result));
+            self.step(op, OpInput::Reply(id, result));
         } else {
             self.shared.handle_reply(id, result);
         }
@@ -188,7 +188,7 @@ impl Client {
     pub fn handle_directions(&mut self, now: Time, answer: Directions) {
         let Directions { notices, peers } = Directions::new(&answer.notices, answer.peers);
         self.handle_notices(now, &notices);
-        self.shared.resolver.take_leads(now, &mut self.shared.out, &peers);
+        self.shared.resolver.take_bootstrap(now, &mut self.shared.out, &peers);
         self.settle();
     }
 
@@ -201,7 +201,7 @@ impl Client {
 
     fn ask_contacts(&mut self) {
         let asked = self.shared.contacts.ask(self.shared.now, &self.notices);
-        self.shared.resolver.expect_leads(asked);
+        self.shared.resolver.expect_bootstrap(asked);
     }
 
     /// The newest notices that the client has seen.
@@ -214,7 +214,7 @@ impl Client {
         self.shared.now = now;
         let Some(&op) = self.shared.callers.get(&id) else { return };
         if self.ops.get(&op).is_some_and(|op| op.report(&mut self.shared, id, progress)) {
-            self.step(op, Input::Wake);
+            self.step(op, OpInput::Wake);
             self.settle();
         }
     }
@@ -225,7 +225,7 @@ impl Client {
         self.ask_contacts();
         self.shared.handle_timeout();
         while let Some(&(_, op)) = self.timers.first().filter(|(due, _)| *due <= now) {
-            self.step(op, Input::Wake);
+            self.step(op, OpInput::Wake);
         }
         self.settle();
     }
@@ -248,7 +248,7 @@ impl Client {
     }
 
     /// The next operation that has ended.
-    pub fn poll_done(&mut self) -> Option<(OpId, Outcome)> {
+    pub fn poll_done(&mut self) -> Option<(OpId, OpOutcome)> {
         self.done.pop_front()
     }
 
@@ -291,7 +291,7 @@ impl Client {
         self.issued += 1;
         let id = OpId(self.issued);
         self.ops.insert(id, Op::new(now, address, kind));
-        self.step(id, Input::Start);
+        self.step(id, OpInput::Start);
         self.settle();
         id
     }
@@ -305,7 +305,7 @@ impl Client {
     }
 
     /// Gives an operation an input, unless it has ended.
-    fn step(&mut self, id: OpId, input: Input) {
+    fn step(&mut self, id: OpId, input: OpInput) {
         let Some(mut op) = self.take(id) else { return };
         if let Some(outcome) = op.handle(id, &mut self.shared, input) {
             op.abandon(id, &mut self.shared);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::cx::{Common, Cx, Input, Shared};
-use super::outcome::{OpId, Outcome, WriteError};
+use super::cx::{Cx, OpInput, OpState, Shared};
+use super::outcome::{OpId, OpOutcome, WriteError};
 use super::publish::Publish;
 use super::read::Read;
 use super::write::Write;
@@ -24,13 +24,14 @@ pub(super) enum Kind {
 /// An operation in flight.
 #[derive(Debug)]
 pub(super) struct Op {
-    common: Common,
+    common: OpState,
     kind: Kind,
 }
 
 impl Op {
     pub fn new(now: Time, address: Address, kind: Kind) -> Self {
-        let common = Common { address, began: now, calls: BTreeMap::new(), due: None, ahead: None };
+        let common =
+            OpState { address, began: now, calls: BTreeMap::new(), due: None, ahead: None };
         Self { common, kind }
     }
 
@@ -55,25 +56,25 @@ impl Op {
     }
 
     /// Gives the outcome, if this input ends the operation.
-    pub fn handle(&mut self, id: OpId, shared: &mut Shared, input: Input) -> Option<Outcome> {
-        if matches!(input, Input::Wake) {
+    pub fn handle(&mut self, id: OpId, shared: &mut Shared, input: OpInput) -> Option<OpOutcome> {
+        if matches!(input, OpInput::Wake) {
             self.common.due = None;
         }
         let cx = &mut Cx { id, op: &mut self.common, shared };
         match (&mut self.kind, input) {
-            (Kind::Read(read), input) => read.handle(cx, input).map(Outcome::Read),
-            (Kind::Write(write), input) => write.handle(cx, input).map(Outcome::Written),
-            (Kind::Publish(publish), input) => publish.handle(cx, input).map(Outcome::Published),
-            (Kind::Locate, Input::Refreshed(result)) => {
+            (Kind::Read(read), input) => read.handle(cx, input).map(OpOutcome::Read),
+            (Kind::Write(write), input) => write.handle(cx, input).map(OpOutcome::Written),
+            (Kind::Publish(publish), input) => publish.handle(cx, input).map(OpOutcome::Published),
+            (Kind::Locate, OpInput::Refreshed(result)) => {
                 let section = cx.map().section(&cx.op.address).cloned();
-                Some(Outcome::Located(result.and(section.ok_or(LookupError::Behind))))
+                Some(OpOutcome::Located(result.and(section.ok_or(LookupError::Behind))))
             }
             (Kind::Locate, _) => {
                 cx.refresh();
                 None
             }
-            (Kind::Confirm, Input::Confirmed(confirmed)) => {
-                Some(Outcome::Confirmed(confirmed.map(|confirmed| confirmed.section.tip())))
+            (Kind::Confirm, OpInput::Confirmed(confirmed)) => {
+                Some(OpOutcome::Confirmed(confirmed.map(|confirmed| confirmed.section.tip())))
             }
             (Kind::Confirm, _) => {
                 let nonce = cx.shared.nonces.draw();

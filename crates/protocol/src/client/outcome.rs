@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 
-use super::proof::Proof;
+use super::proof::WriteProof;
 use crate::chunk::BadChunk;
 use crate::history::{Invalid, Section, Tip};
 use crate::lookup::LookupError;
@@ -16,11 +16,11 @@ pub struct OpId(pub u64);
 
 /// The end of an operation.
 #[derive(Clone, Debug)]
-pub enum Outcome {
+pub enum OpOutcome {
     /// Verified bytes. A range gives fewer than were asked for only if the chunk ends sooner.
     Read(Result<Bytes, ReadError>),
     /// The chunk is saved. After an error it may be stored all the same.
-    Written(Result<Proof, WriteError>),
+    Written(Result<WriteProof, WriteError>),
     /// The section, as one of its nodes has just proved it.
     Located(Result<Section, LookupError>),
     /// A generation that was current at some moment of the operation. None if no quorum said so.

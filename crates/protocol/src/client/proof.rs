@@ -35,7 +35,7 @@ impl Confirmed {
 
 /// Receipts from four holders of a generation that was confirmed after they were signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof {
+pub struct WriteProof {
     /// What the holders signed: the chunk's address and the writer's nonce.
     pub receipt: Receipt,
     /// Their signatures, by their addresses.
@@ -44,7 +44,7 @@ pub struct Proof {
     pub confirmed: Arc<Confirmed>,
 }
 
-/// Why a [`Proof`] proves nothing.
+/// Why a [`WriteProof`] proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum BadProof {
@@ -58,7 +58,7 @@ pub enum BadProof {
     Confirmation(BadCertificate),
 }
 
-impl Proof {
+impl WriteProof {
     /// What a round of confirmation must cover, to show that it began after these receipts.
     pub fn digest(receipt: &Receipt, holders: &BTreeMap<Address, Signature>) -> Hash {
         Hash::of("receipts", &(receipt, holders))

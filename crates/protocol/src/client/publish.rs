@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::cx::{Cx, Input};
+use super::cx::{Cx, OpInput};
 use super::outcome::{PublishError, WriteError};
 use crate::PublicKey;
 use crate::history::{Invalid, Tip};
@@ -35,9 +35,9 @@ impl Publish {
         Self { stamped, refusals: BTreeMap::new(), confirmed: None, is_confirming: false, tries: 0 }
     }
 
-    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Head, PublishError>> {
+    pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> Option<Result<Head, PublishError>> {
         match input {
-            Input::Reply(id, result) => {
+            OpInput::Reply(id, result) => {
                 let from = cx.receive(id, &result).to;
                 if let Ok(Reply { tip, response: Response::Refused(Refusal::Invalid(why)) }) =
                     result
@@ -45,14 +45,14 @@ impl Publish {
                     self.refusals.insert(from, (tip, why));
                 }
             }
-            Input::Confirmed(confirmed) => {
+            OpInput::Confirmed(confirmed) => {
                 self.confirmed = confirmed.map(|confirmed| confirmed.section.tip());
                 self.is_confirming = false;
             }
             _ if cx.age() >= MAX_TIME => {
                 return self.end(cx).or(Some(Err(PublishError::Undecided(WriteError::NoQuorum))));
             }
-            Input::Refreshed(_) => self.ask(cx),
+            OpInput::Refreshed(_) => self.ask(cx),
             _ => {
                 cx.refresh();
                 cx.wake_after(MAX_TIME - cx.age());

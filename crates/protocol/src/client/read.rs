@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::cx::{Cx, Input};
+use super::cx::{Cx, OpInput};
 use super::outcome::ReadError;
 use super::speeds::UNPAID_DELAY;
 use super::stripes::{BEYOND, Stripes};
@@ -56,7 +56,7 @@ enum Refresh {
 
 /// What the timer is set for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Waiting {
+enum Timer {
     /// Only the read's deadline.
     #[default]
     Nothing,
@@ -68,7 +68,7 @@ enum Waiting {
 
 /// One round of asking everybody.
 #[derive(Debug, Default)]
-struct Pass {
+struct ReadPass {
     asked: BTreeSet<PublicKey>,
     /// Calls that brought no bytes, or were late.
     misses: usize,
@@ -88,9 +88,9 @@ pub(super) struct Read {
     /// How many bytes the caller expects, or 0.
     len: u32,
     stripes: Option<Stripes>,
-    pass: Pass,
+    pass: ReadPass,
     passes: u32,
-    waiting: Waiting,
+    waiting: Timer,
     /// Those who have said that they have no copy.
     lacking: BTreeSet<PublicKey>,
     /// How many of them take no copies, so that one farther out stands in.
@@ -102,8 +102,8 @@ impl Read {
         Self { range, len, ..Self::default() }
     }
 
-    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Bytes, ReadError>> {
-        if matches!(input, Input::Start) {
+    pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> Option<Result<Bytes, ReadError>> {
+        if matches!(input, OpInput::Start) {
             self.stripes = Stripes::plan(cx, self.range.clone(), self.len);
         }
         let outcome = match &mut self.stripes {
@@ -134,28 +134,28 @@ impl Read {
         while let Some(&id) = cx.op.calls.keys().next() {
             cx.cancel(id);
         }
-        self.handle_plain(cx, Input::Start)
+        self.handle_plain(cx, OpInput::Start)
     }
 
-    fn handle_plain(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Bytes, ReadError>> {
+    fn handle_plain(&mut self, cx: &mut Cx, input: OpInput) -> Option<Result<Bytes, ReadError>> {
         let ask_another = match input {
-            Input::Start if self.range.as_ref().is_some_and(Range::is_empty) => {
+            OpInput::Start if self.range.as_ref().is_some_and(Range::is_empty) => {
                 return Some(Ok(Bytes::new()));
             }
-            Input::Start => true,
-            Input::Wake => self.wake(cx),
-            Input::Reply(id, result) => match self.handle_reply(cx, id, result) {
+            OpInput::Start => true,
+            OpInput::Wake => self.wake(cx),
+            OpInput::Reply(id, result) => match self.handle_reply(cx, id, result) {
                 Some(bytes) => return Some(Ok(bytes)),
                 None => true,
             },
-            Input::Refreshed(result) => {
+            OpInput::Refreshed(result) => {
                 self.pass.refresh = Refresh::Done;
                 self.pass.is_stale = result.is_err();
                 self.is_idle(cx)
             }
-            Input::Confirmed(_) => unreachable!("a read has nothing confirmed"),
+            OpInput::Confirmed(_) => unreachable!("a read has nothing confirmed"),
         };
-        let exhausted = ask_another && self.waiting != Waiting::NextPass && !self.ask(cx);
+        let exhausted = ask_another && self.waiting != Timer::NextPass && !self.ask(cx);
         let is_settled = exhausted && !self.has_failed(cx) && !self.pass.was_busy;
         let spent = exhausted
             && self.end_pass(cx)
@@ -171,24 +171,25 @@ impl Read {
 
     /// Whether every call that is still out is late.
     fn is_idle(&self, cx: &Cx) -> bool {
-        cx.op.calls.is_empty() || self.waiting == Waiting::Nothing
+        cx.op.calls.is_empty() || self.waiting == Timer::Nothing
     }
 
     /// Says whether to ask someone else.
     fn wake(&mut self, cx: &mut Cx) -> bool {
         match std::mem::take(&mut self.waiting) {
-            Waiting::NextPass => {
+            Timer::NextPass => {
                 let asked = cx.op.calls.values().map(|sent| sent.to).collect();
-                self.pass = Pass { failed: BTreeSet::clone(&asked), asked, ..Pass::default() };
+                self.pass =
+                    ReadPass { failed: BTreeSet::clone(&asked), asked, ..ReadPass::default() };
             }
-            Waiting::Nothing => return false,
+            Timer::Nothing => return false,
             _ if cx.op.calls.is_empty() => {}
-            Waiting::Answer if !cx.shared.speeds.take_hedge() => {
-                self.waiting = Waiting::LateAnswer;
+            Timer::Answer if !cx.shared.speeds.take_hedge() => {
+                self.waiting = Timer::LateAnswer;
                 cx.wake_after(cx.shared.speeds.hedge_after() * UNPAID_DELAY);
                 return false;
             }
-            Waiting::Answer | Waiting::LateAnswer => {
+            Timer::Answer | Timer::LateAnswer => {
                 cx.shared.stats.hedges += 1;
                 self.pass.misses += 1;
                 self.pass.failed.extend(cx.op.calls.values().map(|sent| sent.to));
@@ -262,7 +263,7 @@ impl Read {
         for key in &next {
             self.pass.asked.insert(*key);
             cx.read(*key, self.range.clone(), self.len);
-            self.waiting = Waiting::Answer;
+            self.waiting = Timer::Answer;
             cx.wake_after(cx.shared.speeds.hedge_after());
         }
         !next.is_empty()
@@ -335,7 +336,7 @@ impl Read {
             let pause = cx.backoff(self.passes);
             cx.wake_after(pause);
             self.passes += 1;
-            self.waiting = Waiting::NextPass;
+            self.waiting = Timer::NextPass;
         }
         over
     }

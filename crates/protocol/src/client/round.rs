@@ -32,7 +32,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LOOKUP_PAUSE: Duration = Duration::from_millis(400);
 
 /// What a round borrows from the client.
-pub(super) struct Line<'a> {
+pub(super) struct RoundContext<'a> {
     pub now: Time,
     pub network: &'a Network,
     pub out: &'a mut Outbox,
@@ -41,13 +41,13 @@ pub(super) struct Line<'a> {
 
 /// A generation, and the verified signatures on it.
 #[derive(Debug)]
-struct Tally {
+struct Signatures {
     section: Section,
     statement: Confirmation,
     signatures: BTreeMap<SeatIndex, Signature>,
 }
 
-impl Tally {
+impl Signatures {
     fn new(section: Section, nonce: Hash) -> Self {
         let statement = Confirmation { slot: section.slot(), nonce };
         Self { section, statement, signatures: BTreeMap::new() }
@@ -68,7 +68,7 @@ impl Tally {
 
 /// Whose signature to ask for, and through which other elder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Ask {
+pub(super) struct ConfirmCall {
     elder: PublicKey,
     via: Option<PublicKey>,
 }
@@ -79,11 +79,11 @@ pub(super) struct Round {
     address: Address,
     covers: Vec<Hash>,
     /// The latest generation that the round has seen in full.
-    latest: Tally,
-    earlier: Vec<Tally>,
+    latest: Signatures,
+    earlier: Vec<Signatures>,
     /// Answers from beyond the latest generation, which cannot be checked yet.
     ahead: BTreeMap<(PublicKey, Generation), (Tip, Option<Signature>)>,
-    calls: BTreeMap<CallId, Ask>,
+    calls: BTreeMap<CallId, ConfirmCall>,
     /// How often it has asked through other elders.
     forwarded: usize,
     pause: Duration,
@@ -96,7 +96,7 @@ impl Round {
     pub fn new(now: Time, address: Address, section: Section, covers: Vec<Hash>) -> Self {
         Self {
             address,
-            latest: Tally::new(section, Confirmed::nonce(&covers)),
+            latest: Signatures::new(section, Confirmed::nonce(&covers)),
             covers,
             earlier: Vec::new(),
             ahead: BTreeMap::new(),
@@ -109,47 +109,48 @@ impl Round {
     }
 
     /// The elders that have not signed the latest generation.
-    pub fn elders(&self) -> Vec<Ask> {
-        let Tally { section, signatures, .. } = &self.latest;
+    pub fn elders(&self) -> Vec<ConfirmCall> {
+        let Signatures { section, signatures, .. } = &self.latest;
         let open = section.authority.indexed().filter(|(index, _)| !signatures.contains_key(index));
-        open.map(|(_, seat)| Ask { elder: seat.key, via: None }).collect()
+        open.map(|(_, seat)| ConfirmCall { elder: seat.key, via: None }).collect()
     }
 
-    pub fn ask(&mut self, line: &mut Line, ask: Ask) -> CallId {
+    pub fn ask(&mut self, rcx: &mut RoundContext, ask: ConfirmCall) -> CallId {
         let request = Forwarded::Confirm { nonce: self.latest.statement.nonce };
         let timeout = request.timeout();
         let (callee, request) = match ask.via {
             None => (ask.elder, request.into()),
             Some(via) => (via, Request::Forward { to: ask.elder, request }),
         };
-        let (peer, known) = (line.resolver.book().peer(callee), self.latest.section.tip());
-        let id = line.out.call(peer, known, request, timeout);
+        let (peer, known) = (rcx.resolver.book().peer(callee), self.latest.section.tip());
+        let id = rcx.out.call(peer, known, request, timeout);
         self.calls.insert(id, ask);
         id
     }
 
-    pub fn handle_reply(&mut self, line: &mut Line, id: CallId, result: CallResult) {
-        let Ask { elder, .. } = self.calls.remove(&id).expect("a call belongs to its round");
+    pub fn handle_reply(&mut self, rcx: &mut RoundContext, id: CallId, result: CallResult) {
+        let ConfirmCall { elder, .. } =
+            self.calls.remove(&id).expect("a call belongs to its round");
         let Ok(Reply { tip, response }) = result else { return };
         let signature = match response {
             Response::Confirmed(signature) => Some(signature),
             _ => None,
         };
-        self.file(line.network, elder, tip, signature);
+        self.file(rcx.network, elder, tip, signature);
         // Only more than f make sure of an honest one, so liars cause no lookups here.
         if self.elders_ahead().len() > self.latest.section.authority.tolerated() {
-            self.look_up(line);
+            self.look_up(rcx);
         }
     }
 
     /// When it is [`Self::due`]. Gives the elders to ask again.
-    pub fn retry(&mut self, line: &mut Line) -> Vec<Ask> {
+    pub fn retry(&mut self, rcx: &mut RoundContext) -> Vec<ConfirmCall> {
         let is_late = self.pause >= LOOKUP_PAUSE;
         if is_late || !self.ahead.is_empty() {
-            self.look_up(line);
+            self.look_up(rcx);
         }
         self.pause *= 2;
-        self.due = (line.now + self.pause).min(self.deadline);
+        self.due = (rcx.now + self.pause).min(self.deadline);
         let mut asks = self.elders();
         if is_late {
             asks.extend(self.through_signers());
@@ -160,29 +161,29 @@ impl Round {
 
     /// Asks for each missing signature through an elder that has signed. They take turns, so that
     /// a liar among them cannot swallow every attempt.
-    fn through_signers(&mut self) -> Vec<Ask> {
-        let Tally { section, signatures, .. } = &self.latest;
+    fn through_signers(&mut self) -> Vec<ConfirmCall> {
+        let Signatures { section, signatures, .. } = &self.latest;
         let signed =
             section.authority.indexed().filter(|(index, _)| signatures.contains_key(index));
         let signers: Vec<_> = signed.map(|(_, seat)| seat.key).collect();
         self.forwarded += 1;
         let asks = self.elders().into_iter().zip(signers.into_iter().cycle().skip(self.forwarded));
-        asks.map(|(ask, via)| Ask { via: Some(via), ..ask }).collect()
+        asks.map(|(ask, via)| ConfirmCall { via: Some(via), ..ask }).collect()
     }
 
     /// Moves on to the map's section if that is later, and says whether it was.
-    pub fn follow(&mut self, line: &mut Line) -> bool {
-        let known = line.resolver.map().section(&self.address);
+    pub fn follow(&mut self, rcx: &mut RoundContext) -> bool {
+        let known = rcx.resolver.map().section(&self.address);
         let Some(section) = known.filter(|s| s.generation > self.latest.section.generation) else {
             return false;
         };
-        let next = Tally::new(section.clone(), self.latest.statement.nonce);
+        let next = Signatures::new(section.clone(), self.latest.statement.nonce);
         self.earlier.push(std::mem::replace(&mut self.latest, next));
         for ((elder, _), (tip, signature)) in std::mem::take(&mut self.ahead) {
-            self.file(line.network, elder, tip, signature);
+            self.file(rcx.network, elder, tip, signature);
         }
-        if !self.is_over(line.now) {
-            self.look_up(line);
+        if !self.is_over(rcx.now) {
+            self.look_up(rcx);
         }
         true
     }
@@ -192,7 +193,8 @@ impl Round {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        now >= self.deadline || self.earlier.iter().chain([&self.latest]).any(Tally::has_quorum)
+        now >= self.deadline
+            || self.earlier.iter().chain([&self.latest]).any(Signatures::has_quorum)
     }
 
     /// The calls that have no result yet.
@@ -202,7 +204,7 @@ impl Round {
 
     /// The confirmed generation, if there is one.
     pub fn finish(self) -> Option<Confirmed> {
-        let tally = self.earlier.into_iter().chain([self.latest]).rfind(Tally::has_quorum)?;
+        let tally = self.earlier.into_iter().chain([self.latest]).rfind(Signatures::has_quorum)?;
         Some(Confirmed {
             section: tally.section,
             covers: self.covers,
@@ -227,10 +229,10 @@ impl Round {
         elders
     }
 
-    fn look_up(&self, line: &mut Line) {
+    fn look_up(&self, rcx: &mut RoundContext) {
         let (ahead, known) = (self.elders_ahead(), self.latest.section.generation);
         let at_least = known.saturating_add((!ahead.is_empty()).into());
-        let first = ahead.last().map(|elder| line.resolver.book().peer(*elder));
-        line.resolver.refresh(line.now, line.out, self.address, at_least, Vec::from_iter(first));
+        let first = ahead.last().map(|elder| rcx.resolver.book().peer(*elder));
+        rcx.resolver.refresh(rcx.now, rcx.out, self.address, at_least, Vec::from_iter(first));
     }
 }

@@ -1,6 +1,6 @@
 //! How fast each node serves us: whom a read asks, and when it asks another.
 //!
-//! Each node has an estimate of its [`Link`], and a [`Backlog`] of what it owes us. One that has never delivered
+//! Each node has an estimate of its [`LinkEstimate`], and a [`Backlog`] of what it owes us. One that has never delivered
 //! is taken to be typical. One that has been left out is probed now and then, and the older its
 //! estimate is, the less that counts against a new sample.
 //!
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::backlog::{Backlog, LEAST_KIB};
-use super::link::Link;
+use super::link::LinkEstimate;
 use crate::io::{CallId, Progress};
 use crate::{PublicKey, Time};
 
@@ -62,7 +62,7 @@ const SLACK: usize = 256;
 
 /// What a call adds to a node's work.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Load {
+pub(super) struct CallCost {
     id: CallId,
     kib: u32,
     /// What the node had yet to send for earlier calls.
@@ -77,7 +77,7 @@ pub(super) struct Load {
 
 /// Where a node stands in a chunk's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Place {
+pub(super) enum Rank {
     Holder,
     /// It has the chunk, unless it is still fetching its spares.
     Spare,
@@ -86,12 +86,12 @@ pub(super) enum Place {
 }
 
 #[derive(Debug, Default)]
-struct Node {
+struct NodeSpeed {
     backlog: Backlog,
     /// Until when there is a connection to it, as far as we know.
     connected_until: Time,
     delivered_kib: u32,
-    link: Option<Link>,
+    link: Option<LinkEstimate>,
     measured: Time,
     asked_at: Option<Time>,
     /// Its recent copies less its recent misses, as a spare and beyond.
@@ -102,10 +102,10 @@ struct Node {
 
 #[derive(Debug)]
 pub(super) struct Speeds {
-    nodes: BTreeMap<PublicKey, Node>,
+    nodes: BTreeMap<PublicKey, NodeSpeed>,
     sweep_at: usize,
     /// The link of the nodes that have lately delivered, as if they were one.
-    typical: Link,
+    typical: LinkEstimate,
     /// What a new connection has lately taken.
     dialling: Option<Duration>,
     /// Moving averages over the reads from one node, as TCP keeps them for round trips.
@@ -120,7 +120,7 @@ impl Default for Speeds {
         Self {
             nodes: BTreeMap::new(),
             sweep_at: SLACK,
-            typical: Link::guess(FIRST_LINK.0, FIRST_LINK.1),
+            typical: LinkEstimate::guess(FIRST_LINK.0, FIRST_LINK.1),
             dialling: None,
             latency: FIRST_LATENCY,
             deviation: FIRST_LATENCY / 4,
@@ -147,7 +147,7 @@ impl Speeds {
         self.time_over(self.link(now, key).cautious(), now, key, bytes)
     }
 
-    fn time_over(&self, link: Link, now: Time, key: &PublicKey, bytes: u32) -> Duration {
+    fn time_over(&self, link: LinkEstimate, now: Time, key: &PublicKey, bytes: u32) -> Duration {
         let queued = self.nodes.get(key).map(|node| node.backlog.remaining(now, &link, None));
         let starts = queued.unwrap_or_default().max(self.dialling(now, key) + link.trip());
         starts + link.per_kib() * bytes.div_ceil(1024)
@@ -194,20 +194,20 @@ impl Speeds {
     }
 
     /// Whether a read may count on `key` for a chunk in whose order it has this `place`.
-    pub fn is_likely_to_have(&self, key: &PublicKey, place: Place) -> bool {
+    pub fn is_likely_to_have(&self, key: &PublicKey, place: Rank) -> bool {
         let hits = self.nodes.get(key).map(|node| node.hits).unwrap_or_default();
         match place {
-            Place::Holder => true,
-            Place::Spare => hits[0] >= 0,
-            Place::Beyond => hits[1] > 0,
+            Rank::Holder => true,
+            Rank::Spare => hits[0] >= 0,
+            Rank::Beyond => hits[1] > 0,
         }
     }
 
     /// `key` has had a chunk in whose order it has this `place`, or has not. A miss counts double, so
     /// it is relied on while it has two in three.
-    pub fn note_copy(&mut self, key: PublicKey, place: Place, has: bool) {
-        if place != Place::Holder {
-            let hits = &mut self.node(key).hits[usize::from(place == Place::Beyond)];
+    pub fn note_copy(&mut self, key: PublicKey, place: Rank, has: bool) {
+        if place != Rank::Holder {
+            let hits = &mut self.node(key).hits[usize::from(place == Rank::Beyond)];
             *hits = (*hits + if has { 1 } else { -2 }).clamp(-2, 4);
         }
     }
@@ -232,7 +232,7 @@ impl Speeds {
     }
 
     /// `key` is asked for `bytes`. The load must be given back to [`Self::end`].
-    pub fn begin(&mut self, now: Time, key: PublicKey, id: CallId, bytes: u32) -> Load {
+    pub fn begin(&mut self, now: Time, key: PublicKey, id: CallId, bytes: u32) -> CallCost {
         if self.nodes.len() > self.sweep_at {
             self.nodes.retain(|_, node| {
                 let is_recent = node.asked_at.is_some_and(|at| now - at < MEMORY);
@@ -249,9 +249,9 @@ impl Speeds {
     }
 
     /// Gives the call's `load` back, with what has been reported of it.
-    pub fn end(&mut self, key: PublicKey, load: Load) -> Load {
+    pub fn end(&mut self, key: PublicKey, load: CallCost) -> CallCost {
         let (dialling, overtaken_kib) = self.node(key).backlog.end(load.id);
-        Load { dialling, overtaken_kib, ..load }
+        CallCost { dialling, overtaken_kib, ..load }
     }
 
     /// The reply of `key` to call `id` has got this far.
@@ -280,7 +280,7 @@ impl Speeds {
         &mut self,
         now: Time,
         key: PublicKey,
-        load: Load,
+        load: CallCost,
         bytes: usize,
         took: Duration,
     ) {
@@ -302,7 +302,7 @@ impl Speeds {
     }
 
     /// `key` was overtaken after `waited`. How much longer it would have taken is a guess.
-    pub fn overtaken(&mut self, now: Time, key: PublicKey, load: Load, waited: Duration) {
+    pub fn overtaken(&mut self, now: Time, key: PublicKey, load: CallCost, waited: Duration) {
         let kib = self.waited_for(key, load) + load.kib;
         self.learn(now, key, kib, waited.saturating_sub(load.dialling).mul_f64(OVERTAKEN));
         if now - self.node(key).backlog.moved() >= waited {
@@ -325,12 +325,12 @@ impl Speeds {
         self.node(key).banned_until = now + BAN;
     }
 
-    fn node(&mut self, key: PublicKey) -> &mut Node {
+    fn node(&mut self, key: PublicKey) -> &mut NodeSpeed {
         self.nodes.entry(key).or_default()
     }
 
     /// The KiB that a call has waited behind. It may have overtaken some that were queued, or been overtaken.
-    fn waited_for(&mut self, key: PublicKey, load: Load) -> u32 {
+    fn waited_for(&mut self, key: PublicKey, load: CallCost) -> u32 {
         let meanwhile = self.node(key).delivered_kib.wrapping_sub(load.delivered_kib);
         meanwhile.min(load.queued_kib.saturating_add(load.overtaken_kib))
     }
@@ -339,14 +339,14 @@ impl Speeds {
         self.revise(now, key, |link| link.learn(kib, took));
     }
 
-    fn revise(&mut self, now: Time, key: PublicKey, lesson: impl FnOnce(&mut Link)) {
+    fn revise(&mut self, now: Time, key: PublicKey, lesson: impl FnOnce(&mut LinkEstimate)) {
         let mut link = self.link(now, &key).faded(DRIFT.0);
         lesson(&mut link);
         let node = self.node(key);
         (node.link, node.measured) = (Some(link), now);
     }
 
-    fn link(&self, now: Time, key: &PublicKey) -> Link {
+    fn link(&self, now: Time, key: &PublicKey) -> LinkEstimate {
         let known = self.nodes.get(key).and_then(|node| Some((node.link?, now - node.measured)));
         known.map_or(self.typical.faded(1.0), |(link, age)| {
             link.faded(age.div_duration_f64(FADE).min(1.0))
@@ -354,7 +354,7 @@ impl Speeds {
     }
 
     /// What a node owes is partly on its way already, and only the rest holds a new call up.
-    fn load(&self, now: Time, key: &PublicKey, id: CallId, bytes: u32) -> Load {
+    fn load(&self, now: Time, key: &PublicKey, id: CallId, bytes: u32) -> CallCost {
         let link = self.link(now, key);
         let queued = |backlog: &Backlog| {
             let time = backlog.remaining(now, &link, None).saturating_sub(link.trip());
@@ -363,7 +363,7 @@ impl Speeds {
         let (queued_kib, delivered_kib) =
             self.nodes.get(key).map_or((0, 0), |node| (queued(&node.backlog), node.delivered_kib));
         let (kib, (dialling, overtaken_kib)) = (bytes.div_ceil(1024), Default::default());
-        Load { id, kib, queued_kib, delivered_kib, dialling, overtaken_kib }
+        CallCost { id, kib, queued_kib, delivered_kib, dialling, overtaken_kib }
     }
 }
 

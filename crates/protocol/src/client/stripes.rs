@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::cx::{Cx, Input, Shared};
-use super::speeds::{MIN_HEDGE, Place, UNPAID_DELAY};
+use super::cx::{Cx, OpInput, Shared};
+use super::speeds::{MIN_HEDGE, Rank, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::io::{CallId, CallResult};
 use crate::network::HOLDERS;
@@ -49,20 +49,20 @@ const BLIND_CALLS: usize = 3;
 const GIVE_UP: Duration = Duration::from_secs(4);
 
 /// A member that may have the chunk, and where it stands in its order.
-type Source = (PublicKey, Place);
+type StripeSource = (PublicKey, Rank);
 
 /// A call for a stripe.
 #[derive(Debug)]
-struct Ask {
+struct StripeCall {
     leaves: Range<usize>,
-    place: Place,
+    place: Rank,
     expected: Duration,
     /// Whether the read counts on it: it is no probe, and has not been hedged.
     is_relied_on: bool,
     is_probe: bool,
 }
 
-impl Ask {
+impl StripeCall {
     fn is_short(&self) -> bool {
         self.leaves.len() <= SHORT.0
     }
@@ -74,7 +74,7 @@ pub(super) struct Stripes {
     /// The bytes of each leaf that have come. The last runs on to the end of the range or the chunk,
     /// so a wrong guess at the length changes nothing but the speed.
     leaves: Vec<Option<Bytes>>,
-    asks: BTreeMap<CallId, Ask>,
+    asks: BTreeMap<CallId, StripeCall>,
     /// Those that have let this read down.
     dropped: BTreeSet<PublicKey>,
     /// Those of them that have said that they have no copy, each with whether it takes no copies.
@@ -86,7 +86,7 @@ pub(super) struct Stripes {
 }
 
 /// `Break(None)` gives up.
-type Step = ControlFlow<Option<Bytes>>;
+type StripesFlow = ControlFlow<Option<Bytes>>;
 
 impl Stripes {
     /// Prepares a read of about `len` bytes, if stripes pay.
@@ -111,8 +111,8 @@ impl Stripes {
         })
     }
 
-    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Step {
-        if let Input::Reply(id, result) = input {
+    pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> StripesFlow {
+        if let OpInput::Reply(id, result) = input {
             self.handle_reply(cx, id, result);
         }
         if let Some(all) = self.leaves.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() {
@@ -141,21 +141,22 @@ impl Stripes {
 
     /// Whether the read counts on call `id`, and it will be late if it `takes` so long in all.
     pub fn is_behind(&self, id: CallId, takes: Duration) -> bool {
-        let is_behind = |ask: &Ask| ask.is_relied_on && takes > ask.expected.mul_f64(SHORT.1);
+        let is_behind =
+            |ask: &StripeCall| ask.is_relied_on && takes > ask.expected.mul_f64(SHORT.1);
         self.asks.get(&id).is_some_and(is_behind)
     }
 
     /// Those that may have the chunk, by the map as it is now: first those to rely on, and then the
     /// others. Each list is shuffled, or all new clients would give the same sources the most.
-    fn sources(&self, cx: &mut Cx) -> (Vec<Source>, Vec<Source>) {
+    fn sources(&self, cx: &mut Cx) -> (Vec<StripeSource>, Vec<StripeSource>) {
         let Some(section) = &cx.map().anchor(&cx.op.address).1.last_seen else {
             return Default::default();
         };
         let (keepers, members) = cx.members_in_order(section);
         let place = |rank| match rank {
-            _ if rank >= keepers => Place::Beyond,
-            0..HOLDERS => Place::Holder,
-            _ => Place::Spare,
+            _ if rank >= keepers => Rank::Beyond,
+            0..HOLDERS => Rank::Holder,
+            _ => Rank::Spare,
         };
         let near = members.iter().take(keepers + BEYOND).enumerate();
         let mut sources = Vec::from_iter(near.map(|(rank, member)| (member.key, place(rank))));
@@ -184,7 +185,7 @@ impl Stripes {
         &mut self,
         cx: &mut Cx,
         leaves: Range<usize>,
-        sources: &[Source],
+        sources: &[StripeSource],
         calls: usize,
     ) -> usize {
         let shares = cut(cx, leaves.len(), sources, calls);
@@ -196,11 +197,18 @@ impl Stripes {
         shares.len()
     }
 
-    fn ask(&mut self, cx: &mut Cx, (key, place): Source, leaves: Range<usize>, is_probe: bool) {
+    fn ask(
+        &mut self,
+        cx: &mut Cx,
+        (key, place): StripeSource,
+        leaves: Range<usize>,
+        is_probe: bool,
+    ) {
         let bytes = leaves.len() as u32 * LEAF_BYTES;
         let expected = cx.shared.speeds.expect(cx.shared.now, &key, bytes);
         let id = cx.read(key, Some(self.bytes_of(&leaves)), bytes);
-        self.asks.insert(id, Ask { leaves, place, expected, is_relied_on: !is_probe, is_probe });
+        self.asks
+            .insert(id, StripeCall { leaves, place, expected, is_relied_on: !is_probe, is_probe });
         if !is_probe {
             self.gives_up_at = self.gives_up_at.max(cx.shared.now + 2 * expected + GIVE_UP);
         }
@@ -214,7 +222,7 @@ impl Stripes {
     }
 
     /// Probes one of the `unreliable`, or else one that has been too slow to be given a stripe.
-    fn probe(&mut self, cx: &mut Cx, unreliable: &[Source]) {
+    fn probe(&mut self, cx: &mut Cx, unreliable: &[StripeSource]) {
         if self.leaves.len() < PROBING_LEAVES {
             return;
         }
@@ -264,7 +272,8 @@ impl Stripes {
             let len = self.bytes_of(&(leaf..leaf + 1)).len();
             self.leaves[leaf] = Some(bytes.split_to(len.min(bytes.len())));
         }
-        let is_done = |ask: &Ask| self.leaves[ask.leaves.clone()].iter().all(Option::is_some);
+        let is_done =
+            |ask: &StripeCall| self.leaves[ask.leaves.clone()].iter().all(Option::is_some);
         let is_over = self.leaves.iter().all(Option::is_some);
         for (id, ask) in self.asks.extract_if(.., |_, ask| is_over || !ask.is_probe && is_done(ask))
         {
@@ -276,7 +285,7 @@ impl Stripes {
     }
 
     /// Asks others for the stripes that they would deliver well before their own sources will.
-    fn hedge_early(&mut self, cx: &mut Cx, sources: &[Source]) {
+    fn hedge_early(&mut self, cx: &mut Cx, sources: &[StripeSource]) {
         let now = cx.shared.now;
         for id in Vec::from_iter(self.asks.keys().copied()) {
             let (sent, speeds) = (cx.op.calls[&id], &cx.shared.speeds);
@@ -295,7 +304,7 @@ impl Stripes {
     }
 
     /// Hedges call `id`.
-    fn ask_others(&mut self, cx: &mut Cx, id: CallId, others: &[Source]) {
+    fn ask_others(&mut self, cx: &mut Cx, id: CallId, others: &[StripeSource]) {
         cx.shared.stats.hedges += 1;
         let ask = self.asks.get_mut(&id).expect("it is under way");
         ask.is_relied_on = false;
@@ -305,7 +314,7 @@ impl Stripes {
     }
 
     /// Asks idle sources for the stripes that are late, if that may help. Says when to look again.
-    fn hedge(&mut self, cx: &mut Cx, sources: &[Source]) -> Option<Time> {
+    fn hedge(&mut self, cx: &mut Cx, sources: &[StripeSource]) -> Option<Time> {
         let (now, mut again) = (cx.shared.now, Vec::new());
         // This read's own deliveries may show that all is slower than expected. They cannot show that all
         // is faster, as the first to come are those that were early.
@@ -346,7 +355,12 @@ impl Stripes {
 
 /// How many of `leaves` to ask of each of at most `calls` sources. Each leaf in turn goes to the one
 /// that would deliver it first.
-fn cut(cx: &Cx, leaves: usize, sources: &[Source], calls: usize) -> Vec<(Source, usize)> {
+fn cut(
+    cx: &Cx,
+    leaves: usize,
+    sources: &[StripeSource],
+    calls: usize,
+) -> Vec<(StripeSource, usize)> {
     let expect =
         |key, leaves| cx.shared.speeds.expect_at_worst(cx.shared.now, key, leaves * LEAF_BYTES);
     let mut shares = Vec::from_iter(sources.iter().map(|source| {
@@ -369,7 +383,7 @@ fn cut(cx: &Cx, leaves: usize, sources: &[Source], calls: usize) -> Vec<(Source,
 }
 
 /// How long `sources` would take over so many `leaves`, if there are any.
-fn time_for(cx: &Cx, leaves: usize, sources: &[Source]) -> Option<Duration> {
+fn time_for(cx: &Cx, leaves: usize, sources: &[StripeSource]) -> Option<Duration> {
     let shares = cut(cx, leaves, sources, usize::MAX).into_iter();
     let Shared { now, speeds, .. } = &cx.shared;
     shares.map(|((key, _), count)| speeds.expect(*now, &key, count as u32 * LEAF_BYTES)).max()

@@ -20,10 +20,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::cx::{Cx, Input};
-use super::holder::{Holder, Stage, Way};
+use super::cx::{Cx, OpInput};
+use super::holder::{Holder, HolderStage, Way};
 use super::outcome::WriteError;
-use super::proof::{Confirmed, Proof};
+use super::proof::{Confirmed, WriteProof};
 use crate::chunk::{BadChunk, Chunk, footprint};
 use crate::history::Section;
 use crate::io::{CallId, CallResult};
@@ -63,11 +63,11 @@ pub struct WriteOptions {
     pub patient: bool,
 }
 
-type Signed = BTreeMap<Address, Signature>;
+type SignedReceipts = BTreeMap<Address, Signature>;
 
 /// A call to a holder.
 #[derive(Clone, Copy, Debug)]
-struct Attempt {
+struct HolderCall {
     holder: PublicKey,
     way: Way,
     nonce: Hash,
@@ -81,11 +81,11 @@ pub(super) struct Write {
     /// Whether any holder has been sent the bytes.
     is_new: bool,
     holders: BTreeMap<PublicKey, Holder>,
-    attempts: BTreeMap<CallId, Attempt>,
+    attempts: BTreeMap<CallId, HolderCall>,
     /// The receipts that a round is confirming, with their signers' keys.
-    confirming: Option<(Signed, BTreeSet<PublicKey>)>,
+    confirming: Option<(SignedReceipts, BTreeSet<PublicKey>)>,
     /// The proof of a slow write, while the holders are asked once more.
-    proved: Option<Proof>,
+    proved: Option<WriteProof>,
     /// The write's age when it last got a receipt or a confirmation.
     progressed: Duration,
     /// Whether a lookup has been asked for since the timer last fired.
@@ -116,23 +116,31 @@ impl Write {
         }
     }
 
-    pub fn handle(&mut self, cx: &mut Cx, input: Input) -> Option<Result<Proof, WriteError>> {
+    pub fn handle(
+        &mut self,
+        cx: &mut Cx,
+        input: OpInput,
+    ) -> Option<Result<WriteProof, WriteError>> {
         self.try_handle(cx, input).transpose()
     }
 
-    fn try_handle(&mut self, cx: &mut Cx, input: Input) -> Result<Option<Proof>, WriteError> {
+    fn try_handle(
+        &mut self,
+        cx: &mut Cx,
+        input: OpInput,
+    ) -> Result<Option<WriteProof>, WriteError> {
         if cx.map().is_forked(&cx.op.address) {
             return Err(WriteError::Fork);
         }
         match input {
             // It would not fit a message, so no holder could say what is wrong with it.
-            Input::Start if self.chunk.bytes.len() > cx.shared.network.params().chunk_bytes() => {
+            OpInput::Start if self.chunk.bytes.len() > cx.shared.network.params().chunk_bytes() => {
                 self.check_chunk(cx)?;
             }
-            Input::Start | Input::Wake => self.retry(cx)?,
-            Input::Reply(id, result) => self.handle_reply(cx, id, result)?,
-            Input::Refreshed(result) => (self.looking, self.last_lookup) = (false, result),
-            Input::Confirmed(confirmed) => {
+            OpInput::Start | OpInput::Wake => self.retry(cx)?,
+            OpInput::Reply(id, result) => self.handle_reply(cx, id, result)?,
+            OpInput::Refreshed(result) => (self.looking, self.last_lookup) = (false, result),
+            OpInput::Confirmed(confirmed) => {
                 let receipts = self.confirming.take();
                 if let Some(proof) = confirmed.zip(receipts).and_then(|(c, r)| self.proof(c, r)) {
                     if cx.age() < STALE {
@@ -152,7 +160,7 @@ impl Write {
 
     /// Sets the proof aside, and starts over with a new nonce, so that no old receipt can pass for
     /// a new one. Once four holders have the chunk, [`is_still_held`] ends the write.
-    fn ask_again(&mut self, cx: &mut Cx, proof: Proof) {
+    fn ask_again(&mut self, cx: &mut Cx, proof: WriteProof) {
         (self.proved, self.progressed) = (Some(proof), cx.age());
         self.receipt.nonce = cx.shared.nonces.draw();
         // If it took a forwarder the first time, those that gave no receipt are still shut out.
@@ -166,15 +174,15 @@ impl Write {
 
     /// Lets the transfer to the fifth holder run on. Nobody will be left to act on a late
     /// invitation, so one that is slow to answer gets a new chunk unasked.
-    fn finish(&mut self, cx: &mut Cx, proof: Proof) -> Proof {
+    fn finish(&mut self, cx: &mut Cx, proof: WriteProof) -> WriteProof {
         let lacks = |holder: &Holder| {
-            holder.direct == Stage::Asked
+            holder.direct == HolderStage::Asked
                 && !(holder.is_willing() || holder.was_full || holder.was_served)
         };
         let holders = proof.confirmed.section.holders(&cx.op.address).into_iter();
         for (address, key) in holders.filter(|_| self.is_new).collect::<Vec<_>>() {
             if !proof.holders.contains_key(&address) && self.holders.get(&key).is_some_and(lacks) {
-                self.call(cx, key, Way::Direct, Stage::Sending);
+                self.call(cx, key, Way::Direct, HolderStage::Sending);
             }
         }
         cx.release_calls(self.chunk.bytes.len());
@@ -223,7 +231,7 @@ impl Write {
         result: CallResult,
     ) -> Result<(), WriteError> {
         let (callee, now) = (cx.receive(id, &result).to, cx.shared.now);
-        let Attempt { holder: key, way, nonce } =
+        let HolderCall { holder: key, way, nonce } =
             self.attempts.remove(&id).expect("every call is an attempt");
         let (needed, holder) = (self.footprint(), self.holders.entry(key).or_default());
         let response = result.ok().map(|reply| reply.response);
@@ -234,7 +242,7 @@ impl Write {
         let room = match response {
             // It was under way when the nonce changed.
             Some(Response::Receipt(_) | Response::Lacks { .. }) if nonce != self.receipt.nonce => {
-                *holder.stage(way) = Stage::Idle;
+                *holder.stage(way) = HolderStage::Idle;
                 return Ok(());
             }
             Some(Response::Receipt(signature))
@@ -245,9 +253,9 @@ impl Write {
                 return Ok(());
             }
             Some(Response::Lacks { room, .. })
-                if *holder.stage(way) == Stage::Asked && room >= needed =>
+                if *holder.stage(way) == HolderStage::Asked && room >= needed =>
             {
-                *holder.stage(way) = Stage::Invited;
+                *holder.stage(way) = HolderStage::Invited;
                 room
             }
             _ => {
@@ -279,22 +287,23 @@ impl Write {
         keys.iter().for_each(|key| self.ask(cx, *key));
         let shut_out = self.shut_out(cx, &keys);
         for key in &shut_out {
-            if self.holders[key].forwarded == Stage::Idle
+            if self.holders[key].forwarded == HolderStage::Idle
                 && let Some(via) = self.forwarder(cx, &section, &keys, &shut_out)
             {
-                self.call(cx, *key, Way::Via(via), Stage::Asked);
+                self.call(cx, *key, Way::Via(via), HolderStage::Asked);
             }
         }
         if self.count(&keys, Holder::is_willing) >= RECEIPTS {
             keys.iter().for_each(|key| self.send(cx, *key, shut_out.contains(key)));
         }
-        let failed = self.count(&keys, |holder| holder.direct == Stage::Failed && !holder.was_busy);
+        let failed =
+            self.count(&keys, |holder| holder.direct == HolderStage::Failed && !holder.was_busy);
         if failed > HOLDERS - RECEIPTS {
             self.refresh(cx);
         }
         let signed = self.signed(&holders);
         if signed.len() >= RECEIPTS && self.confirming.is_none() {
-            cx.confirm(Proof::digest(&self.receipt, &signed));
+            cx.confirm(WriteProof::digest(&self.receipt, &signed));
             let signers = holders.iter().filter(|(address, _)| signed.contains_key(address));
             let keys = signers.map(|(_, key)| *key).collect();
             self.confirming = Some((signed, keys));
@@ -311,9 +320,10 @@ impl Write {
             && !self.options.ask_first
             && cx.shared.credits.spend(cx.shared.now, &key, bytes)
         {
-            holder.direct = Stage::Invited;
-        } else if holder.signature.is_none() && holder.direct == Stage::Idle && !may_have_gone {
-            self.call(cx, key, Way::Direct, Stage::Asked);
+            holder.direct = HolderStage::Invited;
+        } else if holder.signature.is_none() && holder.direct == HolderStage::Idle && !may_have_gone
+        {
+            self.call(cx, key, Way::Direct, HolderStage::Asked);
         }
     }
 
@@ -323,14 +333,14 @@ impl Write {
         else {
             return;
         };
-        if direct == Stage::Invited {
-            self.call(cx, key, Way::Direct, Stage::Sending);
+        if direct == HolderStage::Invited {
+            self.call(cx, key, Way::Direct, HolderStage::Sending);
         }
         // One that has since invited them directly may be counted on for that alone.
-        if let Some(via) = forwarder.filter(|_| forwarded == Stage::Invited)
-            && (is_shut_out || !matches!(direct, Stage::Invited | Stage::Sending))
+        if let Some(via) = forwarder.filter(|_| forwarded == HolderStage::Invited)
+            && (is_shut_out || !matches!(direct, HolderStage::Invited | HolderStage::Sending))
         {
-            self.call(cx, key, Way::Via(via), Stage::Sending);
+            self.call(cx, key, Way::Via(via), HolderStage::Sending);
         }
     }
 
@@ -344,7 +354,7 @@ impl Write {
         let is_shut_out = |key: &PublicKey| {
             let holder = &self.holders[key];
             let is_silent = cx.age() >= SLOW
-                && !matches!(holder.direct, Stage::Invited | Stage::Sending)
+                && !matches!(holder.direct, HolderStage::Invited | HolderStage::Sending)
                 && !cx.shared.credits.is_in_reach(cx.shared.now, key);
             holder.signature.is_none() && (holder.needs_forwarder || is_silent || is_overdue)
         };
@@ -375,9 +385,9 @@ impl Write {
         rng.choice(Vec::from_iter(drawn.into_iter().flatten()))
     }
 
-    fn call(&mut self, cx: &mut Cx, key: PublicKey, way: Way, stage: Stage) {
+    fn call(&mut self, cx: &mut Cx, key: PublicKey, way: Way, stage: HolderStage) {
         let Receipt { address, nonce } = self.receipt;
-        let (holder, sends) = (self.holders.entry(key).or_default(), stage == Stage::Sending);
+        let (holder, sends) = (self.holders.entry(key).or_default(), stage == HolderStage::Sending);
         let request = Forwarded::Write { address, nonce, chunk: sends.then(|| self.chunk.clone()) };
         cx.shared.stats.written_bytes += request.chunk_bytes() as u64;
         let timeout = request.timeout();
@@ -393,7 +403,7 @@ impl Write {
         };
         *holder.stage(way) = stage;
         self.is_new |= sends;
-        self.attempts.insert(id, Attempt { holder: key, way, nonce });
+        self.attempts.insert(id, HolderCall { holder: key, way, nonce });
     }
 
     fn refresh(&mut self, cx: &mut Cx) {
@@ -411,7 +421,7 @@ impl Write {
         keys.iter().filter(|key| self.holders.get(key).is_some_and(&counts)).count()
     }
 
-    fn signed(&self, holders: &[(Address, PublicKey)]) -> Signed {
+    fn signed(&self, holders: &[(Address, PublicKey)]) -> SignedReceipts {
         let signature = |key| self.holders.get(key)?.signature;
         holders.iter().filter_map(|(address, key)| Some((*address, signature(key)?))).collect()
     }
@@ -420,14 +430,14 @@ impl Write {
     fn proof(
         &self,
         confirmed: Arc<Confirmed>,
-        (signed, keys): (Signed, BTreeSet<PublicKey>),
-    ) -> Option<Proof> {
+        (signed, keys): (SignedReceipts, BTreeSet<PublicKey>),
+    ) -> Option<WriteProof> {
         let (section, chunk) = (&confirmed.section, &self.receipt.address);
         let holders = section.holders(chunk);
         let counted =
             holders.iter().filter(|(at, key)| signed.contains_key(at) && keys.contains(key));
         (section.prefix().covers(chunk) && section.takes_writes() && counted.count() >= RECEIPTS)
-            .then_some(Proof { receipt: self.receipt, holders: signed, confirmed })
+            .then_some(WriteProof { receipt: self.receipt, holders: signed, confirmed })
     }
 
     /// Why the write is held up, if it is not for bytes that are on their way.
@@ -468,7 +478,7 @@ impl Write {
 ///
 /// How long that took does not matter, so load cannot make a write go round and round. It is
 /// confirmed again only if the holders have changed.
-fn is_still_held(proof: &Proof, holders: &BTreeMap<PublicKey, Holder>) -> bool {
+fn is_still_held(proof: &WriteProof, holders: &BTreeMap<PublicKey, Holder>) -> bool {
     let then = proof.confirmed.section.holders(&proof.receipt.address);
     let now = then.iter().filter_map(|(_, key)| holders.get(key));
     now.filter(|holder| holder.signature.is_some()).count() >= RECEIPTS

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::catalog::Known;
 use super::neighbours::Neighbours;
-use super::peers::Peers;
-use super::proofs::{Attempt, MOST_ASKED, Proofs};
+use super::peers::Provers;
+use super::proofs::{Attempt, CopyProofs, MOST_ASKED};
 use super::room::Watermark;
 use super::storage::Storage;
 use crate::chunk::footprint;
@@ -26,15 +26,15 @@ const MAX_FAILURES: u32 = 64;
 
 /// Whether a copy is an extra one, and how many adults are ahead of this node. Without the first, the
 /// spares of a node that stands in could go before its extra copies, and be fetched again for ever.
-type Rank = (bool, usize);
+type EvictionRank = (bool, usize);
 
 #[derive(Clone, Debug, Default)]
 pub struct Evictor {
     /// What this pass may still try, the first to go last.
-    todo: Vec<(Rank, Address)>,
-    proofs: Proofs,
+    todo: Vec<(EvictionRank, Address)>,
+    proofs: CopyProofs,
     /// The rank that the pass has come to, and its failures in a row there.
-    rank: Rank,
+    rank: EvictionRank,
     failures: u32,
     /// Passes since one deleted something.
     fruitless: u32,
@@ -69,7 +69,7 @@ impl Evictor {
         cx: &mut Context,
         storage: &mut Storage,
         place: Option<&Neighbours>,
-        (peers, nonces): (&mut Peers, &mut Nonces),
+        (peers, nonces): (&mut Provers, &mut Nonces),
     ) -> Option<Time> {
         let is_idle = |this: &Self| this.todo.is_empty() && this.proofs.open().is_empty();
         let is_due = storage.is_overfull() || storage.catalog.holds_beyond(cx.section.prefix());
@@ -110,7 +110,7 @@ impl Evictor {
         &mut self,
         cx: &mut Context,
         storage: &mut Storage,
-        asking: (&mut Peers, &mut Nonces),
+        asking: (&mut Provers, &mut Nonces),
         reply: (CallId, CallResult),
     ) {
         let Some(attempt) = self.proofs.handle_reply(cx, asking, reply) else { return };
@@ -138,7 +138,7 @@ fn farthest_last(
     storage: &Storage,
     place: Option<&Neighbours>,
     nonces: &mut Nonces,
-) -> Vec<(Rank, Address)> {
+) -> Vec<(EvictionRank, Address)> {
     let own = (cx.address, place.map_or(Radius::UNLIMITED, Neighbours::aim));
     let everything = Share::new(own, cx.section.prefix(), cx.section.places(), usize::MAX);
     let room = storage.room();

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::catalog::Known;
-use super::peers::Peers;
+use super::peers::Provers;
 use super::proofs::MOST_ASKED;
 use super::storage::{Purpose, Storage, Work};
 use crate::chunk::Chunk;
@@ -40,7 +40,7 @@ const AT_ONCE: usize = 4;
 
 /// What the adults that were asked have said of one chunk.
 #[derive(Clone, Debug, Default)]
-struct Answers {
+struct HolderAnswers {
     /// How many must have it: fewer than is enough only if fewer are ahead of this node.
     needed: u8,
     have: u8,
@@ -59,7 +59,7 @@ pub struct Handoff {
     unfinished: u32,
     is_finished: bool,
     round: (Time, Option<Address>),
-    batch: BTreeMap<Address, Answers>,
+    batch: BTreeMap<Address, HolderAnswers>,
     calls: BTreeMap<CallId, ((PublicKey, Tip), Vec<Address>)>,
     /// The chunks that are being read from the disk, and whom each is for.
     loading: BTreeMap<Address, (PublicKey, Tip)>,
@@ -113,7 +113,7 @@ impl Handoff {
         cx: &mut Context,
         storage: &mut Storage,
         assigned_share: Option<&Share>,
-        (peers, nonces): (&mut Peers, &mut Nonces),
+        (peers, nonces): (&mut Provers, &mut Nonces),
     ) -> Option<Time> {
         if self.round.0 <= cx.now {
             self.advance_round(cx.now, storage);
@@ -162,7 +162,7 @@ impl Handoff {
         cx: &mut Context,
         storage: &Storage,
         assigned_share: Option<&Share>,
-        peers: &mut Peers,
+        peers: &mut Provers,
         after: Option<Address>,
     ) {
         let due = storage.catalog.under(Prefix::ROOT, after).filter(is_unconfirmed(assigned_share));
@@ -179,7 +179,7 @@ impl Handoff {
         for chunk in chunks {
             let (tip, ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
             let needed = ahead.len().clamp(1, enough) as u8;
-            self.batch.insert(chunk, Answers { needed, ..Answers::default() });
+            self.batch.insert(chunk, HolderAnswers { needed, ..HolderAnswers::default() });
             // In the place of a holder that is dead or full, it asks the one that stands in.
             for key in ahead
                 .iter()
@@ -200,7 +200,7 @@ impl Handoff {
     pub fn loaded(
         &mut self,
         cx: &mut Context,
-        peers: &Peers,
+        peers: &Provers,
         address: Address,
         chunk: Option<Chunk>,
     ) {
@@ -213,7 +213,7 @@ impl Handoff {
     pub fn handle_reply(
         &mut self,
         cx: &Context,
-        peers: &mut Peers,
+        peers: &mut Provers,
         id: CallId,
         result: CallResult,
     ) {

@@ -19,11 +19,11 @@ const MAX_OPEN: usize = 64;
 const MAX_OPEN_FOR_A_SOURCE: usize = 16;
 
 #[derive(Clone, Debug, Default)]
-pub struct Inventory {
+pub struct HaveQueries {
     open: BTreeMap<DiskId, (RequestId, Origin, Vec<Address>)>,
 }
 
-impl Inventory {
+impl HaveQueries {
     pub fn ask(&mut self, cx: &mut Context, id: RequestId, from: Origin, chunks: Vec<Address>) {
         let theirs = self.open.values().filter(|(_, asker, _)| asker.source() == from.source());
         if self.open.len() >= MAX_OPEN || theirs.count() >= MAX_OPEN_FOR_A_SOURCE {

@@ -18,8 +18,8 @@ use std::time::Duration;
 use super::catalog::{Catalog, Known};
 use super::handoff::is_unconfirmed;
 use super::neighbours::{Neighbour, Neighbours};
-use super::peers::Peers;
-use super::proofs::{Attempt, MOST_ASKED, Proofs};
+use super::peers::Provers;
+use super::proofs::{Attempt, CopyProofs, MOST_ASKED};
 use super::storage::{Storage, Work};
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, Context};
@@ -41,7 +41,7 @@ pub struct Leave {
     safe: BTreeMap<Address, Vec<PublicKey>>,
     /// Those that are owed and worth an attempt now.
     todo: Vec<Address>,
-    proofs: Proofs,
+    proofs: CopyProofs,
     ask_at: Time,
     attempt_at: Option<Time>,
 }
@@ -82,7 +82,7 @@ impl Leave {
         cx: &mut Context,
         storage: &Storage,
         neighbours: &Neighbours,
-        (peers, nonces): (&mut Peers, &mut Nonces),
+        (peers, nonces): (&mut Provers, &mut Nonces),
     ) -> Option<Time> {
         let storing = || storage.jobs().any(|job| matches!(job.work, Work::Store(_)));
         if self.owed.as_ref().is_some_and(BTreeSet::is_empty) && !self.is_closed {
@@ -128,7 +128,7 @@ impl Leave {
         (catalog, neighbours): (&Catalog, &Neighbours),
         adult: &Address,
     ) -> Option<Address> {
-        let flag = neighbours.get(adult).filter(|n| n.is_sound() && n.full)?.flag;
+        let flag = neighbours.get(adult).filter(|n| n.copies_count() && n.full)?.flag;
         let assigned_share = neighbours.assigned_share_of(cx, *adult);
         let lacks = |chunk| catalog.get(chunk).is_some_and(|known| known.claims & flag == 0);
         let mut owed = self.owed.iter().flatten().filter(|chunk| neighbours.is_keeper(chunk));
@@ -143,7 +143,7 @@ impl Leave {
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
-        asking: (&mut Peers, &mut Nonces),
+        asking: (&mut Provers, &mut Nonces),
         reply: (CallId, CallResult),
     ) {
         let is_adult = |key| cx.section.member_with(key).is_some_and(|m| cx.section.is_adult(m.0));
@@ -168,7 +168,7 @@ fn attempt(
     staying.retain(|(adult, _)| *adult != cx.address && !neighbours.is_leaver(adult));
     let is_root = cx.section.prefix() == Prefix::ROOT;
     let needed = if is_root { staying.len().clamp(1, RECEIPTS) } else { RECEIPTS };
-    staying.retain(|(adult, _)| !is(adult, |n| n.failing));
+    staying.retain(|(adult, _)| !is(adult, |n| n.fails_challenges));
     staying.truncate(MOST_ASKED);
     // The reconciliations have shown who is worth asking.
     let claims = |(adult, _): &(Address, PublicKey)| {

@@ -42,13 +42,13 @@ use std::time::Duration;
 
 use evict::Evictor;
 use handoff::Handoff;
-use inventory::Inventory;
+use inventory::HaveQueries;
 use leave::Leave;
-use peers::Peers;
+use peers::Provers;
 use refusers::Refusers;
-use repair::{Repair, Report};
+use repair::{Repair, RepairEvent};
 use serve::Server;
-use storage::{Ask, Purpose, Question, Storage, Work};
+use storage::{Purpose, Question, RequestKind, Storage, Work};
 
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
@@ -80,11 +80,11 @@ pub struct Custody {
     nonces: Nonces,
     storage: Storage,
     server: Server,
-    inventory: Inventory,
+    inventory: HaveQueries,
     /// While the node is a member.
     repair: Option<Box<Repair>>,
     refusers: Refusers,
-    peers: Peers,
+    peers: Provers,
     evictor: Evictor,
     handoff: Handoff,
     /// Once its owner wants it to leave. This outlasts its membership.
@@ -103,10 +103,10 @@ impl Custody {
             nonces,
             storage: Storage::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
-            inventory: Inventory::default(),
+            inventory: HaveQueries::default(),
             repair: None,
             refusers: Refusers::default(),
-            peers: Peers::default(),
+            peers: Provers::default(),
             evictor: Evictor::default(),
             handoff: Handoff::default(),
             leave: None,
@@ -183,18 +183,20 @@ impl Custody {
             {
                 return cx.out.reply(id, Response::Missing.into());
             }
-            wire::Request::Read { address, range } => (address, Ask::Read(range)),
+            wire::Request::Read { address, range } => (address, RequestKind::Read(range)),
             wire::Request::Write { address, nonce, chunk } => {
-                (address, Ask::Receipt { nonce, chunk: chunk.map(Box::new) })
+                (address, RequestKind::Receipt { nonce, chunk: chunk.map(Box::new) })
             }
             wire::Request::Custody(Request::Prove { address, range }) => {
-                (address, Ask::Proof(range))
+                (address, RequestKind::Proof(range))
             }
             wire::Request::Custody(Request::Store { address, chunk }) => {
-                (address, Ask::Keep(chunk))
+                (address, RequestKind::Keep(chunk))
             }
-            wire::Request::Custody(Request::Fetch { address, need }) => (address, Ask::Copy(need)),
-            wire::Request::Custody(Request::Stamp { address }) => (address, Ask::Stamp),
+            wire::Request::Custody(Request::Fetch { address, need }) => {
+                (address, RequestKind::Copy(need))
+            }
+            wire::Request::Custody(Request::Stamp { address }) => (address, RequestKind::Stamp),
             wire::Request::Custody(Request::Has { chunks }) if chunks.len() <= PAGE => {
                 return self.inventory.ask(cx, id, from, chunks);
             }
@@ -274,8 +276,8 @@ impl Custody {
             leave.handle_reply(cx, (peers, nonces), (id, result));
         } else if let Some(repair) = &mut self.repair {
             let refusal = match repair.handle_reply(cx, storage, id, result) {
-                Some(Report::Refuses { holder, chunk }) => Some((holder, chunk)),
-                Some(Report::Reconciled(holder)) => self.leave.as_ref().and_then(|leave| {
+                Some(RepairEvent::Refuses { holder, chunk }) => Some((holder, chunk)),
+                Some(RepairEvent::Reconciled(holder)) => self.leave.as_ref().and_then(|leave| {
                     Some((
                         holder,
                         leave.held_up_by(cx, (&storage.catalog, &repair.neighbours), &holder)?,
@@ -340,7 +342,7 @@ impl Custody {
             (Purpose::Answer(question), Err(_))
                 if matches!(
                     (&job.work, &question.asks),
-                    (Work::Check, Ask::Receipt { chunk: Some(_), .. })
+                    (Work::Check, RequestKind::Receipt { chunk: Some(_), .. })
                 ) =>
             {
                 let place = self.repair.as_ref().map(|repair| &repair.neighbours);
@@ -441,7 +443,7 @@ impl Custody {
 
     /// The adults that this elder has itself found to answer but not store.
     pub fn refusers(&self) -> impl Iterator<Item = Address> {
-        self.refusers.convicted()
+        self.refusers.found_refusing()
     }
 
     /// The counters.

@@ -35,7 +35,7 @@ pub struct Neighbour {
     /// When it stopped answering.
     pub silent_since: Option<Time>,
     /// Whether it has been caught with a claim that it could not prove, and has proved none since.
-    pub failing: bool,
+    pub fails_challenges: bool,
     /// Until when it stays failing for having sent wrong bytes.
     pub penalised_until: Time,
     /// A claim that it has not proved when asked, while it keeps it up.
@@ -60,12 +60,12 @@ impl Neighbour {
     }
 
     /// Whether its copies count.
-    pub fn is_sound(&self) -> bool {
-        self.answers() && !self.failing && !self.leaving
+    pub fn copies_count(&self) -> bool {
+        self.answers() && !self.fails_challenges && !self.leaving
     }
 
     pub fn takes_copies(&self) -> bool {
-        self.is_sound() && !self.full
+        self.copies_count() && !self.full
     }
 }
 
@@ -151,7 +151,7 @@ impl Neighbours {
     /// Records something that has been found out about a neighbour.
     pub fn note(&mut self, address: &Address, change: impl FnOnce(&mut Neighbour)) {
         let Some(neighbour) = self.table.get_mut(address) else { return };
-        let state = |n: &Neighbour| (n.answers(), n.is_sound(), n.full);
+        let state = |n: &Neighbour| (n.answers(), n.copies_count(), n.full);
         let before = state(neighbour);
         change(neighbour);
         self.dirty |= before != state(neighbour);
@@ -225,7 +225,7 @@ impl Neighbours {
     /// **The rule for fetching.** Gives a function that counts the usable adults that are ahead of
     /// this node in a chunk's order, if they are few enough for the node to want it.
     pub fn wants(&self) -> impl Fn(&Address, &Known) -> Option<usize> {
-        let counts = |n: &Neighbour| self.stands_in() && n.is_sound() && n.full;
+        let counts = |n: &Neighbour| self.stands_in() && n.copies_count() && n.full;
         let full: Vec<_> = self.iter().filter(|(_, neighbour)| counts(neighbour)).collect();
         let own = (self.own, self.radius.max(self.aim));
         move |chunk, known| {
@@ -261,7 +261,7 @@ impl Neighbours {
         self.unseen_leavers.retain(|a, at| cx.section.is_adult(a) && cx.now - *at < LEAVE_LASTS);
         // Others may have got a chunk from its last known source.
         let has_moved = catalog.orphans() > orphans;
-        let has_forgotten = catalog.shed(self.flags(Neighbour::is_sound));
+        let has_forgotten = catalog.shed(self.flags(Neighbour::copies_count));
         let grown = self.measure(cx, with_newcomers) || has_moved || has_forgotten;
         for (address, neighbour) in &mut self.table {
             neighbour.radius = cx.section.members[address].radius;
@@ -331,7 +331,7 @@ impl Neighbours {
                 close: false,
                 heard: false,
                 silent_since: None,
-                failing: false,
+                fails_challenges: false,
                 penalised_until: cx.now,
                 unproved: None,
                 full: false,

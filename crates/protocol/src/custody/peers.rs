@@ -22,7 +22,7 @@ struct Foreign {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Peers {
+pub struct Provers {
     foreign: Vec<Foreign>,
     wanted: Option<Address>,
     asked: Option<Address>,
@@ -32,7 +32,7 @@ pub struct Peers {
     avoided: BTreeMap<PublicKey, Time>,
 }
 
-impl Peers {
+impl Provers {
     /// The generation of the section of `chunk`, and its first `count` adults in the chunk's order.
     /// None if that section must be looked up first, which this sets going.
     pub fn order(

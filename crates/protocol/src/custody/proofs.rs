@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::peers::Peers;
+use super::peers::Provers;
 use crate::crypto::Nonces;
 use crate::history::Tip;
 use crate::io::{CallId, CallResult, Context};
@@ -53,12 +53,12 @@ impl Attempt {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Proofs {
+pub struct CopyProofs {
     attempts: BTreeMap<Address, Attempt>,
     calls: BTreeMap<CallId, (Address, PublicKey, Range<u32>)>,
 }
 
-impl Proofs {
+impl CopyProofs {
     /// The attempts that are under way.
     pub fn open(&self) -> &BTreeMap<Address, Attempt> {
         &self.attempts
@@ -76,7 +76,7 @@ impl Proofs {
     pub fn pursue(
         &mut self,
         cx: &mut Context,
-        (peers, nonces): (&Peers, &mut Nonces),
+        (peers, nonces): (&Provers, &mut Nonces),
         mut attempt: Attempt,
     ) -> Option<Attempt> {
         let mut asked = self.calls.values().filter(|(chunk, ..)| *chunk == attempt.chunk).count();
@@ -101,7 +101,7 @@ impl Proofs {
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
-        (peers, nonces): (&mut Peers, &mut Nonces),
+        (peers, nonces): (&mut Provers, &mut Nonces),
         (id, result): (CallId, CallResult),
     ) -> Option<Attempt> {
         let (chunk, key, range) = self.calls.remove(&id)?;

@@ -37,7 +37,7 @@ const STRIKES_FOR_REFUSAL: u32 = 3;
 const VERDICT_LASTS: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
-enum Stage {
+enum InquiryStage {
     Pause(Time),
     /// Asks for a receipt, without the chunk.
     Ask(CallId, Hash),
@@ -54,7 +54,7 @@ struct Inquiry {
     /// Who has not yet been asked for the chunk.
     sources: Vec<PublicKey>,
     strikes: u32,
-    stage: Stage,
+    stage: InquiryStage,
 }
 
 #[derive(Clone, Debug)]
@@ -86,12 +86,12 @@ impl Refusers {
             chunk: None,
             sources: others.filter(|key| ![accused.key, cx.key.public()].contains(key)).collect(),
             strikes: 0,
-            stage: Stage::Pause(cx.now),
+            stage: InquiryStage::Pause(cx.now),
         };
         self.open.insert(holder, inquiry);
     }
 
-    pub fn convicted(&self) -> impl Iterator<Item = Address> {
+    pub fn found_refusing(&self) -> impl Iterator<Item = Address> {
         self.verdicts.iter().filter(|(_, verdict)| verdict.refuses).map(|(address, _)| *address)
     }
 
@@ -106,14 +106,14 @@ impl Refusers {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let pause =
-            |i: &Inquiry| if let Stage::Pause(until) = i.stage { Some(until) } else { None };
+            |i: &Inquiry| if let InquiryStage::Pause(until) = i.stage { Some(until) } else { None };
         self.open.values().filter_map(pause).chain(self.verdicts.values().map(|v| v.until)).min()
     }
 
     pub fn send_due(&mut self, cx: &mut Context, takedowns: &Takedowns, nonces: &mut Nonces) {
         self.verdicts.retain(|_, verdict| verdict.until > cx.now);
         self.open.retain(|holder, inquiry| {
-            if !matches!(inquiry.stage, Stage::Pause(until) if until <= cx.now) {
+            if !matches!(inquiry.stage, InquiryStage::Pause(until) if until <= cx.now) {
                 return true;
             }
             let (address, nonce) = (inquiry.address, nonces.draw());
@@ -124,14 +124,15 @@ impl Refusers {
                 let ask = wire::Request::Write { address, nonce, chunk: None };
                 // Each attempt waits longer, so that a holder is not convicted for being slow.
                 let timeout = PAUSE * (1 + inquiry.strikes * 2 / STRIKES_FOR_REFUSAL);
-                inquiry.stage = Stage::Ask(cx.call(inquiry.accused.key, ask, timeout), nonce);
+                inquiry.stage =
+                    InquiryStage::Ask(cx.call(inquiry.accused.key, ask, timeout), nonce);
             }
             responsible
         });
     }
 
     fn accused(&self, id: CallId) -> Option<Address> {
-        let waits = |i: &Inquiry| matches!(i.stage, Stage::Ask(c, _) | Stage::Write(c, _) | Stage::Fetch(c) if c == id);
+        let waits = |i: &Inquiry| matches!(i.stage, InquiryStage::Ask(c, _) | InquiryStage::Write(c, _) | InquiryStage::Fetch(c) if c == id);
         self.open.iter().find(|(_, inquiry)| waits(inquiry)).map(|(address, _)| *address)
     }
 
@@ -160,26 +161,26 @@ impl Refusers {
         }
         let strikes = match (&inquiry.stage, response) {
             (
-                &(Stage::Ask(_, nonce) | Stage::Write(_, nonce)),
+                &(InquiryStage::Ask(_, nonce) | InquiryStage::Write(_, nonce)),
                 Ok(wire::Response::Receipt(signature)),
             ) if cx.network.verify(&key, &Receipt { address, nonce }, &signature) => {
                 return self.conclude(cx.now, holder, &inquiry, false);
             }
-            (Stage::Fetch(_), Ok(Custody(Response::Chunk(chunk))))
+            (InquiryStage::Fetch(_), Ok(Custody(Response::Chunk(chunk))))
                 if chunk.verify(cx.network, address).is_ok() =>
             {
-                (inquiry.chunk, inquiry.stage) = (Some(*chunk), Stage::Pause(cx.now));
+                (inquiry.chunk, inquiry.stage) = (Some(*chunk), InquiryStage::Pause(cx.now));
                 self.open.insert(holder, inquiry);
                 return;
             }
-            (Stage::Fetch(_), _) => return self.fetch(cx, holder, inquiry),
-            (&Stage::Ask(_, nonce), Ok(Lacks { .. })) if inquiry.chunk.is_some() => {
+            (InquiryStage::Fetch(_), _) => return self.fetch(cx, holder, inquiry),
+            (&InquiryStage::Ask(_, nonce), Ok(Lacks { .. })) if inquiry.chunk.is_some() => {
                 let write = wire::Request::Write { address, nonce, chunk: inquiry.chunk.clone() };
-                inquiry.stage = Stage::Write(cx.call(key, write, TIMEOUT), nonce);
+                inquiry.stage = InquiryStage::Write(cx.call(key, write, TIMEOUT), nonce);
                 self.open.insert(holder, inquiry);
                 return;
             }
-            (Stage::Ask(..), Ok(Lacks { .. })) => {
+            (InquiryStage::Ask(..), Ok(Lacks { .. })) => {
                 return self.fetch(cx, holder, inquiry);
             }
             (_, Ok(Refused(Refusal::Full))) if cx.section.is_tight(cx.network.params()) => {
@@ -192,7 +193,7 @@ impl Refusers {
         if inquiry.strikes >= STRIKES {
             return self.conclude(cx.now, holder, &inquiry, true);
         }
-        inquiry.stage = Stage::Pause(cx.now + PAUSE);
+        inquiry.stage = InquiryStage::Pause(cx.now + PAUSE);
         self.open.insert(holder, inquiry);
     }
 
@@ -202,7 +203,7 @@ impl Refusers {
             // The chunk is unsaved, and writes are held up.
             let need = Need::Urgent { copies: 1 };
             let fetch = Request::Fetch { address: inquiry.address, need };
-            inquiry.stage = Stage::Fetch(cx.call(source, fetch.into(), TIMEOUT));
+            inquiry.stage = InquiryStage::Fetch(cx.call(source, fetch.into(), TIMEOUT));
             self.open.insert(holder, inquiry);
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::neighbours::Neighbours;
 use super::room::Watermark;
-use super::storage::{Ask, Job, Purpose, Question, Storage, Work};
+use super::storage::{Job, Purpose, Question, RequestKind, Storage, Work};
 use crate::Time;
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
@@ -40,13 +40,13 @@ struct Promises {
     /// When the upload limit will have let through the copies promised so far.
     backlog_ends: Time,
     /// The most pressing need of late, and until when it goes before the others.
-    keenest: (Need, Time),
+    most_urgent: (Need, Time),
 }
 
 impl Server {
     pub fn new(upload: Option<u64>) -> Self {
         let never = Time::default();
-        let none = Promises { upload, backlog_ends: never, keenest: (Need::Spare, never) };
+        let none = Promises { upload, backlog_ends: never, most_urgent: (Need::Spare, never) };
         Self { members: none, strangers: none }
     }
 
@@ -73,7 +73,7 @@ impl Server {
         place: Option<&Neighbours>,
         Question { from, address, asks, .. }: &Question,
     ) -> Result<Option<Work>, Refusal> {
-        let writes = matches!(asks, Ask::Receipt { .. } | Ask::Keep(_));
+        let writes = matches!(asks, RequestKind::Receipt { .. } | RequestKind::Keep(_));
         match storage.catalog.takedowns.of(address) {
             Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
             // Proofs and fetches give bytes too. Members need all three, to challenge and to repair.
@@ -84,31 +84,34 @@ impl Server {
         if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
-            let share =
-                if matches!(asks, Ask::Keep(_)) { place.share() } else { place.assigned_share() };
+            let share = if matches!(asks, RequestKind::Keep(_)) {
+                place.share()
+            } else {
+                place.assigned_share()
+            };
             ensure(share.covers(address), Refusal::NotResponsible)?;
         }
         let expected = storage.expects(address);
         if !writes && !expected {
             // A reader must look one place farther for each node that others stand in for.
             let is_replaced = storage.is_full() || place.is_some_and(Neighbours::is_leaving);
-            ensure(!is_replaced || !matches!(asks, Ask::Read(_)), Refusal::TakesNoCopies)?;
+            ensure(!is_replaced || !matches!(asks, RequestKind::Read(_)), Refusal::TakesNoCopies)?;
             return Ok(None);
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
-        let brings =
-            !expected || matches!(asks, Ask::Receipt { chunk: Some(_), .. } | Ask::Keep(_));
+        let brings = !expected
+            || matches!(asks, RequestKind::Receipt { chunk: Some(_), .. } | RequestKind::Keep(_));
         ensure(has_time(cx, storage, from, brings), Refusal::Busy)?;
         Ok(Some(match asks {
-            Ask::Read(None) => Work::Load,
-            Ask::Read(Some(range)) if !range.is_empty() => Work::Cut(range.clone()),
-            Ask::Proof(range) if (1..=MAX_PROOF_BYTES as usize).contains(&range.len()) => {
+            RequestKind::Read(None) => Work::Load,
+            RequestKind::Read(Some(range)) if !range.is_empty() => Work::Cut(range.clone()),
+            RequestKind::Proof(range) if (1..=MAX_PROOF_BYTES as usize).contains(&range.len()) => {
                 Work::Cut(range.clone())
             }
-            Ask::Read(_) | Ask::Proof(_) => return Err(Refusal::Nonsense),
-            Ask::Receipt { chunk: None, .. } if expected => Work::Check,
-            Ask::Receipt { chunk: None, .. } => Work::Measure,
-            Ask::Receipt { chunk: Some(chunk), .. } => {
+            RequestKind::Read(_) | RequestKind::Proof(_) => return Err(Refusal::Nonsense),
+            RequestKind::Receipt { chunk: None, .. } if expected => Work::Check,
+            RequestKind::Receipt { chunk: None, .. } => Work::Measure,
+            RequestKind::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 cx.check_grant(&chunk.stamp)?;
                 // A sound copy keeps its stamp, as all that bears a stolen grant's may be purged.
@@ -124,9 +127,9 @@ impl Server {
                 }
                 Work::Store(Chunk::clone(chunk))
             }
-            Ask::Stamp => Work::Check,
-            Ask::Keep(_) if expected => Work::Check,
-            Ask::Keep(chunk) => {
+            RequestKind::Stamp => Work::Check,
+            RequestKind::Keep(_) if expected => Work::Check,
+            RequestKind::Keep(chunk) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 // What was saved under a revoked grant is still handed on, but only by members.
                 if !cx.section.knows(&from.key) {
@@ -138,7 +141,7 @@ impl Server {
                 }
                 Work::Store(Chunk::clone(chunk))
             }
-            Ask::Copy(need) => {
+            RequestKind::Copy(need) => {
                 let len = storage.catalog.get(address).map_or(0, |known| known.len);
                 let promises = if cx.section.knows(&from.key) {
                     &mut self.members
@@ -159,9 +162,9 @@ impl Promises {
         let Some(upload) = self.upload else { return true };
         let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
         let longest = MAX_BACKLOG.max(sending);
-        let outranked = need > self.keenest.0 && now < self.keenest.1;
+        let outranked = need > self.most_urgent.0 && now < self.most_urgent.1;
         if !outranked {
-            self.keenest = (need, now + 2 * longest);
+            self.most_urgent = (need, now + 2 * longest);
         }
         let affordable =
             self.backlog_ends - now <= if outranked { Duration::ZERO } else { longest };
@@ -175,16 +178,24 @@ impl Promises {
 /// Answers a question from what the disk has done for it.
 pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: DiskResult) {
     let response = match (&question.asks, result) {
-        (Ask::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
-        (Ask::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
-        (Ask::Proof(_), Ok(Done::Slice(slice))) => custody::Response::Proof(slice).into(),
-        (Ask::Copy(_), Ok(Done::Chunk(chunk))) => custody::Response::Chunk(chunk.into()).into(),
-        (Ask::Stamp, Ok(Done::Chunk(chunk))) => custody::Response::Stamp(chunk.stamp.into()).into(),
-        (&Ask::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => Response::Receipt(
-            cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
-        ),
-        (Ask::Keep(_), Ok(_)) => custody::Response::Noted { full: storage.is_full() }.into(),
-        (Ask::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
+        (RequestKind::Read(_), Ok(Done::Chunk(chunk))) => Response::Whole(chunk.bytes),
+        (RequestKind::Read(_), Ok(Done::Slice(slice))) => Response::Slice(slice),
+        (RequestKind::Proof(_), Ok(Done::Slice(slice))) => custody::Response::Proof(slice).into(),
+        (RequestKind::Copy(_), Ok(Done::Chunk(chunk))) => {
+            custody::Response::Chunk(chunk.into()).into()
+        }
+        (RequestKind::Stamp, Ok(Done::Chunk(chunk))) => {
+            custody::Response::Stamp(chunk.stamp.into()).into()
+        }
+        (&RequestKind::Receipt { nonce, .. }, Ok(Done::Durable | Done::Chunk(_))) => {
+            Response::Receipt(
+                cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
+            )
+        }
+        (RequestKind::Keep(_), Ok(_)) => {
+            custody::Response::Noted { full: storage.is_full() }.into()
+        }
+        (RequestKind::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
         (asks, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, asks),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
         (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
@@ -193,13 +204,14 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
     cx.out.reply(question.id, response);
 }
 
-fn absent(cx: &Context, storage: &Storage, asks: &Ask) -> Response {
+fn absent(cx: &Context, storage: &Storage, asks: &RequestKind) -> Response {
     match asks {
-        Ask::Read(_) => Response::Absent,
-        Ask::Receipt { .. } => lacks(cx, storage, u64::MAX),
-        Ask::Proof(_) | Ask::Copy(_) | Ask::Keep(_) | Ask::Stamp => {
-            custody::Response::Missing.into()
-        }
+        RequestKind::Read(_) => Response::Absent,
+        RequestKind::Receipt { .. } => lacks(cx, storage, u64::MAX),
+        RequestKind::Proof(_)
+        | RequestKind::Copy(_)
+        | RequestKind::Keep(_)
+        | RequestKind::Stamp => custody::Response::Missing.into(),
     }
 }
 

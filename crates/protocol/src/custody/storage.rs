@@ -67,11 +67,11 @@ pub struct Question {
     pub id: RequestId,
     pub from: Origin,
     pub address: Address,
-    pub asks: Ask,
+    pub asks: RequestKind,
 }
 
 #[derive(Clone, Debug)]
-pub enum Ask {
+pub enum RequestKind {
     Read(Option<Range<u32>>),
     Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
     Keep(Box<Chunk>),

@@ -51,7 +51,7 @@ pub struct Inputs<'a> {
 }
 
 /// What an elder needs its node to do.
-pub enum Need {
+pub enum ElderNeed {
     /// Apply and announce this entry.
     Decided(Entry),
     /// Catch up: this member is further on.
@@ -362,7 +362,7 @@ impl Elder {
     }
 
     /// Reports and proposes whatever has become due, and says what the node must do next.
-    pub fn poll(&mut self, cx: &mut Context, inputs: &Inputs) -> Option<Need> {
+    pub fn poll(&mut self, cx: &mut Context, inputs: &Inputs) -> Option<ElderNeed> {
         loop {
             if std::mem::take(&mut self.dirty) {
                 let observations = self.find(cx, inputs);
@@ -379,9 +379,9 @@ impl Elder {
                 self.voter.offer(cx, change);
             }
             match self.voter.poll_event() {
-                Some(VoterEvent::Decided(entry)) => return Some(Need::Decided(entry)),
-                Some(VoterEvent::Behind(key, tip)) => return Some(Need::Behind(key, tip)),
-                Some(VoterEvent::Failed(error)) => return Some(Need::Failed(error)),
+                Some(VoterEvent::Decided(entry)) => return Some(ElderNeed::Decided(entry)),
+                Some(VoterEvent::Behind(key, tip)) => return Some(ElderNeed::Behind(key, tip)),
+                Some(VoterEvent::Failed(error)) => return Some(ElderNeed::Failed(error)),
                 Some(VoterEvent::Equivocation(evidence)) => {
                     // The voter may already be banned, or belong to the other child of a split.
                     self.dirty |=
@@ -390,7 +390,7 @@ impl Elder {
                 }
                 None => {
                     let (side, asker) = self.lookups.pop()?;
-                    return Some(Need::Locate(
+                    return Some(ElderNeed::Locate(
                         side,
                         self.merge_coordinator.informant(inputs.map, &side).or(asker),
                     ));

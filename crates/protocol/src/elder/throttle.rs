@@ -10,17 +10,17 @@ use crate::io::back_off;
 use crate::{Address, Name, Time};
 
 /// Admissions of one address that come without a wait, and the first and the longest wait after them.
-const ADMISSIONS: (u32, Waits) = (2, (Duration::from_secs(5), Duration::from_secs(30 * 60)));
+const ADMISSIONS: (u32, Backoffs) = (2, (Duration::from_secs(5), Duration::from_secs(30 * 60)));
 /// The same for promotions after a demotion.
-const PROMOTIONS: (u32, Waits) = (0, (Duration::from_secs(60), Duration::from_secs(30 * 60)));
+const PROMOTIONS: (u32, Backoffs) = (0, (Duration::from_secs(60), Duration::from_secs(30 * 60)));
 /// The same for a larger radius. A radius can shrink only so often before it must grow again.
-const GROWTH: (u32, Waits) = (0, (Duration::from_secs(60), Duration::from_secs(24 * 3600)));
+const GROWTH: (u32, Backoffs) = (0, (Duration::from_secs(60), Duration::from_secs(24 * 3600)));
 
 /// Versions of one name that come without a wait, and the pace after them. A publisher waits twice as long.
 const VERSIONS: (u32, Duration) = (500, Duration::from_secs(30));
 
 /// Each wait is twice the last, and an address that was calm for twice the longest is forgiven.
-type Waits = (Duration, Duration);
+type Backoffs = (Duration, Duration);
 
 #[derive(Debug)]
 pub struct Throttles {
@@ -82,14 +82,14 @@ impl Throttles {
 #[derive(Debug)]
 pub struct Throttle {
     free: u32,
-    waits: Waits,
+    waits: Backoffs,
     /// How often, and when last.
     seen: BTreeMap<Address, (u32, Time)>,
 }
 
 impl Throttle {
     /// There is no wait after the first `free` times.
-    fn new((free, waits): (u32, Waits)) -> Self {
+    fn new((free, waits): (u32, Backoffs)) -> Self {
         Self { free, waits, seen: BTreeMap::new() }
     }
 

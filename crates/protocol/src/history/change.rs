@@ -9,7 +9,7 @@ use super::{Generation, SeatIndex, Section, SignedVote, Slot, State, Vote};
 use crate::admission::Invitation;
 use crate::crypto::Statement;
 use crate::names::StampedVersion;
-use crate::notice::{Notices, Proof};
+use crate::notice::{ListProof, Notices};
 use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signature, Zone};
 
 /// What one entry does: it changes members, or authority, never both.
@@ -63,7 +63,7 @@ pub struct Batch {
     /// Later notices of the root or the steward, which count from the next entry on.
     pub notices: Option<Box<Notices>>,
     /// Show that the invites and grants in it are not revoked, and that those found revoked are.
-    pub proofs: Vec<Proof>,
+    pub proofs: Vec<ListProof>,
 }
 
 impl Batch {

@@ -6,7 +6,7 @@
 use super::rules::ensure;
 use super::{Batch, Invalid, Observation, State};
 use crate::network::HOLDERS;
-use crate::notice::{Credential, Notices, Proof};
+use crate::notice::{Credential, ListProof, Notices};
 use crate::{Address, Network, Params, Prefix};
 
 impl Batch {
@@ -45,7 +45,7 @@ impl State {
     /// Checks the proofs in `batch`.
     pub(super) fn check_proofs(&self, network: &Network, batch: &Batch) -> Result<(), Invalid> {
         let proofs = &batch.proofs;
-        let fit = proofs.len() <= Batch::MAX_PROOFS && proofs.iter().all(Proof::is_bounded);
+        let fit = proofs.len() <= Batch::MAX_PROOFS && proofs.iter().all(ListProof::is_bounded);
         ensure(fit, Invalid::BadBatch)?;
         self.credentials(network, batch).into_iter().try_for_each(|(credential, must_be_live)| {
             let verdict = self.notices.is_proved_live(credential, proofs);

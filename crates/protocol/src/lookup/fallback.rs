@@ -23,7 +23,7 @@ const CURRENT_FOR: Duration = Duration::from_secs(24 * 3600);
 
 /// What the paths of one lookup have said of the checkpoint.
 #[derive(Debug, Default)]
-pub struct Tally {
+pub struct PathVotes {
     /// The map that answers are tried against.
     pub map: Option<Box<Map>>,
     /// By path, the node whose proof starts from the checkpoint.
@@ -32,7 +32,7 @@ pub struct Tally {
     against: BTreeSet<usize>,
 }
 
-impl Tally {
+impl PathVotes {
     /// Says whether this is the first path in favour.
     pub fn agree(&mut self, path: usize, peer: Peer) -> bool {
         self.agreed.insert(path, peer).is_none() && self.agreed.len() == 1

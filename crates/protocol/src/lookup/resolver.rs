@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Directions;
-use super::fallback::{Recency, Tally};
+use super::fallback::{PathVotes, Recency};
 use super::proof_chain::STEPS_PER_CORRECTION;
 use super::start::{members, starting_points};
 use super::walk::{CALL_TIMEOUT, Hop, Walk};
@@ -66,16 +66,16 @@ struct Lookup {
     /// Each address that waits, with the generation that will satisfy it.
     wanted: BTreeMap<Address, Generation>,
     walk: Walk,
-    asks: BTreeMap<CallId, Ask>,
+    asks: BTreeMap<CallId, LookupCall>,
     behind: BTreeSet<usize>,
     /// The nearest node so far that has said it is in another section, with that one's prefix.
     neighbour: Option<(Hop, Prefix)>,
-    tally: Tally,
+    tally: PathVotes,
     error: LookupError,
 }
 
 #[derive(Debug)]
-struct Ask {
+struct LookupCall {
     hop: Hop,
     /// The lookup's target, or an address in a neighbour's own section.
     address: Address,
@@ -88,7 +88,7 @@ struct Ask {
     tries_checkpoint: bool,
 }
 
-impl Ask {
+impl LookupCall {
     fn new(hop: Hop, address: Address, known: Generation) -> Self {
         Self { hop, address, since: known, known, rewound: false, tries_checkpoint: false }
     }
@@ -103,7 +103,7 @@ pub struct Resolver {
     sweep_book_at: usize,
     fallback: Vec<Peer>,
     /// What the stable contacts have named, the latest first, and how many have yet to answer.
-    leads: (Vec<Peer>, usize),
+    bootstrap: (Vec<Peer>, usize),
     own: Option<PublicKey>,
     rng: fastrand::Rng,
     /// By the address that they ask for.
@@ -130,7 +130,7 @@ impl Resolver {
             book,
             sweep_book_at: BOOK_SLACK,
             fallback,
-            leads: Default::default(),
+            bootstrap: Default::default(),
             own: None,
             rng,
             lookups: BTreeMap::new(),
@@ -174,17 +174,17 @@ impl Resolver {
     }
 
     /// So many stable contacts are being asked. A lookup that finds nobody waits for them.
-    pub fn expect_leads(&mut self, contacts: usize) {
-        self.leads.1 += contacts;
+    pub fn expect_bootstrap(&mut self, contacts: usize) {
+        self.bootstrap.1 += contacts;
     }
 
     /// Takes the nodes that one stable contact has named. Lookups under way turn to them next.
-    pub fn take_leads(&mut self, now: Time, out: &mut Outbox, peers: &[Peer]) {
-        let (leads, awaited) = &mut self.leads;
+    pub fn take_bootstrap(&mut self, now: Time, out: &mut Outbox, peers: &[Peer]) {
+        let (bootstrap, awaited) = &mut self.bootstrap;
         *awaited = awaited.saturating_sub(1);
-        leads.retain(|lead| !peers.contains(lead));
-        leads.splice(..0, peers.iter().cloned());
-        leads.truncate(Directions::PEERS * RootNotice::MAX_CONTACTS);
+        bootstrap.retain(|known| !peers.contains(known));
+        bootstrap.splice(..0, peers.iter().cloned());
+        bootstrap.truncate(Directions::PEERS * RootNotice::MAX_CONTACTS);
         for target in Vec::from_iter(self.lookups.keys().copied()) {
             let mut lookup = self.take(target);
             peers.iter().rev().for_each(|peer| lookup.walk.prefer(peer.clone()));
@@ -228,7 +228,7 @@ impl Resolver {
             asks: BTreeMap::new(),
             behind: BTreeSet::new(),
             neighbour: None,
-            tally: Tally::default(),
+            tally: PathVotes::default(),
             error: LookupError::NoAnswer,
         };
         let first = lookup.walk.elsewhere(now);
@@ -303,7 +303,7 @@ impl Resolver {
 
     /// Whom a walk to `target` should start from.
     pub fn starting_points(&mut self, target: &Address) -> Vec<Peer> {
-        let named = [&self.leads.0[..], &self.fallback];
+        let named = [&self.bootstrap.0[..], &self.fallback];
         let mut peers = starting_points(&self.map, &self.book, named, target, &mut self.rng);
         // A checkpoint names no members, and may have replaced all that the map had.
         let anchor = self.map.anchor(target).1;
@@ -333,7 +333,7 @@ impl Resolver {
         }
         if let Some(hop) = hop {
             let known = self.map.anchor(&target).1.generation;
-            self.ask(out, target, lookup, Ask::new(hop, target, known));
+            self.ask(out, target, lookup, LookupCall::new(hop, target, known));
         }
     }
 
@@ -343,12 +343,12 @@ impl Resolver {
         let Tip { prefix: anchor, generation: known } = self.map.tip(&target);
         let is_inside = |part: &Prefix| anchor.contains(*part) && !part.covers(&target);
         if let Some((hop, part)) = lookup.neighbour.take().filter(|(_, part)| is_inside(part)) {
-            let ask = Ask::new(hop, part.first(), known);
+            let ask = LookupCall::new(hop, part.first(), known);
             self.ask(out, target, lookup, ask);
         }
     }
 
-    fn ask(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup, ask: Ask) {
+    fn ask(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup, ask: LookupCall) {
         let known = self.map.tip(&target);
         let request = Request::Map { address: ask.address, since: ask.since };
         let id = out.call(ask.hop.peer.clone(), known, request, CALL_TIMEOUT);
@@ -363,7 +363,7 @@ impl Resolver {
         out: &mut Outbox,
         target: Address,
         lookup: &mut Lookup,
-        mut ask: Ask,
+        mut ask: LookupCall,
         correction: Correction,
     ) -> Option<Hop> {
         self.received.corrections += 1;
@@ -386,7 +386,7 @@ impl Resolver {
                 out,
                 target,
                 lookup,
-                Ask { since, known: since, tries_checkpoint: true, ..ask },
+                LookupCall { since, known: since, tries_checkpoint: true, ..ask },
             );
             return None;
         }
@@ -424,7 +424,7 @@ impl Resolver {
         out: &mut Outbox,
         target: Address,
         lookup: &mut Lookup,
-        mut ask: Ask,
+        mut ask: LookupCall,
         correction: &Correction,
     ) -> Option<Hop> {
         let map = lookup.tally.map.as_mut().expect("it was made with the question");
@@ -481,9 +481,9 @@ impl Resolver {
     fn settle(&mut self, now: Time, out: &mut Outbox, target: Address, lookup: Lookup) {
         let prefix = self.map.anchor(&target).0;
         let wanted = lookup.wanted.range(prefix.range()).next().is_some();
-        let awaits_leads = self.leads.1 > 0 && lookup.error == LookupError::NoAnswer;
+        let awaits_bootstrap = self.bootstrap.1 > 0 && lookup.error == LookupError::NoAnswer;
         let hopeful =
-            (awaits_leads || !lookup.asks.is_empty()) && lookup.behind.len() < PATHS_BEHIND;
+            (awaits_bootstrap || !lookup.asks.is_empty()) && lookup.behind.len() < PATHS_BEHIND;
         if wanted && hopeful && !lookup.walk.is_over(now) {
             self.timers.insert((lookup.walk.due(), target));
             self.lookups.insert(target, lookup);
@@ -515,7 +515,7 @@ impl Resolver {
 /// Changes `ask` into the next question for the same node, if there is one.
 fn follow_up(
     map: &Map,
-    ask: &mut Ask,
+    ask: &mut LookupCall,
     correction: &Correction,
     verdict: Result<(), Rejected>,
 ) -> bool {

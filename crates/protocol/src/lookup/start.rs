@@ -11,12 +11,12 @@ const FIRST_MEMBERS: usize = 3;
 const NEIGHBOURS: usize = 4;
 
 /// Whom to ask for `target`: a few members of its section as last seen, and then in turn members
-/// of the closest other sections, the stable contacts' `leads`, the `fallback` peers and the section's other members. The order
+/// of the closest other sections, the stable contacts' `bootstrap`, the `fallback` peers and the section's other members. The order
 /// within each group is drawn afresh, so that no stale or lying node is always asked first.
 pub fn starting_points(
     map: &Map,
     book: &Book,
-    [leads, fallback]: [&[Peer]; 2],
+    [bootstrap, fallback]: [&[Peer]; 2],
     target: &Address,
     rng: &mut fastrand::Rng,
 ) -> Vec<Peer> {
@@ -40,8 +40,8 @@ pub fn starting_points(
         .flat_map(|members| shuffled(members).into_iter().take(NEIGHBOURS))
         .collect();
 
-    let mut groups =
-        [near, shuffled(leads.to_vec()), shuffled(fallback.to_vec()), others].map(Vec::into_iter);
+    let mut groups = [near, shuffled(bootstrap.to_vec()), shuffled(fallback.to_vec()), others]
+        .map(Vec::into_iter);
     while groups.iter().any(|group| group.len() > 0) {
         peers.extend(groups.iter_mut().filter_map(Iterator::next));
     }

@@ -53,7 +53,7 @@ pub struct Walk {
     /// Whether only the paths that are under way go on.
     is_closed: bool,
     /// The path that named nodes last.
-    hottest: usize,
+    latest_path: usize,
     asked_at: Time,
     hedge_at: Time,
     deadline: Time,
@@ -68,7 +68,7 @@ impl Walk {
             asked: Vec::new(),
             asks_left: MAX_ASKS,
             is_closed: false,
-            hottest: 0,
+            latest_path: 0,
             asked_at: now,
             hedge_at: now + HEDGE_AFTER,
             deadline: now + MAX_TIME,
@@ -93,7 +93,7 @@ impl Walk {
         known.extend(NodeInfo::screen(nodes).filter(|node| !self.asked.contains(&node.peer)));
         known.sort_by_key(|node| Reverse(node.address.distance(&self.target)));
         known.drain(..known.len().saturating_sub(ASKS_PER_PATH));
-        self.hottest = hop.path;
+        self.latest_path = hop.path;
     }
 
     /// Whom to ask now that `hop` has answered without success, or has failed.
@@ -145,8 +145,8 @@ impl Walk {
     /// Whom to ask besides those who are late: the next on the path, and someone off it.
     pub fn hedge(&mut self, now: Time) -> Vec<Hop> {
         self.hedge_at = now + HEDGE_AFTER;
-        let short = self.paths.get(self.hottest).is_some_and(|t| t.asks < ASKS_PER_PATH);
-        let onward = short.then(|| self.follow(now, self.hottest)).flatten();
+        let short = self.paths.get(self.latest_path).is_some_and(|t| t.asks < ASKS_PER_PATH);
+        let onward = short.then(|| self.follow(now, self.latest_path)).flatten();
         onward.into_iter().chain(self.elsewhere(now)).collect()
     }
 

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::anchor::Anchor;
-use super::trust::{Cause, Map};
+use super::trust::{Map, TermEndCause};
 use crate::history::{Generation, Header, Section};
 use crate::notice::{Checkpoint, Epoch, Point};
 use crate::{Address, Hash, Notices, Prefix};
@@ -24,7 +24,7 @@ const LONG_AGO: Generation = 4096;
 
 /// What the newest notices say that concerns a map. Its owner stores those itself.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Told {
+pub(super) struct FromNotices {
     checkpoint: Option<(Epoch, Checkpoint)>,
     /// See [`RootNotice::cleared`](crate::notice::RootNotice::cleared).
     cleared: BTreeSet<Hash>,
@@ -43,8 +43,9 @@ impl Map {
     /// Takes the newest authentic `notices`. A blank map starts from their checkpoint.
     pub fn handle_notices(&mut self, notices: &Notices) {
         let epoch = notices.versions().service.epoch;
-        self.told.checkpoint = notices.service().checkpoint.clone().map(|points| (epoch, points));
-        self.told.cleared = notices.root().cleared.iter().copied().collect();
+        self.from_notices.checkpoint =
+            notices.service().checkpoint.clone().map(|points| (epoch, points));
+        self.from_notices.cleared = notices.root().cleared.iter().copied().collect();
         let mut forks = std::mem::take(&mut self.forks);
         forks.retain(|_, fork| !self.is_cleared(&fork.conflicting.header));
         self.forks = forks;
@@ -55,7 +56,7 @@ impl Map {
 
     /// The newest checkpoint.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        self.told.checkpoint.as_ref().map(|(_, checkpoint)| checkpoint)
+        self.from_notices.checkpoint.as_ref().map(|(_, checkpoint)| checkpoint)
     }
 
     /// Whether it has nothing but the genesis or a checkpoint.
@@ -85,7 +86,7 @@ impl Map {
     /// The map of a party that has nothing but the checkpoint.
     pub(crate) fn at_checkpoint(&self) -> Self {
         let mut map = Self::from_anchors(self.anchors.clone()).expect("the anchors tile the space");
-        map.told.checkpoint.clone_from(&self.told.checkpoint);
+        map.from_notices.checkpoint.clone_from(&self.from_notices.checkpoint);
         map.replace(Prefix::ROOT);
         map
     }
@@ -99,14 +100,14 @@ impl Map {
     /// Replaces each anchor that rests on a replaced key and has not passed through the checkpoint,
     /// whichever of the two is later. The anchor of `except` stays as it is, for now.
     pub(crate) fn recheck(&mut self, except: Option<&Address>) {
-        let Some((epoch, checkpoint)) = self.told.checkpoint.clone() else { return };
+        let Some((epoch, checkpoint)) = self.from_notices.checkpoint.clone() else { return };
         let to_recheck = self.anchors.iter().filter(|(_, anchor)| self.needs_recheck(anchor));
         let verdicts = Vec::from_iter(to_recheck.map(|(at, _)| (*at, self.has_passed(at.first()))));
         for (prefix, has_passed) in verdicts {
             let region = checkpoint.region(prefix);
             if has_passed {
                 self.anchors.entry(prefix).and_modify(|anchor| anchor.epoch = Some(epoch));
-                self.told.moved = true;
+                self.from_notices.moved = true;
             } else if except.is_none_or(|address| !region.covers(address)) {
                 self.replace(region);
                 // The thief's own elders may have raised them.
@@ -117,14 +118,15 @@ impl Map {
 
     /// Notes that the anchor of `address` is known in another way to have passed through the checkpoint.
     pub(crate) fn vouch(&mut self, address: &Address) {
-        let (prefix, epoch) = (self.anchor(address).0, self.told.checkpoint.as_ref().map(|c| c.0));
+        let (prefix, epoch) =
+            (self.anchor(address).0, self.from_notices.checkpoint.as_ref().map(|c| c.0));
         self.anchors.entry(prefix).and_modify(|anchor| anchor.epoch = epoch);
-        self.told.moved = true;
+        self.from_notices.moved = true;
     }
 
     /// Whether an anchor has changed other than by a step since the last call.
     pub(crate) fn take_moved(&mut self) -> bool {
-        std::mem::take(&mut self.told.moved)
+        std::mem::take(&mut self.from_notices.moved)
     }
 
     /// What a node with this `address` stores of the map: no other section's state, and no term
@@ -171,7 +173,7 @@ impl Map {
     }
 
     fn is_cleared(&self, header: &Header) -> bool {
-        self.ended_by(header).is_some_and(|entry| self.told.cleared.contains(&entry))
+        self.ended_by(header).is_some_and(|entry| self.from_notices.cleared.contains(&entry))
     }
 
     fn is_long_ago(&self, prefix: Prefix, generation: Generation) -> bool {
@@ -179,7 +181,7 @@ impl Map {
     }
 
     fn needs_recheck(&self, anchor: &Anchor) -> bool {
-        let epochs = anchor.epoch.zip(self.told.checkpoint.as_ref());
+        let epochs = anchor.epoch.zip(self.from_notices.checkpoint.as_ref());
         epochs.is_some_and(|(own, (newest, _))| own < *newest)
     }
 
@@ -190,7 +192,7 @@ impl Map {
         };
         match (self.ended.get(&(prefix, point.authority)), self.anchors.get(&prefix)) {
             // Only the merge target's elders sign a merge commit, and they may be a thief's.
-            (Some(end), _) if end.cause == Cause::CommitMerge => {
+            (Some(end), _) if end.cause == TermEndCause::CommitMerge => {
                 let merge_target = prefix.parent().map(|parent| parent.first());
                 merge_target.is_some_and(|merge_target| {
                     merge_target != prefix.first() && self.has_passed(merge_target)
@@ -209,7 +211,7 @@ impl Map {
 
     /// Puts the checkpoint's sections in the place of all that is known of `region`.
     fn replace(&mut self, region: Prefix) {
-        let Some((epoch, checkpoint)) = &self.told.checkpoint else { return };
+        let Some((epoch, checkpoint)) = &self.from_notices.checkpoint else { return };
         let anchor = |(prefix, point): (&Prefix, &Point)| {
             let Point { authority, generation, head } = *point;
             (*prefix, Anchor { authority, generation, head, last_seen: None, epoch: Some(*epoch) })
@@ -219,6 +221,6 @@ impl Map {
         self.anchors.extend(anchors);
         // Nothing connects these terms with the new anchors.
         self.ended.retain(|(prefix, _), _| !prefix.overlaps(region));
-        self.told.moved = true;
+        self.from_notices.moved = true;
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Anchor;
-use super::checkpoint::Told;
+use super::checkpoint::FromNotices;
 use super::forks::Fork;
 use super::tiles;
 use crate::history::{BadCertificate, Certified, Generation, Header, JUMP, Section, Term, Tip};
@@ -37,17 +37,17 @@ pub struct Correction {
 
 /// How a term that was trusted ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct End {
+pub(super) struct TermEnd {
     /// When the term that ended it had begun. A conflicting step may lie anywhere after that.
     pub since: Generation,
     pub generation: Generation,
     pub entry: Hash,
-    pub cause: Cause,
+    pub cause: TermEndCause,
 }
 
 /// What ended a term. Unless that was its own step, its last entries may never have been seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Cause {
+pub(super) enum TermEndCause {
     OwnStep,
     CommitMerge,
     Refounding,
@@ -79,14 +79,14 @@ pub struct Map {
     pub(super) anchors: BTreeMap<Prefix, Anchor>,
     /// By the anchor's prefix as well as the term's id. A header can give its outcomes any ids, so a
     /// captured section could otherwise put another section's term on one of its own halves, and end it.
-    pub(super) ended: BTreeMap<(Prefix, Hash), End>,
+    pub(super) ended: BTreeMap<(Prefix, Hash), TermEnd>,
     /// The first for each prefix.
     pub(super) forks: BTreeMap<Prefix, Fork>,
     /// The same for those that are no alarm.
     #[serde(skip)]
     retired_forks: BTreeMap<Prefix, Fork>,
     #[serde(skip)]
-    pub(super) told: Told,
+    pub(super) from_notices: FromNotices,
     #[serde(skip)]
     fresh_steps: Vec<Arc<Certified>>,
 }
@@ -103,13 +103,13 @@ impl Map {
 
     /// A map that trusts these anchors, if they tile the address space.
     pub fn from_anchors(anchors: BTreeMap<Prefix, Anchor>) -> Option<Self> {
-        let (ended, forks, retired_forks, told) = Default::default();
+        let (ended, forks, retired_forks, from_notices) = Default::default();
         tiles(Prefix::ROOT, anchors.keys().copied()).then_some(Self {
             anchors,
             ended,
             forks,
             retired_forks,
-            told,
+            from_notices,
             fresh_steps: Vec::new(),
         })
     }
@@ -210,7 +210,8 @@ impl Map {
     ) -> Result<(), Rejected> {
         let signers = &certified.header.authority;
         let sits = self.anchors.get(&signers.prefix).is_some_and(|a| a.authority == signers.id());
-        if !(sits || self.end_of(signers).is_some_and(|end| end.cause != Cause::Refounding)) {
+        if !(sits || self.end_of(signers).is_some_and(|end| end.cause != TermEndCause::Refounding))
+        {
             return Ok(());
         }
         let anchors = self.overlapping(certified.header.scope());
@@ -269,8 +270,8 @@ impl Map {
         }
         let contradicted = if let Some(end) = self.end_of(&header.authority) {
             let earlier = header.generation < end.generation
-                && (end.cause != Cause::OwnStep || !header.is_step());
-            if earlier || hash == end.entry || end.cause == Cause::Refounding {
+                && (end.cause != TermEndCause::OwnStep || !header.is_step());
+            if earlier || hash == end.entry || end.cause == TermEndCause::Refounding {
                 return Ok(());
             }
             verify()?;
@@ -334,7 +335,7 @@ impl Map {
         check_outcomes(header)?;
         self.advance(certified, header.authority.id(), hash);
         let since = generation.saturating_sub(1);
-        let end = End { since, generation, entry: hash, cause: Cause::Refounding };
+        let end = TermEnd { since, generation, entry: hash, cause: TermEndCause::Refounding };
         let earlier = self.ended.iter_mut().filter(|((part, _), _)| prefix.contains(*part));
         earlier.for_each(|(_, earlier)| *earlier = end);
         self.ended.insert(number, end);
@@ -348,7 +349,7 @@ impl Map {
     }
 
     /// How `term` ended, if it was trusted and is remembered.
-    pub(super) fn end_of(&self, term: &Term) -> Option<&End> {
+    pub(super) fn end_of(&self, term: &Term) -> Option<&TermEnd> {
         self.ended.get(&(term.prefix, term.id()))
     }
 
@@ -388,12 +389,12 @@ impl Map {
                 .map(|(prefix, anchor)| (*prefix, anchor.authority))
                 .collect();
             let since = header.authority.since.min(generation.saturating_sub(1));
-            let end = |cause| End { since, generation, entry: head, cause };
+            let end = |cause| TermEnd { since, generation, entry: head, cause };
             for (prefix, term) in replaced {
                 self.anchors.remove(&prefix);
-                self.ended.insert((prefix, term), end(Cause::CommitMerge));
+                self.ended.insert((prefix, term), end(TermEndCause::CommitMerge));
             }
-            self.ended.insert((header.authority.prefix, signer), end(Cause::OwnStep));
+            self.ended.insert((header.authority.prefix, signer), end(TermEndCause::OwnStep));
             self.fresh_steps.push(certified.clone());
             self.forget_oldest_terms();
         }

@@ -37,7 +37,7 @@ const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
 /// After this many failures in a row, the elders are not the only ones who are asked.
 const FAILURES_AMONG_ELDERS: u32 = 2;
 /// And after this many, which take some 15 s or more, nobody is kept from leaving.
-const FAILURES_TO_DESPAIR: u32 = 12;
+const FAILURES_TO_GIVE_UP: u32 = 12;
 
 /// A new archive starts here, which leaves room for all that it will fetch from before.
 const FIRST_POSITION: Position = 1 << 40;
@@ -89,7 +89,7 @@ impl Archive {
 
     /// Whether entries are missing that there is still hope of.
     pub fn is_filling(&self) -> bool {
-        !self.gaps.is_empty() && self.failures < FAILURES_TO_DESPAIR
+        !self.gaps.is_empty() && self.failures < FAILURES_TO_GIVE_UP
     }
 
     /// The records that go with a new head, which came after `before` with its `entry` or without.

@@ -287,16 +287,16 @@ impl Chain {
         let after: Vec<_> =
             outcomes.filter_map(|o| resolver.map().section(&o.prefix.first())).collect();
         let stays = |seat: &&Seat| after.iter().any(|section| section.is_present(seat));
-        let mut heralds: Vec<_> = before.authority.seats.iter().filter(stays).collect();
-        if heralds.is_empty() {
-            heralds = before.authority.seats.iter().collect();
+        let mut announcers: Vec<_> = before.authority.seats.iter().filter(stays).collect();
+        if announcers.is_empty() {
+            announcers = before.authority.seats.iter().collect();
         }
         let audience: BTreeSet<_> = (after.iter().copied().chain([&*before]))
             .flat_map(|section| section.members.iter().map(|(address, m)| (*address, m.key)))
             .collect();
         let own = self.identity.key.public();
         for (address, key) in audience {
-            let others = heralds.iter().filter(|seat| seat.key != key);
+            let others = announcers.iter().filter(|seat| seat.key != key);
             if others
                 .min_by_key(|seat| seat.address.distance(&address))
                 .is_some_and(|s| s.key == own)

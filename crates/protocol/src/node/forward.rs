@@ -41,7 +41,7 @@ const MAX_SOURCES: usize = 1024;
 const NO_ANSWER: Response = Response::Refused(Refusal::NoAnswer);
 
 #[derive(Debug)]
-struct Open {
+struct OpenRequest {
     id: RequestId,
     from: Origin,
     to: PublicKey,
@@ -52,7 +52,7 @@ struct Open {
     is_invited: bool,
 }
 
-impl Open {
+impl OpenRequest {
     fn is_write_to(&self, holder: &PublicKey) -> bool {
         self.to == *holder && matches!(self.request, Forwarded::Write { .. })
     }
@@ -70,7 +70,7 @@ impl Open {
 #[derive(Debug, Default)]
 pub(super) struct Forwarder {
     /// Oldest first.
-    open: Vec<Open>,
+    open: Vec<OpenRequest>,
     complained: BTreeMap<PublicKey, Time>,
     quotas: Quotas,
 }
@@ -113,7 +113,7 @@ impl Forwarder {
         to: PublicKey,
         request: Forwarded,
     ) {
-        let mut new = Open { id, from, to, request, call: None, is_invited: false };
+        let mut new = OpenRequest { id, from, to, request, call: None, is_invited: false };
         let admitted = self.admit(cx, &new);
         if let Err(refusal) = admitted.and_then(|()| self.quotas.take(cx.now, from.source())) {
             return cx.out.reply(id, Response::Refused(refusal));
@@ -124,7 +124,7 @@ impl Forwarder {
         self.open.push(new);
     }
 
-    fn admit(&self, cx: &Context, new: &Open) -> Result<(), Refusal> {
+    fn admit(&self, cx: &Context, new: &OpenRequest) -> Result<(), Refusal> {
         let is_responsible = match &new.request {
             Forwarded::Confirm { .. } => cx.section.authority.has(&new.to),
             Forwarded::Write { address, .. } => holder(cx, &new.to, address).is_some(),
@@ -133,7 +133,7 @@ impl Forwarder {
             return Err(Refusal::NotResponsible);
         }
         // Also for a write without its chunk, so that the publisher does not send that in vain.
-        let is_full = |open: &mut dyn Iterator<Item = &Open>, shares| {
+        let is_full = |open: &mut dyn Iterator<Item = &OpenRequest>, shares| {
             let (count, bytes) =
                 open.fold((0, 0), |(n, b), o| (n + 1, b + o.request.chunk_bytes()));
             count >= MAX_OPEN / shares || new.is_write_to(&new.to) && bytes >= MAX_BYTES / shares
@@ -177,7 +177,7 @@ impl Forwarder {
             reply.response =
                 Response::Refused(if makes_room { Refusal::Busy } else { Refusal::Full });
         }
-        let Open { id, from, to, request, is_invited, .. } = self.open.remove(at);
+        let OpenRequest { id, from, to, request, is_invited, .. } = self.open.remove(at);
         if !is_answer(cx, &to, &request, &reply.response) {
             reply.response = NO_ANSWER;
         } else if is_invited && matches!(reply.response, Response::Receipt(_)) {

@@ -14,7 +14,7 @@ const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const REPEAT_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub struct Member {
+pub struct Membership {
     intent: Option<Intent>,
     /// Whether it wants to leave, and may not ask yet.
     handing_over: bool,
@@ -26,7 +26,7 @@ pub struct Member {
     next: Option<Time>,
 }
 
-impl Member {
+impl Membership {
     pub fn handle_section(&mut self, cx: &Context) {
         let (section, params) = (cx.section, cx.network.params());
         let children = section.due_split(params).into_iter().flatten().flat_map(|(_, seats)| seats);
@@ -60,19 +60,19 @@ impl Member {
 
     /// What to tell all the elders now. A node is ready for a seat only if it `knows_rules`.
     pub fn statements(&mut self, cx: &Context, knows_rules: bool) -> Vec<NoteBody> {
-        let mut notices = Vec::from_iter(self.handing_over.then_some(NoteBody::Leaving));
+        let mut statements = Vec::from_iter(self.handing_over.then_some(NoteBody::Leaving));
         if let (Some(intent), Some(member)) = (self.intent, cx.member()) {
             let member_request =
                 MemberRequest::new(cx.network, cx.key, cx.address, member.since, intent);
-            notices.push(NoteBody::MemberRequest(member_request));
+            statements.push(NoteBody::MemberRequest(member_request));
         }
         if self.candidate && knows_rules && self.intent != Some(Intent::Leave) {
             let slot = cx.section.slot();
             self.readied_after = Some(slot.parent);
-            notices.push(NoteBody::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));
+            statements.push(NoteBody::Ready((cx.address, cx.network.sign(cx.key, &Ready(slot)))));
         }
         self.pause = (self.pause + REPEAT_EVERY / 4).clamp(REPEAT_EVERY, REPEAT_AT_LEAST_EVERY);
-        self.next = (!notices.is_empty()).then_some(cx.now + self.pause);
-        notices
+        self.next = (!statements.is_empty()).then_some(cx.now + self.pause);
+        statements
     }
 }

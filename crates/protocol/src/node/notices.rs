@@ -45,7 +45,7 @@ impl Node {
         let Directions { notices, peers } = Directions::new(&answer.notices, answer.peers);
         let target = self.chain.successor();
         let Chain { resolver, out, section, .. } = &mut self.chain;
-        resolver.take_leads(now, out, &peers);
+        resolver.take_bootstrap(now, out, &peers);
         // Nodes that were away together answer each other, and would never notice that the section
         // has moved on. So the node asks for news, and asks those who were not away.
         if !peers.is_empty() {
@@ -71,6 +71,6 @@ impl Node {
             self.contacts.suspect_lost();
         }
         let asked = self.contacts.ask(now, &self.chain.notices);
-        self.chain.resolver.expect_leads(asked);
+        self.chain.resolver.expect_bootstrap(asked);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::applicant::Applicant;
 use super::chain::Chain;
 use super::elder_exit::ElderExit;
-use super::member::Member;
+use super::member::Membership;
 use super::outside::Standing;
 use crate::Time;
 use crate::consensus::Logged;
@@ -24,7 +24,7 @@ pub enum Phase {
         patience: Option<Time>,
     },
     Joining(Box<Applicant>),
-    Member(Member),
+    Member(Membership),
     /// It has left, but its successors may still need the entry that ended its seat.
     Parting(ElderExit),
     /// It has left, or is banned.
@@ -47,7 +47,7 @@ impl Phase {
         let Chain { section, address, identity, .. } = chain;
         match (self, chain.is_member()) {
             (Self::Member(member), true) => Self::Member(member),
-            (_, true) => Self::Member(Member::default()),
+            (_, true) => Self::Member(Membership::default()),
             (_, false) if section.banned.contains(address) => Self::Out,
             (Self::Parting(elder_exit), false) if elder_exit.lingers(now) => {
                 Self::Parting(elder_exit)

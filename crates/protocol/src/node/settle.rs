@@ -6,7 +6,7 @@ use super::outside::Event;
 use super::phase::Phase;
 use crate::consensus::Logged;
 use crate::disk::{DiskOp, Record};
-use crate::elder::{Elder, Inputs, Need};
+use crate::elder::{Elder, ElderNeed, Inputs};
 use crate::history::{Change, Draft, Entry, Section};
 use crate::lookup::LookupError;
 use crate::names::StampedVersion;
@@ -39,14 +39,14 @@ impl Node {
             let (mut cx, map) = self.chain.cx_and_map(now);
             let inputs = Inputs { liveness: &self.liveness, map, custody: &self.custody };
             match elder.poll(&mut cx, &inputs) {
-                Some(Need::Decided(entry)) => {
+                Some(ElderNeed::Decided(entry)) => {
                     self.take_entry(now, self.chain.key(), &entry, Vec::new())
                 }
-                Some(Need::Behind(from, tip)) => self.handle_tip(now, from, tip),
-                Some(Need::Locate(address, asker)) => {
+                Some(ElderNeed::Behind(from, tip)) => self.handle_tip(now, from, tip),
+                Some(ElderNeed::Locate(address, asker)) => {
                     self.chain.locate(now, &self.routes, address, 0, asker)
                 }
-                Some(Need::Failed(error)) => self.events.push_back(Event::VotingFailed(error)),
+                Some(ElderNeed::Failed(error)) => self.events.push_back(Event::VotingFailed(error)),
                 None => break,
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! A notice names such a set by the hashes of its pieces, and whoever passes the notice on serves
 //! those too. A piece is a Merkle tree whose leaves are the gaps between neighbouring items, as in
-//! DNSSEC's NSEC records. So one short [`Proof`] shows either that an item is listed or that it is not.
+//! DNSSEC's NSEC records. So one short [`ListProof`] shows either that an item is listed or that it is not.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -33,7 +33,7 @@ pub struct Piece {
 
 /// Shows that a list has `low`, and nothing between that and `high`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof {
+pub struct ListProof {
     low: Item,
     high: Item,
     /// The siblings on the way up.
@@ -60,8 +60,8 @@ impl List {
     }
 
     /// Whether `item` is listed, if one of `proofs` shows it. An empty list needs none.
-    pub fn contains(&self, item: &Item, proofs: &[Proof]) -> Option<bool> {
-        let fits = |proof: &&Proof| {
+    pub fn contains(&self, item: &Item, proofs: &[ListProof]) -> Option<bool> {
+        let fits = |proof: &&ListProof| {
             (proof.low..proof.high).contains(item) && self.0.contains(&proof.piece())
         };
         let proved = proofs.iter().find(fits).map(|proof| proof.low == *item);
@@ -69,7 +69,7 @@ impl List {
     }
 }
 
-impl Proof {
+impl ListProof {
     /// The longest path of a piece that [`List::new`] makes.
     const MAX_PATH: usize = PIECE_GAPS.ilog2() as usize;
 
@@ -105,11 +105,11 @@ impl Piece {
     }
 
     /// The proof for `item`, if that falls in this piece.
-    pub(super) fn prove(&self, item: &Item) -> Option<Proof> {
+    pub(super) fn prove(&self, item: &Item) -> Option<ListProof> {
         let gap = self.gap(item)?;
         let levels = levels(&self.items).enumerate();
         let path = levels.filter_map(|(height, level)| level.get((gap >> height) ^ 1).copied());
-        Some(Proof { low: self.items[gap], high: self.items[gap + 1], path: path.collect() })
+        Some(ListProof { low: self.items[gap], high: self.items[gap + 1], path: path.collect() })
     }
 
     fn gap(&self, item: &Item) -> Option<usize> {

@@ -26,11 +26,11 @@ use serde::{Deserialize, Serialize};
 
 pub use checkpoint::{Checkpoint, Point};
 pub use keys::{Epoch, Issuer, RoleKey, StewardKey};
-pub use list::{Item, List, Piece, Proof};
+pub use list::{Item, List, ListProof, Piece};
 pub use revocation::Credential;
 pub use series::{RootNotice, Series, ServiceNotice, StewardNotice};
+pub use signed::Serial;
 use signed::Signed;
-pub use signed::Version;
 pub use takedowns::{Takedown, Takedowns};
 
 use crate::relays::Relay;
@@ -71,9 +71,9 @@ pub struct Notices {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Versions {
-    pub root: Version,
-    pub steward: Version,
-    pub service: Version,
+    pub root: Serial,
+    pub steward: Serial,
+    pub service: Serial,
 }
 
 impl Versions {
@@ -200,7 +200,7 @@ impl Notices {
         &mut self,
         network: &Network,
         key: &SecretKey,
-        competitor: Version,
+        competitor: Serial,
     ) -> Result<(), BadNotice> {
         if competitor <= self.steward.version {
             return Ok(());
@@ -293,7 +293,7 @@ impl Notices {
     }
 
     /// What shows anyone whether `item` is on `list`. None if it is empty, or the piece is missing.
-    pub fn prove(&self, list: &List, item: &Item) -> Option<Proof> {
+    pub fn prove(&self, list: &List, item: &Item) -> Option<ListProof> {
         self.pieces_of(list).find_map(|piece| piece.prove(item))
     }
 

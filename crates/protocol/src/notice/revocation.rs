@@ -4,7 +4,7 @@
 //! the steward has revoked it, or the root has replaced the key that signed it and has not kept it.
 //! Disks and repair ask only whether a stamp is genuine. Joining and publishing need a live one.
 
-use super::{Epoch, Item, List, Notices, Proof};
+use super::{Epoch, Item, List, ListProof, Notices};
 use crate::Address;
 
 /// An invite or a grant, as the lists know it.
@@ -31,12 +31,12 @@ impl Notices {
     }
 
     /// The same by `proofs` alone, so that whoever has an entry comes to the same verdict.
-    pub fn is_proved_live(&self, credential: Credential, proofs: &[Proof]) -> Option<bool> {
+    pub fn is_proved_live(&self, credential: Credential, proofs: &[ListProof]) -> Option<bool> {
         self.judge(credential, |list| list.contains(&credential.item, proofs))
     }
 
     /// What [`Self::is_proved_live`] needs, as far as the pieces are `at_hand`.
-    pub fn proofs(&self, credential: Credential, at_hand: &Self) -> Vec<Proof> {
+    pub fn proofs(&self, credential: Credential, at_hand: &Self) -> Vec<ListProof> {
         let mut proofs = Vec::new();
         self.judge(credential, |list| {
             proofs.extend(at_hand.prove(list, &credential.item));

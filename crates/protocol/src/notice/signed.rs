@@ -15,7 +15,7 @@ const PADDING: [u8; 256] = [0; 256];
 
 /// The place of a notice in its series. The default comes before the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Version {
+pub struct Serial {
     /// That of the key. It orders first, so no number of a thief's can outbid the next key.
     pub epoch: Epoch,
     /// Counts from 1 in each epoch.
@@ -44,7 +44,7 @@ impl Statement for Noticed<'_> {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Signed<T> {
     envelope: Option<Arc<Envelope>>,
-    pub version: Version,
+    pub version: Serial,
     pub content: Arc<T>,
 }
 
@@ -59,12 +59,12 @@ impl<T: Series> Signed<T> {
         let (content, _) =
             postcard::take_from_bytes(&[&envelope.body, &PADDING[..]].concat()).ok()?;
         let tie = u64::from_le_bytes(Hash::of("notice", &envelope.body).0.as_chunks().0[0]);
-        let version = Version { epoch: envelope.epoch, number: envelope.number, tie };
+        let version = Serial { epoch: envelope.epoch, number: envelope.number, tie };
         Some(Self { envelope: Some(Arc::new(envelope)), version, content: Arc::new(content) })
     }
 
     /// Itself if it is later than `known`, and otherwise none.
-    pub fn since(&self, known: Version) -> Self {
+    pub fn since(&self, known: Serial) -> Self {
         if self.version > known { self.clone() } else { Self::default() }
     }
 

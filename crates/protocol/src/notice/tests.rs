@@ -157,7 +157,7 @@ fn a_list_spreads_in_pieces_and_proves_what_it_has_and_lacks() {
         assert!(taker == giver && taker.items(&list).count() == count as usize);
         for number in count.saturating_sub(10)..count + 10 {
             let proofs = Vec::from_iter(taker.prove(&list, &item(number)));
-            assert!(proofs.iter().all(Proof::is_bounded));
+            assert!(proofs.iter().all(ListProof::is_bounded));
             assert_eq!(list.contains(&item(number), &proofs), Some(number < count));
             assert_eq!(taker.contains(&list, &item(number)), Some(number < count));
         }
@@ -168,7 +168,7 @@ fn a_list_spreads_in_pieces_and_proves_what_it_has_and_lacks() {
 fn a_proof_shows_nothing_if_altered_or_for_another_item_or_list() {
     let (list, pieces) = List::new((0..20).map(item));
     let proof = pieces[0].prove(&item(3)).unwrap();
-    let shows = |list: &List, number, proof: &Proof| {
+    let shows = |list: &List, number, proof: &ListProof| {
         list.contains(&item(number), std::slice::from_ref(proof))
     };
     assert_tamper_proof(&proof, |proof| shows(&list, 3, proof).is_some());

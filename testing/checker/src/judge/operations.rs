@@ -119,7 +119,7 @@ fn check_confirmation(
     if signers < section.quorum() {
         violate(Check::Currency, format!("{signers} of {} elders confirmed", section.seats.len()));
     }
-    if !proof.covers.contains(&client::Proof::digest(&proof.receipt, &proof.holders)) {
+    if !proof.covers.contains(&client::WriteProof::digest(&proof.receipt, &proof.holders)) {
         violate(Check::Currency, "its confirmation may be older than its receipts".into());
     }
     if section.is_sealed {

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_checker::content;
 use sectionstore_client::testing::Memory;
-use sectionstore_client::{Client, Edit, Entry, Grant, Link};
+use sectionstore_client::{Client, Edit, FolderEntry, Grant, Link};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::{Address, codec};
 use serde_json::{Value, json};
@@ -92,11 +92,11 @@ impl Large {
                 let made_up = (0_u8, 1000_u64, vec![Address::of_chunk(&number.to_le_bytes())]);
                 let link =
                     codec::decode::<Link>(&codec::encode(&made_up)).expect("that is a file's link");
-                Entry { name: format!("{number:08}.tif"), link }
+                FolderEntry { name: format!("{number:08}.tif"), link }
             };
             memory.save_folder((first..self.files.min(first + self.per_folder)).map(file))
         };
-        let folders = (0..self.files.div_ceil(self.per_folder)).map(|number| Entry {
+        let folders = (0..self.files.div_ceil(self.per_folder)).map(|number| FolderEntry {
             name: format!("{number:08}"),
             link: folder(number * self.per_folder),
         });

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use sectionstore_client::testing::Memory;
-use sectionstore_client::{Entry, Link};
+use sectionstore_client::{FolderEntry, Link};
 use sectionstore_protocol::Params;
 
 use crate::{Gateway, Record, Routes};
@@ -61,14 +61,14 @@ impl Collection {
         let links = links.collect::<Result<Vec<Link>, _>>()?;
         let memory = Memory::new(Params::default().chunk_bytes());
         let book = |book: usize| {
-            let page = |page: usize| Entry {
+            let page = |page: usize| FolderEntry {
                 name: page_name(book, page),
                 link: links[(book + page) % links.len()].clone(),
             };
             let link = memory.save_folder((0..self.pages).map(page));
-            Entry { name: format!("book-{book}"), link }
+            FolderEntry { name: format!("book-{book}"), link }
         };
-        let boxes = (0..self.books).step_by(BOOKS_IN_A_BOX).map(|first| Entry {
+        let boxes = (0..self.books).step_by(BOOKS_IN_A_BOX).map(|first| FolderEntry {
             name: format!("box-{}", first / BOOKS_IN_A_BOX),
             link: memory.save_folder((first..self.books.min(first + BOOKS_IN_A_BOX)).map(book)),
         });

@@ -17,7 +17,7 @@ use sectionstore_checker::content::{CHUNK_KIB, FIRST_FULL};
 use sectionstore_checker::record::{
     Acknowledgment, Answer, Event, Proof, Read, Span, Written, now,
 };
-use sectionstore_client::{Client, Error, Source};
+use sectionstore_client::{ChunkSource, Client, Error};
 use sectionstore_protocol::Grant;
 use sectionstore_protocol::chunk::Chunk;
 use tokio::sync::Semaphore;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::Name;
-use sectionstore_protocol::client::{Outcome, PublishError};
+use sectionstore_protocol::client::{OpOutcome, PublishError};
 use sectionstore_protocol::history::Change;
 use sectionstore_protocol::names::Version;
 
@@ -47,7 +47,7 @@ impl Publishers {
         for name in NAMES {
             let moves = (0..TRIES).any(|_| {
                 let op = self.begin(world, client, name);
-                matches!(world.finish(op), Outcome::Published(Ok(_)))
+                matches!(world.finish(op), OpOutcome::Published(Ok(_)))
             });
             assert!(moves, "a calm network takes no version of {name}");
         }
@@ -71,7 +71,7 @@ impl Publishers {
             let chain = &chains[&own.name];
             let has_won = chain.get(own.number as usize - 1) == Some(own);
             match end {
-                Outcome::Published(Ok(head)) => {
+                OpOutcome::Published(Ok(head)) => {
                     let told = chain.get(head.number as usize - 1).map(Version::address);
                     assert!(
                         head.number >= own.number && told == Some(head.record),
@@ -79,7 +79,7 @@ impl Publishers {
                     );
                     tally.add(if has_won { "race: won" } else { "race: lost" }, 1);
                 }
-                Outcome::Published(Err(PublishError::Refused(why))) => {
+                OpOutcome::Published(Err(PublishError::Refused(why))) => {
                     assert!(!has_won, "{own:?} is decided, though it was refused: {why}");
                 }
                 _ => {}

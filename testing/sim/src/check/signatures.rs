@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::client::{Confirmed, Proof};
+use sectionstore_protocol::client::{Confirmed, WriteProof};
 use sectionstore_protocol::consensus::{Input, Logged, Message, Proposal};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::{DiskOp, Record};
@@ -142,7 +142,10 @@ impl Signatures<'_> {
     }
 
     /// The proof with which a client calls a chunk saved.
-    pub fn proof(&self, Proof { receipt, holders: signed, confirmed }: &Proof) -> Verdict {
+    pub fn proof(
+        &self,
+        WriteProof { receipt, holders: signed, confirmed }: &WriteProof,
+    ) -> Verdict {
         let Confirmed { section, covers, signatures } = &**confirmed;
         self.section(section)?;
         let holders = BTreeMap::from_iter(holders(section, &receipt.address));

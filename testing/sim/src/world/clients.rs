@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::client::{
-    Client, OpId, Outcome, Proof, ReadError, Saved, WriteError, WriteOptions,
+    Client, OpId, OpOutcome, ReadError, Saved, WriteError, WriteOptions, WriteProof,
 };
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::io::CallResult;
@@ -32,7 +32,7 @@ pub struct Operation {
     address: Address,
     range: Option<Range<u32>>,
     began: Time,
-    ended: Option<(Time, Outcome)>,
+    ended: Option<(Time, OpOutcome)>,
 }
 
 impl World {
@@ -158,12 +158,12 @@ impl World {
     }
 
     /// How the operation ended, if it has.
-    pub fn outcome(&self, op: Op) -> Option<&Outcome> {
+    pub fn outcome(&self, op: Op) -> Option<&OpOutcome> {
         self.ops[&op].ended.as_ref().map(|(_, outcome)| outcome)
     }
 
     /// The ends of all operations so far.
-    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+    pub fn outcomes(&self) -> impl Iterator<Item = &OpOutcome> {
         self.ops.keys().filter_map(|op| self.outcome(*op))
     }
 
@@ -184,7 +184,7 @@ impl World {
 
     /// Whether the operation has ended without an error.
     pub fn succeeded(&self, op: Op) -> bool {
-        use Outcome::{Located, Published, Read, Written};
+        use OpOutcome::{Located, Published, Read, Written};
         matches!(
             self.outcome(op),
             Some(Read(Ok(_)) | Written(Ok(_)) | Located(Ok(_)) | Published(Ok(_)))
@@ -193,16 +193,20 @@ impl World {
 
     /// Lets time pass until the operation ends.
     #[track_caller]
-    pub fn finish(&mut self, op: Op) -> Outcome {
+    pub fn finish(&mut self, op: Op) -> OpOutcome {
         self.step_until("an operation ends", LONGEST_OPERATION, |w| w.outcome(op).is_some());
         self.outcome(op).expect("it has ended").clone()
     }
 
     /// Writes a chunk, and waits for the end.
     #[track_caller]
-    pub fn write(&mut self, client: HostId, chunk: (Address, Chunk)) -> Result<Proof, WriteError> {
+    pub fn write(
+        &mut self,
+        client: HostId,
+        chunk: (Address, Chunk),
+    ) -> Result<WriteProof, WriteError> {
         let op = self.begin_write(client, chunk);
-        let Outcome::Written(result) = self.finish(op) else { unreachable!("it is a write") };
+        let OpOutcome::Written(result) = self.finish(op) else { unreachable!("it is a write") };
         result
     }
 
@@ -210,7 +214,7 @@ impl World {
     #[track_caller]
     pub fn read(&mut self, client: HostId, chunk: Address) -> Result<Bytes, ReadError> {
         let op = self.begin_read(client, chunk, None);
-        let Outcome::Read(result) = self.finish(op) else { unreachable!("it is a read") };
+        let OpOutcome::Read(result) = self.finish(op) else { unreachable!("it is a read") };
         result
     }
 
@@ -218,7 +222,7 @@ impl World {
     #[track_caller]
     pub fn locate(&mut self, client: HostId, address: Address) -> Result<Section, LookupError> {
         let op = self.begin_locate(client, address);
-        let Outcome::Located(result) = self.finish(op) else { unreachable!("it is a lookup") };
+        let OpOutcome::Located(result) = self.finish(op) else { unreachable!("it is a lookup") };
         result
     }
 
@@ -269,15 +273,15 @@ impl World {
         result(self).expect("it has ended")
     }
 
-    pub(super) fn end_operation(&mut self, host: HostId, id: OpId, outcome: Outcome) {
+    pub(super) fn end_operation(&mut self, host: HostId, id: OpId, outcome: OpOutcome) {
         let op = Op(host, id);
         let Operation { address, began, .. } = self.ops[&op];
         let summary = match &outcome {
-            Outcome::Read(result) => format_args!("read {:?}", result.as_ref().map(Bytes::len)),
-            Outcome::Written(result) => format_args!("write {:?}", result.as_ref().map(drop)),
-            Outcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.tip())),
-            Outcome::Confirmed(tip) => format_args!("confirmation {:?}", *tip),
-            Outcome::Published(result) => format_args!("version {:?}", *result),
+            OpOutcome::Read(result) => format_args!("read {:?}", result.as_ref().map(Bytes::len)),
+            OpOutcome::Written(result) => format_args!("write {:?}", result.as_ref().map(drop)),
+            OpOutcome::Located(r) => format_args!("lookup {:?}", r.as_ref().map(|s| s.tip())),
+            OpOutcome::Confirmed(tip) => format_args!("confirmation {:?}", *tip),
+            OpOutcome::Published(result) => format_args!("version {:?}", *result),
         };
         self.tell(format_args!("{host:?} {address:?} after {:.3?}: {summary}", self.now - began));
         require(self.judge(op, &outcome));
@@ -285,19 +289,19 @@ impl World {
         assert!(operation.ended.replace((self.now, outcome)).is_none(), "{op:?} ended twice");
     }
 
-    fn judge(&mut self, op: Op, outcome: &Outcome) -> Verdict {
+    fn judge(&mut self, op: Op, outcome: &OpOutcome) -> Verdict {
         let Operation { address, began, ref range, .. } = self.ops[&op];
         let (prefix, anchor) = self.client(op.0).map().anchor(&address);
         self.history.accept(prefix, anchor.head)?;
         match outcome {
-            Outcome::Read(Ok(bytes)) => {
+            OpOutcome::Read(Ok(bytes)) => {
                 let Range { start, end } = range.clone().unwrap_or(0..u32::MAX);
                 let expected = self.contents.get(&address).map(|whole| {
                     &whole[whole.len().min(start as usize)..whole.len().min(end as usize)]
                 });
                 ensure(expected == Some(bytes), Violation::WrongBytes(address))
             }
-            Outcome::Written(Ok(proof)) => {
+            OpOutcome::Written(Ok(proof)) => {
                 let section = &proof.confirmed.section;
                 self.history.accept(section.prefix(), section.head())?;
                 let proved = proof.verify(self.network()).is_ok();
@@ -308,7 +312,7 @@ impl World {
                 let liars = holders.filter(|host| host.liar.is_some() && !host.serves_chunks());
                 self.copies.acknowledged(address, liars.count())
             }
-            Outcome::Located(Ok(section)) => {
+            OpOutcome::Located(Ok(section)) => {
                 self.history.accept(section.prefix(), section.head())?;
                 self.signatures().section(section)
             }
@@ -327,7 +331,7 @@ mod tests {
         let mut world = World::grown(Setup::new(1), 7);
         let (client, (address, _)) = (world.add_client(), world.chunk_of("abcdef".into()));
         let Op(host, id) = world.begin_read(client, address, range);
-        world.end_operation(host, id, Outcome::Read(Ok(bytes.into())));
+        world.end_operation(host, id, OpOutcome::Read(Ok(bytes.into())));
     }
 
     #[test]

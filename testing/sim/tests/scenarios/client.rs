@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
-use sectionstore_protocol::client::{BadProof, Proof, ReadError, WriteError};
+use sectionstore_protocol::client::{BadProof, ReadError, WriteError, WriteProof};
 use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Address, Hash, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
@@ -238,7 +238,7 @@ fn a_proof_of_saving_holds_only_as_it_is() {
     let (mut world, client, _) = stocked(9);
     let (one, other) = (world.new_chunk(10), world.new_chunk(10));
     let (proof, later) = (world.write(client, one).unwrap(), world.write(client, other).unwrap());
-    let altered = |alter: &dyn Fn(&mut Proof)| {
+    let altered = |alter: &dyn Fn(&mut WriteProof)| {
         let mut proof = proof.clone();
         alter(&mut proof);
         proof.verify(world.network())

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sectionstore_protocol::client::Outcome;
+use sectionstore_protocol::client::OpOutcome;
 use sectionstore_protocol::contact::NodeInfo;
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::wire::{Reply, Request, Response};
@@ -180,7 +180,7 @@ fn s20_a_thousand_stale_writers_get_small_corrections_and_no_echo() {
     }
     for (client, write) in clients.into_iter().zip(writes) {
         let outcome = world.finish(write);
-        assert!(matches!(outcome, Outcome::Written(Ok(_))), "{outcome:?}");
+        assert!(matches!(outcome, OpOutcome::Written(Ok(_))), "{outcome:?}");
         let stats = world.client(client).stats();
         assert!((1..=3).contains(&stats.corrections), "{stats:?}");
     }

@@ -1,6 +1,6 @@
 //! Names move from version to version, through races, splits, merges and re-foundings.
 
-use sectionstore_protocol::client::{Outcome, PublishError};
+use sectionstore_protocol::client::{OpOutcome, PublishError};
 use sectionstore_protocol::history::{Change, Invalid};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
 use sectionstore_protocol::wire::{Refusal, Request, Response};
@@ -13,7 +13,7 @@ use crate::refounding::{approve, behead, deliver, quarters, replace};
 use crate::words::*;
 
 fn end(world: &mut World, op: Op) -> Result<Head, PublishError> {
-    let Outcome::Published(result) = world.finish(op) else { unreachable!("it is a version") };
+    let OpOutcome::Published(result) = world.finish(op) else { unreachable!("it is a version") };
     result
 }
 

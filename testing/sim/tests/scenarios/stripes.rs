@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::client::{Outcome, ReadError};
+use sectionstore_protocol::client::{OpOutcome, ReadError};
 use sectionstore_protocol::wire::Priority;
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Corrupter, Trickler};
@@ -155,7 +155,7 @@ fn a_wrong_length_changes_no_answer() {
             for range in [None, Some(7..150_000), Some(190_000..u32::MAX)] {
                 // The world checks the bytes.
                 let read = world.begin_read_expecting(client, chunk, range, expected);
-                assert!(matches!(world.finish(read), Outcome::Read(Ok(_))));
+                assert!(matches!(world.finish(read), OpOutcome::Read(Ok(_))));
             }
         }
     }
@@ -183,7 +183,7 @@ fn a_made_up_chunk_costs_at_most_20_calls_although_it_is_striped() {
             world.locate(client, absent).expect("the network is calm");
             let before = world.client(client).stats().messages;
             let read = world.begin_read_expecting(client, absent, None, MIB as u32);
-            assert!(matches!(world.finish(read), Outcome::Read(Err(ReadError::Unavailable))));
+            assert!(matches!(world.finish(read), OpOutcome::Read(Err(ReadError::Unavailable))));
             let calls = world.client(client).stats().messages - before;
             assert!(calls <= 20, "{calls} calls");
         }

@@ -1,6 +1,6 @@
 //! The node's local page: what `node status` says, with forms for what the other commands do.
 //!
-//! It owns nothing. It reads the node's folder and writes its orders there, as those commands do.
+//! It owns nothing. It reads the node's folder and writes its controls there, as those commands do.
 //! Its address is in the private file `page`, and stays the same for as long as its port is free.
 
 mod guard;
@@ -91,7 +91,7 @@ pub fn open_when_ready(dir: &Path) {
 }
 
 /// What the page knows of its node.
-struct Site {
+struct NodeSite {
     dir: PathBuf,
     /// The limits that the node was started with, and so will have again at its next start.
     given: Vec<Limit>,
@@ -100,7 +100,7 @@ struct Site {
 /// Serves the page in the background, if it is `wanted`. A node does not stop for want of one.
 pub fn serve(config: &Config, wanted: bool) {
     let given = config.given_limits().map(|(limit, _)| limit).collect();
-    let site = Site { dir: config.dir.clone(), given };
+    let site = NodeSite { dir: config.dir.clone(), given };
     tokio::spawn(async move {
         // Until this process has the folder, the file may be another's.
         let mut pause = Duration::from_millis(20);
@@ -116,7 +116,7 @@ pub fn serve(config: &Config, wanted: bool) {
     });
 }
 
-async fn listen(site: Site) -> Result<()> {
+async fn listen(site: NodeSite) -> Result<()> {
     let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
     let (listener, url) = if let Some(url) = Url::read(&site.dir)
         && let Ok(listener) = bind(url.port).await
@@ -136,8 +136,11 @@ async fn listen(site: Site) -> Result<()> {
     let routes = Router::new()
         .route("/{secret}/", get(|site| page(site, view::front)))
         .route("/{secret}/limits", get(|site| page(site, view::limits)).post(set_limits))
-        .route("/{secret}/pause", post(|site| order(site, |dir| Ok(set_paused(dir, true)?))))
-        .route("/{secret}/resume", post(|site| order(site, |dir| Ok(set_paused(dir, false)?))))
+        .route("/{secret}/pause", post(|site| set_control(site, |dir| Ok(set_paused(dir, true)?))))
+        .route(
+            "/{secret}/resume",
+            post(|site| set_control(site, |dir| Ok(set_paused(dir, false)?))),
+        )
         .route("/{secret}/leave", get(|site| page(site, view::leave)).post(leave))
         .with_state(Arc::new(site))
         .layer(DefaultBodyLimit::max(FORM_BYTES))
@@ -146,15 +149,18 @@ async fn listen(site: Site) -> Result<()> {
     Ok(())
 }
 
-async fn page(State(site): State<Arc<Site>>, view: fn(&Site) -> Result<Markup>) -> Response {
+async fn page(
+    State(site): State<Arc<NodeSite>>,
+    view: fn(&NodeSite) -> Result<Markup>,
+) -> Response {
     match spawn_blocking(move || view(&site)).await.expect("it does not panic") {
         Ok(page) => Html(page.into_string()).into_response(),
         Err(error) => failure(StatusCode::SERVICE_UNAVAILABLE, &error),
     }
 }
 
-async fn order(
-    State(site): State<Arc<Site>>,
+async fn set_control(
+    State(site): State<Arc<NodeSite>>,
     give: impl FnOnce(&Path) -> Result<()> + Send + 'static,
 ) -> Response {
     match spawn_blocking(move || give(&site.dir)).await.expect("it does not panic") {
@@ -164,13 +170,13 @@ async fn order(
 }
 
 /// The node may be gone before a browser could ask for the front page, so this answers at once.
-async fn leave(site: State<Arc<Site>>) -> Response {
+async fn leave(site: State<Arc<NodeSite>>) -> Response {
     page(site, |site| Ok(ask_to_leave(&site.dir).map(|()| view::leaving())?)).await
 }
 
 /// Sets all that the form has, or with any mistake none.
 async fn set_limits(
-    site: State<Arc<Site>>,
+    site: State<Arc<NodeSite>>,
     Form(form): Form<BTreeMap<String, String>>,
 ) -> Response {
     let filled = view::FIELDS.iter().filter_map(|field| {
@@ -181,7 +187,10 @@ async fn set_limits(
     });
     match filled.collect::<Result<Vec<_>>>() {
         Ok(all) => {
-            order(site, move |dir| Ok(all.iter().try_for_each(|(it, to)| it.set(dir, *to))?)).await
+            set_control(site, move |dir| {
+                Ok(all.iter().try_for_each(|(it, to)| it.set(dir, *to))?)
+            })
+            .await
         }
         Err(error) => failure(StatusCode::BAD_REQUEST, &error),
     }

@@ -7,12 +7,12 @@ use sectionstore_node::{Limit, Month, Rest, Status, Traffic, is_paused};
 use sectionstore_protocol::Release;
 use sectionstore_protocol::allowance::Level;
 
-use super::Site;
+use super::NodeSite;
 use crate::console::count;
 use crate::limits::example;
-use crate::node::status::Report;
+use crate::node::status::StatusReport;
 
-/// A node takes up an order within two seconds.
+/// A node takes up a change within two seconds.
 const REFRESH: &str = "3; url=./";
 
 /// A limit on the form.
@@ -47,10 +47,10 @@ fn frame(title: &str, refreshes: bool, body: &Markup) -> Markup {
     }
 }
 
-pub fn front(site: &Site) -> Result<Markup> {
+pub fn front(site: &NodeSite) -> Result<Markup> {
     let status =
         Status::read(&site.dir).context("Cannot read the node's folder. Is its disk there?")?;
-    let report = Report::new(&site.dir, status, true)?;
+    let report = StatusReport::new(&site.dir, status, true)?;
     let (status, paused) = (&report.status, is_paused(&site.dir));
     let body = html! {
         // The button has been pressed, and the node has yet to see it.
@@ -94,7 +94,7 @@ fn with_commands(text: &str) -> Markup {
     }
 }
 
-fn figures(report: &Report) -> Markup {
+fn figures(report: &StatusReport) -> Markup {
     let Status { custody, capacity, traffic: Traffic { limit, level, month }, .. } = &report.status;
     html! {
         section {
@@ -128,7 +128,7 @@ fn figures(report: &Report) -> Markup {
     }
 }
 
-fn earlier_months(site: &Site) -> Markup {
+fn earlier_months(site: &NodeSite) -> Markup {
     let (all, now) = (Month::all(&site.dir).unwrap_or_default(), Month::now());
     let months = Vec::from_iter(all.range(..now).rev().take(12));
     html! {
@@ -143,7 +143,7 @@ fn earlier_months(site: &Site) -> Markup {
     }
 }
 
-pub fn limits(site: &Site) -> Result<Markup> {
+pub fn limits(site: &NodeSite) -> Result<Markup> {
     // A file that cannot be read must not keep its owner from the form that mends it.
     let now = |limit: Limit| match (limit, limit.get(&site.dir)) {
         (_, Err(_)) => "unreadable".into(),
@@ -174,7 +174,7 @@ pub fn limits(site: &Site) -> Result<Markup> {
     Ok(frame("Limits", false, &body))
 }
 
-pub fn leave(_: &Site) -> Result<Markup> {
+pub fn leave(_: &NodeSite) -> Result<Markup> {
     let body = html! {
         p {
             "The node hands its chunks over to others, gives up its place and stops. That takes "
@@ -224,7 +224,7 @@ mod tests {
         std::fs::write(dir.path().join("status.json"), serde_json::to_vec(&status).unwrap())
             .unwrap();
         let page =
-            front(&Site { dir: dir.path().into(), given: Vec::new() }).unwrap().into_string();
+            front(&NodeSite { dir: dir.path().into(), given: Vec::new() }).unwrap().into_string();
         assert!(page.contains("too old") && page.contains("Install the newest"), "{page}");
         assert!(page.contains("&lt;img") && !page.contains("All is well"), "{page}");
     }

@@ -21,7 +21,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use self::gather::{Gatherer, SECTIONS_AT_ONCE, ask};
-use super::folder::{Folder, RootKey, Steward};
+use super::folder::{RootKey, Steward, StewardDir};
 use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
 use crate::secret;
@@ -57,7 +57,7 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    folder: Folder,
+    folder: StewardDir,
     #[command(flatten)]
     root: RootKey,
     /// The network's ticket, or a file that holds it [default: the one in the steward's folder]

@@ -175,7 +175,7 @@ async fn each_entry_is_missed_if_nobody_has_it() {
         // Only the merge prepare and the seal of the absorbed side leave the rest to be replayed.
         let missed = match (found.fault, &found.gaps[..]) {
             (None, [gap]) if (5..7).contains(&index) => gap.entry,
-            (Some(Fault::Withheld { entry, .. }), _) if !(5..7).contains(&index) => entry,
+            (Some(HistoryFault::Withheld { entry, .. }), _) if !(5..7).contains(&index) => entry,
             _ => panic!("without entry {index}: {found:?}"),
         };
         assert_eq!(missed, hash);
@@ -206,7 +206,7 @@ async fn a_conflicting_entry_is_a_fork_whichever_entry_is_withheld() {
             )
         };
         let fault = story.audit_with(&members, &heads, &unrecorded()).await.fault;
-        assert!(matches!(fault, Some(Fault::Fork { .. })), "{fault:?}");
+        assert!(matches!(fault, Some(HistoryFault::Fork { .. })), "{fault:?}");
     }
 }
 
@@ -222,7 +222,10 @@ async fn a_certified_removal_without_evidence_is_invalid() {
     let heads = root.advance(network, &entry).unwrap();
     story.entries.push(entry);
     let fault = story.audit(&heads).await.fault;
-    assert!(matches!(fault, Some(Fault::Invalid { why: Invalid::NoEvidence, .. })), "{fault:?}");
+    assert!(
+        matches!(fault, Some(HistoryFault::Invalid { why: Invalid::NoEvidence, .. })),
+        "{fault:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -230,7 +233,7 @@ async fn halves_of_conflicting_splits_are_a_fork() {
     let (mut story, root) = Story::begin();
     let later = story.decide(&root, Change::empty()).remove(0);
     let heads = [story.split(&root).remove(0), story.split(&later).remove(1)];
-    assert!(matches!(story.audit(&heads).await.fault, Some(Fault::Fork { .. })));
+    assert!(matches!(story.audit(&heads).await.fault, Some(HistoryFault::Fork { .. })));
 }
 
 #[tokio::test(start_paused = true)]
@@ -241,7 +244,7 @@ async fn a_section_that_lives_on_beside_its_absorbed_seal_is_a_fork() {
     let (sealed, living) = (story.seal(&one), story.decide(&one, Change::empty()).remove(0));
     let merged = story.absorb(&zero, sealed);
     let heads = [story.split(&merged).remove(0), living];
-    assert!(matches!(story.audit(&heads).await.fault, Some(Fault::Fork { .. })));
+    assert!(matches!(story.audit(&heads).await.fault, Some(HistoryFault::Fork { .. })));
 }
 
 #[tokio::test(start_paused = true)]
@@ -252,7 +255,7 @@ async fn a_member_on_a_conflicting_entry_is_a_fork_but_one_that_is_ahead_or_forg
     let ahead = story.cast.decide(&heads[0], Change::empty()).1.remove(0);
     let mut forged = conflicting.clone();
     std::sync::Arc::make_mut(forged.certified.as_mut().unwrap()).certificate.round += 1;
-    let fork = Fault::Fork { prefix: Prefix::ROOT, entry: conflicting.head() };
+    let fork = HistoryFault::Fork { prefix: Prefix::ROOT, entry: conflicting.head() };
     for (own, expected) in [(conflicting, Some(fork)), (ahead, None), (forged, None)] {
         let members = |section: &Section, key: PublicKey, request: Request| {
             story.answer(if key == any_member(section) { &own } else { section }, &request)
@@ -264,7 +267,7 @@ async fn a_member_on_a_conflicting_entry_is_a_fork_but_one_that_is_ahead_or_forg
 #[tokio::test(start_paused = true)]
 async fn a_gap_in_the_address_space_is_found() {
     let (story, heads) = Story::eventful();
-    assert_eq!(story.audit(&heads[..1]).await.fault, Some(Fault::Untiled));
+    assert_eq!(story.audit(&heads[..1]).await.fault, Some(HistoryFault::Untiled));
 }
 
 /// What one node does with the one chunk that there is.
@@ -304,7 +307,7 @@ async fn count(kept: &[Keeps], named: bool, proved: bool) -> (Copies, Vec<Addres
             }
         }))
     };
-    let scope = Scope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
+    let scope = CountScope { chunks: named.then(|| BTreeSet::from([chunk])), proved };
     let sections = std::slice::from_ref(&root);
     let copies =
         copies::count(&members, story.cast.network.params(), sections, (&scope, &<_>::default()))

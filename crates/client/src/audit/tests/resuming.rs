@@ -51,7 +51,7 @@ async fn a_history_that_avoids_the_last_audits_end_is_a_fork_every_time() {
     for _ in 0..2 {
         assert!(matches!(
             story.audit_into(&conflicting, &records).await.fault,
-            Some(Fault::Fork { .. })
+            Some(HistoryFault::Fork { .. })
         ));
     }
 }
@@ -102,7 +102,7 @@ async fn after_a_gap_each_entry_must_still_come_from_its_parents_elders() {
     let head = Section { certified: Some(entry.certified.clone()), ..old };
     story.entries.push(entry);
     story.forget(KEEP as usize);
-    assert!(matches!(story.audit(&[head]).await.fault, Some(Fault::Fork { .. })));
+    assert!(matches!(story.audit(&[head]).await.fault, Some(HistoryFault::Fork { .. })));
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,14 +2,14 @@
 
 use axum::http::{HeaderName, header};
 use maud::{Markup, html};
-use sectionstore_client::{Error, Link, Reference, Root, Version};
+use sectionstore_client::{CollectionVersion, Error, Link, Reference, Root};
 
-use super::{Visit, optional};
+use super::{PageRequest, optional};
 use crate::content::text;
 use crate::names::Start;
 use crate::problem::Problem;
 
-impl Visit<'_> {
+impl PageRequest<'_> {
     /// It names the version by number. As a re-founding can undo that, it has the version's link too.
     pub(super) fn citation(&self) -> Markup {
         let url = self.site() + &self.page_url(self.lasting_root());
@@ -65,7 +65,7 @@ impl Visit<'_> {
     }
 
     /// What the same path leads to in another version.
-    async fn link_in(&self, version: &Version) -> Result<Link, Problem> {
+    async fn link_in(&self, version: &CollectionVersion) -> Result<Link, Problem> {
         let (shared, reader) = (&self.content.shared, &self.content.reader);
         match shared.names.start(&Reference::new(version.root(), &self.place.path)).await? {
             Start::At { place, .. } => Ok(shared.deny.admit(&place, reader).await?.link),

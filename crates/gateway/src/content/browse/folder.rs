@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FolderLink, Link, escape};
+use sectionstore_client::{FolderEntry, FolderLink, Link, escape};
 
-use super::{Asked, ROWS, TEXT_BYTES, Visit, href, optional, turn};
+use super::{PageQuery, PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
 use crate::html::{number, size};
-use crate::natural::{Key, fold};
+use crate::natural::{SortKey, fold};
 use crate::problem::Problem;
 
 /// A file with one of these names, in any case, is shown above the listing.
@@ -17,19 +17,19 @@ const FEW: usize = 10;
 
 /// What is kept of the entries that match.
 #[derive(Default)]
-struct Window {
+struct KeptEntries {
     /// The page's, and the first of the next.
-    rows: BTreeMap<Key, Entry>,
+    rows: BTreeMap<SortKey, FolderEntry>,
     /// Those of the previous page.
-    previous: BTreeMap<Key, Entry>,
+    previous: BTreeMap<SortKey, FolderEntry>,
     /// How many come before the page.
     before: usize,
     total: usize,
 }
 
-impl Window {
-    fn offer(&mut self, entry: Entry, from: Option<&Key>) {
-        let key = Key::of(&entry);
+impl KeptEntries {
+    fn offer(&mut self, entry: FolderEntry, from: Option<&SortKey>) {
+        let key = SortKey::of(&entry);
         self.total += 1;
         if from.is_some_and(|from| key < *from) {
             self.before += 1;
@@ -47,17 +47,17 @@ impl Window {
 }
 
 pub(super) async fn page(
-    visit: &Visit<'_>,
+    visit: &PageRequest<'_>,
     folder: FolderLink,
-    asked: &Asked,
+    asked: &PageQuery,
 ) -> Result<Markup, Problem> {
     let from = asked.from.strip_suffix('/').map_or((&*asked.from, true), |name| (name, false));
-    let from = (!asked.from.is_empty()).then(|| Key::new(from.0, from.1));
+    let from = (!asked.from.is_empty()).then(|| SortKey::new(from.0, from.1));
     // No name is longer, and each word costs a search of every name.
     let filter = fold(&String::from_iter(asked.q.chars().take(255)));
     let words = Vec::from_iter(filter.split_whitespace());
-    let (mut window, mut introductions) = (Window::default(), BTreeMap::new());
-    let each = |entry: Entry| {
+    let (mut window, mut introductions) = (KeptEntries::default(), BTreeMap::new());
+    let each = |entry: FolderEntry| {
         if INTRODUCTIONS.iter().any(|name| entry.name.eq_ignore_ascii_case(name)) {
             introductions.insert(entry.name.clone(), entry.clone());
         }
@@ -69,7 +69,9 @@ pub(super) async fn page(
     visit.scan(&visit.admitted.reader, folder, each).await?;
     let is_opening = words.is_empty() && window.before == 0;
     let introduction = match introductions.values().find(|entry| visit.admitted.serves(entry)) {
-        Some(Entry { link: Link::File(file), .. }) if is_opening && file.bytes() <= TEXT_BYTES => {
+        Some(FolderEntry { link: Link::File(file), .. })
+            if is_opening && file.bytes() <= TEXT_BYTES =>
+        {
             optional(visit.start_of(file, TEXT_BYTES)).await
         }
         _ => None,
@@ -107,7 +109,11 @@ fn paragraphs(text: &str) -> Markup {
     html! { div .introduction { @for paragraph in paragraphs { p dir="auto" { (paragraph) } } } }
 }
 
-fn count(Window { rows, before, total, .. }: &Window, filter: &str, here: &str) -> Markup {
+fn count(
+    KeptEntries { rows, before, total, .. }: &KeptEntries,
+    filter: &str,
+    here: &str,
+) -> Markup {
     let shown = rows.len().min(ROWS);
     html! {
         @if shown > 0 && shown < *total { (number(before + 1)) " to " (number(before + shown)) " of " }
@@ -118,7 +124,7 @@ fn count(Window { rows, before, total, .. }: &Window, filter: &str, here: &str) 
     }
 }
 
-fn row(visit: &Visit, entry: &Entry, here: &str) -> Markup {
+fn row(visit: &PageRequest, entry: &FolderEntry, here: &str) -> Markup {
     let is_folder = matches!(entry.link, Link::Folder(_));
     html! {
         tr .folder[is_folder] {
@@ -134,9 +140,9 @@ fn row(visit: &Visit, entry: &Entry, here: &str) -> Markup {
     }
 }
 
-fn pager(window: &Window, filter: &str, here: &str) -> Markup {
-    let url = |from: Option<&Entry>| {
-        let from = from.map(|Entry { name, link }| {
+fn pager(window: &KeptEntries, filter: &str, here: &str) -> Markup {
+    let url = |from: Option<&FolderEntry>| {
+        let from = from.map(|FolderEntry { name, link }| {
             format!(
                 "from={}{}",
                 escape(name),

@@ -16,7 +16,7 @@ use axum::response::Response;
 use futures_util::TryStreamExt;
 use maud::{Markup, html};
 use sectionstore_client::{
-    Entry, FileLink, FolderLink, Link, Reader, Reference, Root, Version, escape,
+    CollectionVersion, FileLink, FolderEntry, FolderLink, Link, Reader, Reference, Root, escape,
 };
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use super::Content;
 use crate::deny::Admitted;
 use crate::html;
-use crate::place::Place;
+use crate::place::Location;
 use crate::problem::Problem;
 
 /// The manifests that are fetched at once. Each is up to 32 KiB, and lists about 400 files.
@@ -42,7 +42,7 @@ const TEXT_BYTES: u64 = 32 * 1024;
 /// The query of a page's URL.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(super) struct Asked {
+pub(super) struct PageQuery {
     view: Option<String>,
     /// Words that a name must have.
     q: String,
@@ -50,7 +50,7 @@ pub(super) struct Asked {
     from: String,
 }
 
-impl Asked {
+impl PageQuery {
     /// None if the request is for a record's bytes, or is a program's for a whole listing.
     pub fn of(request: &Parts, link: &Link) -> Option<Self> {
         let asked: Self =
@@ -63,13 +63,13 @@ impl Asked {
 }
 
 /// A request for a page.
-struct Visit<'a> {
+struct PageRequest<'a> {
     content: &'a Content,
     request: &'a Parts,
     /// As the request has it. Links to other pages keep it, so they stay in a version, or with the newest.
     root: &'a Root,
-    version: Option<&'a Version>,
-    place: &'a Place,
+    version: Option<&'a CollectionVersion>,
+    place: &'a Location,
     admitted: &'a Admitted,
 }
 
@@ -77,12 +77,12 @@ impl Content {
     pub(super) async fn page(
         &self,
         request: &Parts,
-        (root, version): (&Root, Option<&Version>),
-        place: &Place,
+        (root, version): (&Root, Option<&CollectionVersion>),
+        place: &Location,
         admitted: &Admitted,
-        asked: &Asked,
+        asked: &PageQuery,
     ) -> Result<Response, Problem> {
-        let visit = Visit { content: self, request, root, version, place, admitted };
+        let visit = PageRequest { content: self, request, root, version, place, admitted };
         let page = match &admitted.link {
             Link::Folder(folder) => folder::page(&visit, *folder, asked).await?,
             Link::File(file) => record::page(&visit, file).await?,
@@ -92,13 +92,13 @@ impl Content {
     }
 }
 
-impl Visit<'_> {
+impl PageRequest<'_> {
     /// Gives `each` entry of a folder, in no order.
     async fn scan(
         &self,
         reader: &Reader,
         folder: FolderLink,
-        mut each: impl FnMut(Entry),
+        mut each: impl FnMut(FolderEntry),
     ) -> Result<(), Problem> {
         let bytes = Link::Folder(folder).entries().saturating_mul(BYTES_PER_ENTRY);
         let _lease = self.content.shared.budget.lease(bytes.min(MOST_BYTES)).await?;
@@ -125,7 +125,7 @@ impl Visit<'_> {
 
     /// Where the path starts, for URLs that must go on leading to what the page was made from.
     fn lasting_root(&self) -> Root {
-        self.version.map_or(self.root.clone(), Version::root)
+        self.version.map_or(self.root.clone(), CollectionVersion::root)
     }
 
     /// What the top of the path is called. Anyone with a grant can save a folder, so only the
@@ -184,7 +184,7 @@ async fn optional<T>(work: impl Future<Output = Result<T, Problem>>) -> Option<T
 }
 
 /// What follows a folder's URL to make that of an entry's page.
-fn href(Entry { name, link }: &Entry) -> String {
+fn href(FolderEntry { name, link }: &FolderEntry) -> String {
     escape(name) + if matches!(link, Link::Folder(_)) { "/" } else { "?view" }
 }
 

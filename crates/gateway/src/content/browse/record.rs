@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{Entry, FileLink, Link, Reference, escape};
+use sectionstore_client::{FileLink, FolderEntry, Link, Reference, escape};
 
-use super::{ROWS, TEXT_BYTES, Visit, href, optional, turn};
+use super::{PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
 use crate::content::media::{self, SNIFF_BYTES};
 use crate::html::size;
-use crate::natural::{Key, split};
-use crate::place::Place;
+use crate::natural::{SortKey, split};
+use crate::place::Location;
 use crate::problem::Problem;
 
 /// The images that every browser shows, in the order in which they stand in for one that it does not.
@@ -31,22 +31,23 @@ const MOST_FORMS: usize = 16;
 /// The files around a record, none of which is denied.
 #[derive(Default)]
 struct Around {
-    previous: Option<(Key, Entry)>,
-    next: Option<(Key, Entry)>,
-    forms: BTreeMap<Key, Entry>,
+    previous: Option<(SortKey, FolderEntry)>,
+    next: Option<(SortKey, FolderEntry)>,
+    forms: BTreeMap<SortKey, FolderEntry>,
     /// How many entries the listing has before it.
     before: usize,
 }
 
 impl Around {
-    async fn find(visit: &Visit<'_>) -> Result<Self, Problem> {
-        let (Place { root, path }, mut around) = (visit.place, Self::default());
+    async fn find(visit: &PageRequest<'_>) -> Result<Self, Problem> {
+        let (Location { root, path }, mut around) = (visit.place, Self::default());
         let (above, name) = path.rsplit_once('/').unwrap_or(("", path));
-        let (above, own) = (Place { root: root.clone(), path: above.into() }, Key::new(name, true));
+        let (above, own) =
+            (Location { root: root.clone(), path: above.into() }, SortKey::new(name, true));
         let above = visit.content.shared.deny.admit(&above, &visit.content.reader).await?;
         let Link::Folder(folder) = above.link else { return Ok(around) };
-        let each = |entry: Entry| {
-            let key = Key::of(&entry);
+        let each = |entry: FolderEntry| {
+            let key = SortKey::of(&entry);
             around.before += usize::from(key < own);
             if matches!(entry.link, Link::File(_)) && key != own && above.serves(&entry) {
                 around.offer(key, entry, &own);
@@ -56,7 +57,7 @@ impl Around {
         Ok(around)
     }
 
-    fn offer(&mut self, key: Key, entry: Entry, own: &Key) {
+    fn offer(&mut self, key: SortKey, entry: FolderEntry, own: &SortKey) {
         if key.stem == own.stem {
             self.forms.insert(key, entry);
             if self.forms.len() > MOST_FORMS {
@@ -67,7 +68,7 @@ impl Around {
         let is_later = key.stem > own.stem;
         let nearest = if is_later { &mut self.next } else { &mut self.previous };
         // Of a neighbour's forms, the reader gets the one that is being read, or else an image.
-        let rank = |key: &Key, entry: &Entry| {
+        let rank = |key: &SortKey, entry: &FolderEntry| {
             let is_image = media::by_name(&entry.name).is_some_and(|m| m.starts_with("image/"));
             (key.extension != own.extension, !is_image, key.extension.clone())
         };
@@ -81,13 +82,13 @@ impl Around {
     }
 
     /// The form that a browser can show, if the record is an image that it cannot.
-    fn picture(&self) -> Option<&Entry> {
+    fn picture(&self) -> Option<&FolderEntry> {
         let find = |mime| self.forms.values().find(|form| media::by_name(&form.name) == Some(mime));
         PICTURES.into_iter().find_map(find)
     }
 }
 
-pub(super) async fn page(visit: &Visit<'_>, file: &FileLink) -> Result<Markup, Problem> {
+pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Markup, Problem> {
     let named = media::by_name(&visit.place.path);
     // Even where the name gives the type, a record that cannot be read should get a page that says so.
     let wanted = if named.is_none_or(is_text) { TEXT_BYTES } else { SNIFF_BYTES };
@@ -98,10 +99,11 @@ pub(super) async fn page(visit: &Visit<'_>, file: &FileLink) -> Result<Markup, P
 
     let (name, url) = (visit.name(), Reference::new(visit.lasting_root(), &visit.place.path).url());
     let folder = visit.folder_url(visit.names().count().saturating_sub(1));
-    let to =
-        |near: &Option<(Key, Entry)>| near.as_ref().map(|(_, e)| format!("{folder}{}", href(e)));
+    let to = |near: &Option<(SortKey, FolderEntry)>| {
+        near.as_ref().map(|(_, e)| format!("{folder}{}", href(e)))
+    };
     let beside = url.rsplit_once('/').unwrap_or_default().0;
-    let url_of = |form: &Entry| format!("{beside}/{}", escape(&form.name));
+    let url_of = |form: &FolderEntry| format!("{beside}/{}", escape(&form.name));
     let stand_in = around.picture().filter(|_| mime.starts_with("image/"));
     let shown = html! {
         @if PICTURES.contains(&mime) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use world::{Answer, World};
 
-use super::{BadProof, Confirmed, Proof, WriteError};
+use super::{BadProof, Confirmed, WriteError, WriteProof};
 use crate::chunk::{BadChunk, Chunk};
 use crate::history::{
     BadCertificate, Batch, Change, Intent, Join, Observation, Section, Slot, Tip,
@@ -329,18 +329,18 @@ fn a_bad_chunk_is_an_error_at_once() {
 }
 
 /// A proof of chunk 0 with the receipts of `signers`, which a quorum of `section` has confirmed.
-fn proof(world: &World, section: &Section, signers: &[(Address, PublicKey)]) -> Proof {
+fn proof(world: &World, section: &Section, signers: &[(Address, PublicKey)]) -> WriteProof {
     let (cast, receipt) = (&world.cast, Receipt { address: world.chunk(0).0, nonce: OTHER });
     let sign =
         |(at, key): &(Address, PublicKey)| (*at, cast.network.sign(cast.secret(key), &receipt));
     let holders = signers.iter().map(sign).collect();
-    let covers = vec![OTHER, Proof::digest(&receipt, &holders)];
+    let covers = vec![OTHER, WriteProof::digest(&receipt, &holders)];
     let mut confirmed = Confirmed { section: section.clone(), covers, signatures: BTreeMap::new() };
     for (index, seat) in section.authority.indexed().take(section.authority.quorum()) {
         let signature = cast.network.sign(cast.secret(&seat.key), &confirmed.statement());
         confirmed.signatures.insert(index, signature);
     }
-    Proof { receipt, holders, confirmed: confirmed.into() }
+    WriteProof { receipt, holders, confirmed: confirmed.into() }
 }
 
 #[test]
@@ -354,7 +354,7 @@ fn a_proof_is_refused_unless_four_holders_signed_and_a_quorum_then_confirmed() {
     assert_tamper_proof(&parts, |parts| {
         let (receipt, holders, covers, signatures) = parts.clone();
         let confirmed = Confirmed { section: section.clone(), covers, signatures }.into();
-        Proof { receipt, holders, confirmed }.verify(network).is_ok()
+        WriteProof { receipt, holders, confirmed }.verify(network).is_ok()
     });
 
     let edit = |lie: fn(&mut Confirmed)| {
@@ -366,7 +366,7 @@ fn a_proof_is_refused_unless_four_holders_signed_and_a_quorum_then_confirmed() {
         (by(&order[..3]), BadProof::Receipts),
         (by(&order[2..]), BadProof::Receipts),
         (by(&[order[0], order[1], order[2], (order[3].0, order[2].1)]), BadProof::Receipts),
-        (Proof { confirmed: by(&order[..4]).confirmed, ..sound.clone() }, BadProof::Unbound),
+        (WriteProof { confirmed: by(&order[..4]).confirmed, ..sound.clone() }, BadProof::Unbound),
         (edit(|c| _ = c.signatures.pop_last()), BadProof::Confirmation(BadCertificate::NoQuorum)),
         (edit(|c| Arc::make_mut(&mut c.section.state).prepared_merge = Some(0)), BadProof::Section),
     ];

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::world::World;
 use crate::chunk::{Slice, tree};
-use crate::client::Outcome;
+use crate::client::OpOutcome;
 use crate::contact::Contact;
 use crate::io::{CallId, NetOp, Progress};
 use crate::wire::{Request, Response};
@@ -85,7 +85,7 @@ impl Homes {
                     NetOp::Reply { .. } | NetOp::Notify { .. } => unreachable!("it is no node"),
                 }
             }
-            if let Some((_, Outcome::Read(bytes))) = world.client.poll_done() {
+            if let Some((_, OpOutcome::Read(bytes))) = world.client.poll_done() {
                 assert!(bytes.unwrap() == self.bytes);
                 return (time, asked);
             }

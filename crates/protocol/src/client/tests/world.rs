@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chunk::Chunk;
-use crate::client::{Client, Outcome, Proof, WriteError};
+use crate::client::{Client, OpOutcome, WriteError, WriteProof};
 use crate::history::{Certified, Change, Observation, Section};
 use crate::io::{CallError, CallId, CallResult, NetOp};
 use crate::map::Correction;
@@ -83,7 +83,7 @@ impl World {
     pub fn write(
         &mut self,
         answer: impl FnMut(&mut Self, PublicKey, Request) -> Answer,
-    ) -> Result<Proof, WriteError> {
+    ) -> Result<WriteProof, WriteError> {
         self.begin(0);
         self.run(answer)
     }
@@ -92,7 +92,7 @@ impl World {
     pub fn run(
         &mut self,
         mut answer: impl FnMut(&mut Self, PublicKey, Request) -> Answer,
-    ) -> Result<Proof, WriteError> {
+    ) -> Result<WriteProof, WriteError> {
         for _ in 0..20_000 {
             while let Some(op) = self.client.poll_net() {
                 match op {
@@ -105,7 +105,7 @@ impl World {
                     NetOp::Reply { .. } | NetOp::Notify { .. } => unreachable!("it is no node"),
                 }
             }
-            if let Some((_, Outcome::Written(result))) = self.client.poll_done() {
+            if let Some((_, OpOutcome::Written(result))) = self.client.poll_done() {
                 return result.inspect(|proof| proof.verify(&self.cast.network).unwrap());
             }
             let due = self.client.poll_timeout().expect("a write has a timer");

@@ -67,7 +67,7 @@ impl AntiEntropy {
         let first = this_turn.or_else(|| nonces.rng().choice(claimants));
         let answering = neighbours.iter().filter(|(_, neighbour)| neighbour.answers());
         let suspected =
-            answering.filter(|(_, n)| n.failing || n.unproved.is_some()).map(|(a, _)| *a);
+            answering.filter(|(_, n)| n.fails_challenges || n.unproved.is_some()).map(|(a, _)| *a);
         first.into_iter().chain(suspected).chain(due_for_challenge(cx, neighbours, &sets)).collect()
     }
 }
@@ -86,12 +86,12 @@ fn due_for_challenge(
         let nearer = neighbours.iter().filter(|(other, n)| {
             let is_nearer =
                 other != subject && other.distance(subject) < cx.address.distance(subject);
-            is_nearer && n.is_sound() && partners & n.flag != 0
+            is_nearer && n.copies_count() && partners & n.flag != 0
         });
         partners != 0 && nearer.count() < RECEIPTS
     };
     let due =
-        neighbours.iter().filter(|(_, n)| n.is_sound() && cx.now - n.proved_at >= PROOF_LASTS);
+        neighbours.iter().filter(|(_, n)| n.copies_count() && cx.now - n.proved_at >= PROOF_LASTS);
     due.filter(is_challenger).map(|(address, _)| *address).collect()
 }
 

@@ -29,7 +29,7 @@ const SLACK: u32 = 8;
 const PENALTY: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug)]
-enum Stage {
+enum ChallengeStage {
     Read(Range<u32>),
     /// Since when.
     List(Time),
@@ -40,7 +40,7 @@ enum Stage {
 struct Challenge {
     neighbour: Address,
     chunk: Address,
-    stage: Stage,
+    stage: ChallengeStage,
 }
 
 /// At most one for each neighbour.
@@ -69,7 +69,7 @@ impl Challenges {
         if let Some((chunk, _)) = claimed.nth(nonces.rng().usize(..count.max(1))) {
             self.start(cx, catalog, neighbours, nonces, (address, *chunk));
         } else {
-            neighbours.note(&address, |neighbour| neighbour.failing = false);
+            neighbours.note(&address, |neighbour| neighbour.fails_challenges = false);
         }
     }
 
@@ -83,7 +83,7 @@ impl Challenges {
         (neighbour, chunk): (Address, Address),
     ) {
         if let Some(known) = catalog.get(&chunk) {
-            let stage = Stage::Read(sample(nonces, known.len));
+            let stage = ChallengeStage::Read(sample(nonces, known.len));
             self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
         }
     }
@@ -96,7 +96,7 @@ impl Challenges {
         neighbour: Address,
         chunk: Address,
     ) {
-        self.ask(cx, all, Challenge { neighbour, chunk, stage: Stage::List(cx.now) });
+        self.ask(cx, all, Challenge { neighbour, chunk, stage: ChallengeStage::List(cx.now) });
     }
 
     fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, challenge: Challenge) {
@@ -107,13 +107,13 @@ impl Challenges {
         let address = challenge.chunk;
         let read = |range| wire::Request::Read { address, range: Some(range) };
         let (request, slack) = match challenge.stage.clone() {
-            Stage::Read(range) => (read(range), Duration::ZERO),
-            Stage::List(_) => {
+            ChallengeStage::Read(range) => (read(range), Duration::ZERO),
+            ChallengeStage::List(_) => {
                 let prefix = Prefix::of(&address, Prefix::MAX_DEPTH);
                 let share = Share::new((address, Radius::UNLIMITED), prefix, [], 1);
                 (Request::ListShare { share, prefix, after: None }.into(), Duration::ZERO)
             }
-            Stage::LastChance(range, slack) => (read(range), slack),
+            ChallengeStage::LastChance(range, slack) => (read(range), slack),
         };
         self.0.insert(neighbour.call(cx, request, CHALLENGE_TIMEOUT + slack), challenge);
     }
@@ -134,33 +134,36 @@ impl Challenges {
         let Some(Challenge { neighbour, chunk, stage }) = self.0.remove(&id) else { return };
         let Some(flag) = neighbours.get(&neighbour).map(|neighbour| neighbour.flag) else { return };
         let stage = match (stage, said(result)) {
-            (Stage::Read(range) | Stage::LastChance(range, _), Ok(Slice(slice))) => {
+            (
+                ChallengeStage::Read(range) | ChallengeStage::LastChance(range, _),
+                Ok(Slice(slice)),
+            ) => {
                 return neighbours.note(&neighbour, |n| {
                     if slice.verify(chunk, &range).is_err() {
-                        (n.failing, n.unproved) = (true, Some(chunk));
+                        (n.fails_challenges, n.unproved) = (true, Some(chunk));
                         n.penalised_until = cx.now + PENALTY;
                     } else if n.penalised_until <= cx.now {
-                        (n.failing, n.unproved, n.proved_at) = (false, None, cx.now);
+                        (n.fails_challenges, n.unproved, n.proved_at) = (false, None, cx.now);
                     }
                 });
             }
-            (Stage::Read(_), _) => Stage::List(cx.now),
-            (Stage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
+            (ChallengeStage::Read(_), _) => ChallengeStage::List(cx.now),
+            (ChallengeStage::List(since), Ok(Custody(Response::List { chunks, .. }))) => {
                 let Some((_, claimed)) = chunks.into_iter().find(|listed| listed.0 == chunk) else {
                     catalog.disclaim(flag, &chunk);
                     return neighbours
                         .note(&neighbour, |n| n.unproved = n.unproved.filter(|c| *c != chunk));
                 };
                 let range = sample(nonces, catalog.copy(&chunk).map_or(claimed, |known| known.len));
-                Stage::LastChance(range, (cx.now - since) * SLACK)
+                ChallengeStage::LastChance(range, (cx.now - since) * SLACK)
             }
             // It is gone or swamped. That is for a probe to say, and the next anti-entropy round asks again.
-            (Stage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => {
+            (ChallengeStage::List(_), Err(_) | Ok(Refused(Refusal::Busy))) => {
                 return neighbours.note(&neighbour, |n| n.unproved = Some(chunk));
             }
-            (Stage::List(_) | Stage::LastChance(..), _) => {
+            (ChallengeStage::List(_) | ChallengeStage::LastChance(..), _) => {
                 return neighbours
-                    .note(&neighbour, |n| (n.failing, n.unproved) = (true, Some(chunk)));
+                    .note(&neighbour, |n| (n.fails_challenges, n.unproved) = (true, Some(chunk)));
             }
         };
         self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });

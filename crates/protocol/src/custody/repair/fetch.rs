@@ -43,7 +43,7 @@ const LONGEST_DISK_REST: u32 = 10;
 
 /// Chunks that are equally pressing and have the same sources. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Lot {
+struct Group {
     spare: bool,
     /// Sound neighbours that have these chunks. None if the sources are failing or stalled ones.
     copies: u8,
@@ -54,9 +54,9 @@ struct Lot {
 }
 
 #[derive(Clone, Debug)]
-struct Transfer {
+struct ChunkFetch {
     chunk: Address,
-    lot: Lot,
+    group: Group,
     source: Address,
     began: Time,
     timeout: Duration,
@@ -72,14 +72,14 @@ pub struct Shortfall {
     /// Those that it has room for and can get.
     owed: u64,
     /// Whether some that it needs as a holder do not fit.
-    pub cramped: bool,
+    pub lacks_room: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Fetcher {
     pub shortfall: Shortfall,
-    queue: BTreeMap<Lot, Vec<Address>>,
-    transfers: BTreeMap<CallId, Transfer>,
+    queue: BTreeMap<Group, Vec<Address>>,
+    transfers: BTreeMap<CallId, ChunkFetch>,
     storing: BTreeSet<Address>,
     max_transfers: usize,
     /// How long a transfer takes, smoothed.
@@ -122,8 +122,9 @@ impl Fetcher {
 
     /// Whether all that sound neighbours can give has been fetched.
     pub fn is_done(&self) -> bool {
-        let lots = self.queue.keys().chain(self.transfers.values().map(|transfer| &transfer.lot));
-        self.storing.is_empty() && lots.into_iter().all(|lot| lot.copies == 0)
+        let groups =
+            self.queue.keys().chain(self.transfers.values().map(|transfer| &transfer.group));
+        self.storing.is_empty() && groups.into_iter().all(|group| group.copies == 0)
     }
 
     /// Sorts the missing chunks anew. The copies that the node wants as a spare are only counted as
@@ -136,7 +137,7 @@ impl Fetcher {
         rng: &mut fastrand::Rng,
     ) {
         let (sound, answering) =
-            (neighbours.flags(Neighbour::is_sound), neighbours.flags(Neighbour::answers));
+            (neighbours.flags(Neighbour::copies_count), neighbours.flags(Neighbour::answers));
         let (wants, room) = (neighbours.wants(), storage.room());
         let under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
         self.queue.clear();
@@ -159,16 +160,16 @@ impl Fetcher {
             if sources == 0 {
                 continue;
             } else if !fits {
-                self.shortfall.cramped |= copies > 0;
+                self.shortfall.lacks_room |= copies > 0;
             } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
                 let (as_holder, spare) = (!spare, spare || neighbours.is_growing_into(chunk));
-                let lot = Lot { spare, copies, sources, as_holder };
-                self.queue.entry(lot).or_default().push(*chunk);
+                let group = Group { spare, copies, sources, as_holder };
+                self.queue.entry(group).or_default().push(*chunk);
             }
         }
         // Nodes that lack the same chunks start on different ones, and then serve each other.
         self.queue.values_mut().for_each(|chunks| rng.shuffle(chunks));
-        if self.shortfall.cramped {
+        if self.shortfall.lacks_room {
             storage.turned_away();
         }
     }
@@ -186,9 +187,11 @@ impl Fetcher {
             let rank = catalog.get(&chunk).and_then(|known| wants(&chunk, known));
             rank.is_some_and(|rank| rank < HOLDERS) && !neighbours.is_growing_into(&chunk)
         };
-        let lost = |t: &Transfer| neighbours.get(&t.source).is_none_or(|source| !source.answers());
-        let ends =
-            |t: &Transfer| lost(t) || t.lot.spare && is_urgent(t.chunk) && neighbours.is_adult();
+        let lost =
+            |t: &ChunkFetch| neighbours.get(&t.source).is_none_or(|source| !source.answers());
+        let ends = |t: &ChunkFetch| {
+            lost(t) || t.group.spare && is_urgent(t.chunk) && neighbours.is_adult()
+        };
         self.transfers.extract_if(.., |_, t| ends(t)).for_each(|(id, _)| cx.out.cancel(id));
         self.queue.clear();
         self.owing.retain(|source, _| neighbours.get(source).is_some());
@@ -206,28 +209,28 @@ impl Fetcher {
         self.resting.retain(|_, until| *until > cx.now);
         self.paused_until.take_if(|until| *until <= cx.now);
         while self.paused_until.is_none()
-            && let Some((lot, source, neighbour)) = self.next(neighbours)
+            && let Some((group, source, neighbour)) = self.next(neighbours)
         {
-            let chunks = self.queue.get_mut(&lot).expect("it was just found");
-            let address = chunks.pop().expect("no lot is empty");
+            let chunks = self.queue.get_mut(&group).expect("it was just found");
+            let address = chunks.pop().expect("no group is empty");
             if chunks.is_empty() {
-                self.queue.remove(&lot);
+                self.queue.remove(&group);
             }
             let len = |chunk| storage.catalog.get(chunk).map_or(0, |known| self.len(known));
             let needs = |chunk| footprint(len(chunk) as u32);
             let coming: u64 = self.transfers.values().map(|transfer| needs(&transfer.chunk)).sum();
             let room =
-                if lot.as_holder { storage.room().free() } else { storage.room().for_spares() };
+                if group.as_holder { storage.room().free() } else { storage.room().for_spares() };
             if storage.expects(&address) || coming + needs(&address) > room {
                 continue;
             }
-            // Not `lot.copies`: a source that has been busy with last copies for a minute looks
+            // Not `group.copies`: a source that has been busy with last copies for a minute looks
             // stalled, and this would then plead a greater need than they have.
-            let urgent = Need::Urgent { copies: lot.sources.count_ones() as u8 };
-            let need = if lot.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
+            let urgent = Need::Urgent { copies: group.sources.count_ones() as u8 };
+            let need = if group.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
             let fetch = Request::Fetch { address, need };
             let timeout = self.timeout(len(&address));
-            let transfer = Transfer { chunk: address, lot, source, began: cx.now, timeout };
+            let transfer = ChunkFetch { chunk: address, group, source, began: cx.now, timeout };
             self.owing.entry(source).or_insert(cx.now);
             self.transfers.insert(neighbour.call(cx, fetch, timeout), transfer);
         }
@@ -238,27 +241,27 @@ impl Fetcher {
         self.usual.saturating_mul(PATIENCE).clamp(least, TIMEOUT.1)
     }
 
-    /// The most pressing lot that has a source with time to spare, and the least busy such source.
-    fn next<'a>(&self, neighbours: &'a Neighbours) -> Option<(Lot, Address, &'a Neighbour)> {
+    /// The most pressing group that has a source with time to spare, and the least busy such source.
+    fn next<'a>(&self, neighbours: &'a Neighbours) -> Option<(Group, Address, &'a Neighbour)> {
         // Spares may wait long on a busy link, so they never take a place that a holder's copy needs.
-        let pressed = self.queue.keys().any(|lot| !lot.spare && lot.copies > 0);
-        let lots = self.queue.keys().filter(|lot| !(lot.spare && pressed));
+        let pressed = self.queue.keys().any(|group| !group.spare && group.copies > 0);
+        let groups = self.queue.keys().filter(|group| !(group.spare && pressed));
         let in_flight = self.transfers.len() + self.storing.len();
-        let affordable = |lot: &&Lot| match (self.pauses, lot.spare) {
+        let affordable = |group: &&Group| match (self.pauses, group.spare) {
             (1.., _) => in_flight == 0,
             (0, true) => in_flight < self.max_transfers * 2 / 3,
             (0, false) => in_flight < self.max_transfers,
         };
-        lots.filter(affordable).find_map(|lot| {
+        groups.filter(affordable).find_map(|group| {
             let load = |source: &Address| {
                 let from = self.transfers.values().filter(|transfer| transfer.source == *source);
-                from.filter(|transfer| transfer.lot.spare <= lot.spare).count()
+                from.filter(|transfer| transfer.group.spare <= group.spare).count()
             };
             let sources = neighbours.iter().filter(|(address, neighbour)| {
-                lot.sources & neighbour.flag != 0 && !self.resting.contains_key(address)
+                group.sources & neighbour.flag != 0 && !self.resting.contains_key(address)
             });
             let (source, neighbour) = sources.min_by_key(|(address, _)| load(address))?;
-            (load(source) < WINDOW).then_some((*lot, *source, neighbour))
+            (load(source) < WINDOW).then_some((*group, *source, neighbour))
         })
     }
 
@@ -274,7 +277,7 @@ impl Fetcher {
         neighbours: &Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Result<(), Address> {
-        let Some(Transfer { chunk: address, lot, source, began, timeout }) =
+        let Some(ChunkFetch { chunk: address, group, source, began, timeout }) =
             self.transfers.remove(&id)
         else {
             return Ok(());
@@ -306,7 +309,7 @@ impl Fetcher {
             }
         };
         self.resting.insert(source, cx.now + rest);
-        self.queue.entry(lot).or_default().push(address);
+        self.queue.entry(group).or_default().push(address);
         outcome
     }
 

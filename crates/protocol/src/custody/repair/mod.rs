@@ -30,7 +30,7 @@ use challenge::Challenges;
 use fetch::{Fetcher, Shortfall};
 use offer::{Checked, Offers};
 use probe::Probes;
-use reconciliation::{Progress, Reconciliations};
+use reconciliation::{Reconciliations, ReplyEffect};
 use resize::Resizer;
 use scrub::Scrubber;
 use suspicions::Suspicions;
@@ -60,7 +60,7 @@ const REJOIN_GRACE: Duration = Duration::from_secs(20);
 const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
 
 /// What the owner of a [`Repair`] may have to act on.
-pub enum Report {
+pub enum RepairEvent {
     /// This holder will not store this chunk.
     Refuses { holder: Address, chunk: Address },
     /// This neighbour has told what it has.
@@ -147,7 +147,7 @@ impl Repair {
         self.stale_since.is_none()
             && !self.neighbours.is_dirty()
             && self.fetcher.has_all()
-            && !(self.demoted && self.shortfall().cramped)
+            && !(self.demoted && self.shortfall().lacks_room)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
             // So many could be all who know of a chunk.
             && close.clone().filter(|(_, neighbour)| !neighbour.heard).count() < RECEIPTS
@@ -263,7 +263,8 @@ impl Repair {
         from: &PublicKey,
         chunks: impl Iterator<Item = (Address, u32)>,
     ) {
-        let Some((_, neighbour)) = self.neighbours.with_key(from).filter(|(_, n)| !n.failing)
+        let Some((_, neighbour)) =
+            self.neighbours.with_key(from).filter(|(_, n)| !n.fails_challenges)
         else {
             return;
         };
@@ -323,7 +324,7 @@ impl Repair {
         storage: &mut Storage,
         id: CallId,
         result: CallResult,
-    ) -> Option<Report> {
+    ) -> Option<RepairEvent> {
         let callee = self.callee(id)?;
         match result {
             Ok(_) => self.probes.answered(&mut self.neighbours, callee),
@@ -349,7 +350,9 @@ impl Repair {
                         (callee, chunk),
                     );
                 }
-                Checked::Refuses(chunk) => return Some(Report::Refuses { holder: callee, chunk }),
+                Checked::Refuses(chunk) => {
+                    return Some(RepairEvent::Refuses { holder: callee, chunk });
+                }
             }
         } else if self.reconciliations.callee(id).is_some() {
             let progress = self.reconciliations.handle_reply(
@@ -360,14 +363,14 @@ impl Repair {
                 result,
             );
             // What one neighbour alone has brought to light, the others have a word on too.
-            if progress == (Progress::Ended { news: true })
+            if progress == (ReplyEffect::Ended { news: true })
                 && self.anti_entropy.last == Some(callee)
             {
                 self.ask_around(cx.now, Some(callee));
             }
             self.set_dirty(cx.now);
-            return matches!(progress, Progress::Ended { .. })
-                .then_some(Report::Reconciled(callee));
+            return matches!(progress, ReplyEffect::Ended { .. })
+                .then_some(RepairEvent::Reconciled(callee));
         } else {
             self.challenges.handle_reply(
                 cx,

@@ -94,7 +94,7 @@ impl Offers {
             let Some(known) = catalog.copy(&chunk) else { continue };
             let mut others = if written { cx.network.params().copies() } else { HOLDERS } - 1;
             for (address, _) in cx.section.closest(&chunk, usize::MAX) {
-                let Some(neighbour) = neighbours.get(&address).filter(|n| n.is_sound()) else {
+                let Some(neighbour) = neighbours.get(&address).filter(|n| n.copies_count()) else {
                     continue;
                 };
                 let has = known.claims & neighbour.flag != 0;
@@ -110,7 +110,7 @@ impl Offers {
     }
 
     fn send(&mut self, cx: &mut Context, all: &Neighbours, to: Address, offer: Request, left: u8) {
-        if let Some(neighbour) = all.get(&to).filter(|neighbour| neighbour.is_sound()) {
+        if let Some(neighbour) = all.get(&to).filter(|neighbour| neighbour.copies_count()) {
             let call = neighbour.call(cx, offer.clone(), OFFER_TIMEOUT);
             self.calls.insert(call, (to, CallKind::Offer(offer, left)));
         }

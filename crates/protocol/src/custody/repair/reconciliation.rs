@@ -29,7 +29,7 @@ const MAX_PATIENCE: u32 = 6;
 const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(16));
 
 #[derive(Clone, Copy, Debug)]
-enum Step {
+enum Query {
     Compare(Prefix),
     /// With about how many addresses it will bring.
     List {
@@ -45,7 +45,7 @@ struct Pass {
     share: Share,
     salt: Hash,
     /// The last is under way.
-    steps: Vec<Step>,
+    steps: Vec<Query>,
     taken: u32,
     /// Passes that have failed since one succeeded.
     failures: u32,
@@ -62,7 +62,7 @@ enum Reconciliation {
 
 /// What a reply has led to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Progress {
+pub enum ReplyEffect {
     Going,
     /// With `news` if the neighbour has chunks that this node had never heard of.
     Ended {
@@ -130,7 +130,7 @@ impl Reconciliations {
             {
                 let share = neighbours.share().clone();
                 let mut pass = Box::new(Pass {
-                    steps: vec![Step::Compare(share.prefix())],
+                    steps: vec![Query::Compare(share.prefix())],
                     share,
                     salt: nonces.draw(),
                     taken: 0,
@@ -151,9 +151,9 @@ impl Reconciliations {
         neighbours: &mut Neighbours,
         from: Address,
         result: CallResult,
-    ) -> Progress {
+    ) -> ReplyEffect {
         let Some(Reconciliation::Running { mut pass, .. }) = self.0.remove(&from) else {
-            return Progress::Going;
+            return ReplyEffect::Going;
         };
         if let Ok(Reply { response: wire::Response::Refused(why), .. }) = result
             && why != Refusal::Busy
@@ -161,25 +161,27 @@ impl Reconciliations {
             // No honest node says this. A liar could as well say that it has nothing, so it is
             // taken at that, and cannot keep a newcomer waiting. Nor can it prove the chunk named.
             catalog.disclaim_all(neighbours.flag(&from), Prefix::ROOT);
-            neighbours.note(&from, |n| (n.heard, n.failing, n.unproved) = (true, true, Some(from)));
-            return Progress::Failed;
+            neighbours.note(&from, |n| {
+                (n.heard, n.fails_challenges, n.unproved) = (true, true, Some(from))
+            });
+            return ReplyEffect::Failed;
         }
         let taken = result.ok().and_then(|reply| pass.take(cx, catalog, neighbours, from, reply));
         if taken.is_none() {
             let wait = back_off(RETRY, pass.failures);
             let failures = pass.failures.saturating_add(1);
             self.0.insert(from, Reconciliation::Due { at: cx.now + wait, failures });
-            return Progress::Failed;
+            return ReplyEffect::Failed;
         } else if !pass.steps.is_empty() {
             let call = pass.ask(cx, neighbours, &from);
             self.0.insert(from, Reconciliation::Running { call, pass });
-            return Progress::Going;
+            return ReplyEffect::Going;
         } else if pass.outdated {
             self.request(cx.now, from);
         } else {
             neighbours.note(&from, |neighbour| neighbour.heard = true);
         }
-        Progress::Ended { news: pass.news }
+        ReplyEffect::Ended { news: pass.news }
     }
 }
 
@@ -191,12 +193,12 @@ impl Pass {
         self.taken += 1;
         let timeout = TIMEOUT * MAX_PATIENCE.min(self.failures.saturating_add(1));
         match *self.steps.last().expect("the pass has not ended") {
-            Step::Compare(prefix) => {
+            Query::Compare(prefix) => {
                 let suspicions = if self.taken == 1 { neighbours.suspicions() } else { Vec::new() };
                 let compare = Request::Compare { share, prefix, salt: self.salt, suspicions };
                 neighbour.call(cx, compare, timeout)
             }
-            Step::List { prefix, after, count } => {
+            Query::List { prefix, after, count } => {
                 let timeout = timeout + TIME_TO_LIST * count.min(PAGE as u32);
                 neighbour.call(cx, Request::ListShare { share, prefix, after }, timeout)
             }
@@ -215,7 +217,7 @@ impl Pass {
         let flag = neighbours.get(&from)?.flag;
         let wire::Response::Custody(response) = response else { return None };
         match (self.steps.pop()?, response) {
-            (Step::Compare(prefix), Response::Digests { parts: digests, full, leaving }) => {
+            (Query::Compare(prefix), Response::Digests { parts: digests, full, leaving }) => {
                 neighbours.note(&from, |n| (n.full, n.leaving) = (full, leaving));
                 (digests.len() == parts(prefix).len()).then_some(())?;
                 self.compare(
@@ -225,15 +227,15 @@ impl Pass {
                     digests,
                 );
             }
-            (Step::List { prefix, after, count }, Response::List { chunks, more }) => {
+            (Query::List { prefix, after, count }, Response::List { chunks, more }) => {
                 (chunks.len() <= PAGE).then_some(())?;
                 if more {
-                    self.steps.push(Step::List { prefix, after: Some(chunks.last()?.0), count });
+                    self.steps.push(Query::List { prefix, after: Some(chunks.last()?.0), count });
                 }
                 if after.is_none() {
                     catalog.disclaim_all(flag, prefix);
                 }
-                let sound = neighbours.get(&from)?.is_sound();
+                let sound = neighbours.get(&from)?.copies_count();
                 for chunk in chunks.into_iter().filter(|c| neighbours.share().covers(&c.0)) {
                     let news =
                         catalog.get(&chunk.0).is_none() && !catalog.takedowns.is_purged(&chunk.0);
@@ -263,14 +265,14 @@ impl Pass {
             let Err(guessed) = self.guess(catalog, neighbour, part, theirs) else { continue };
             if count <= SHORT_LIST || count / 2 > guessed || parts(part).is_empty() {
                 listed = listed.saturating_add(count);
-                steps.push(Step::List { prefix: part, after: None, count });
+                steps.push(Query::List { prefix: part, after: None, count });
             } else {
-                steps.push(Step::Compare(part));
+                steps.push(Query::Compare(part));
             }
         }
         // One list of all saves round trips, if it is not much longer.
         if steps.len() > 1 && all / 2 <= listed.max(SHORT_LIST / 2) {
-            steps = vec![Step::List { prefix, after: None, count: all }];
+            steps = vec![Query::List { prefix, after: None, count: all }];
         }
         self.steps.extend(steps);
     }
@@ -289,14 +291,14 @@ impl Pass {
         if theirs == before {
             return Ok(());
         }
-        let dutiful = |a: &Address, _: &Known| {
+        let is_expected = |a: &Address, _: &Known| {
             theirs.is_some() && assigned_share.covers(a) && self.share.covers(a)
         };
-        let expected = catalog.digest(&self.salt, part, dutiful);
+        let expected = catalog.digest(&self.salt, part, is_expected);
         if theirs != expected {
             return Err(Digest::count(before).max(Digest::count(expected)));
         }
-        catalog.reclaim(flag, part, dutiful);
+        catalog.reclaim(flag, part, is_expected);
         Ok(())
     }
 }

@@ -74,9 +74,9 @@ impl Suspicions {
         }
         self.looks.retain(|member, at| cx.now - *at < LOOKS.1 && all.is_usable(member));
         // Of one that is known to be full, only a failed challenge is news.
-        let is_sound = |adult: &_| all.get(adult).is_some_and(Neighbour::is_sound);
+        let copies_count = |adult: &_| all.get(adult).is_some_and(Neighbour::copies_count);
         let is_news =
-            |adult: &_, r: &Heard| all.is_usable(adult) || is_sound(adult) && r.chunk.is_some();
+            |adult: &_, r: &Heard| all.is_usable(adult) || copies_count(adult) && r.chunk.is_some();
         self.heard.retain(|(member, _), r| cx.now - r.last < SUSPICION_LASTS && is_news(member, r));
         let reporters: BTreeSet<_> = self.heard.keys().map(|(_, reporter)| reporter).collect();
         self.spent.retain(|reporter, _| reporters.contains(reporter));
@@ -84,13 +84,13 @@ impl Suspicions {
         if self.heard.is_empty() || turns == 0 {
             return Vec::new();
         }
-        let mut due = self.weighty(cx, all);
+        let mut due = self.relevant(cx, all);
         let suspicions = std::iter::from_fn(|| self.take_next(cx.now, &mut due)).take(turns);
         suspicions.filter(|suspicion| all.suspect(cx, suspicion.member)).collect()
     }
 
     /// The suspected members that this node may have to stand in for, and is not looking at.
-    fn weighty(&self, cx: &Context, all: &Neighbours) -> BTreeSet<Address> {
+    fn relevant(&self, cx: &Context, all: &Neighbours) -> BTreeSet<Address> {
         let mut suspected: BTreeSet<_> = self.heard.keys().map(|(member, _)| *member).collect();
         let mut trusted = Vec::from_iter(cx.section.places());
         trusted.retain(|(adult, _)| all.is_usable(adult) && !suspected.contains(adult));

@@ -15,7 +15,7 @@ use arc_malachitebft_core_consensus::{
 use arc_malachitebft_core_types::{self as bft, SignedMessage, Timeout, TimeoutKind, Vote as _};
 
 use super::malachite::{Bft, BftProposal, Only, Proposers, from_bft, number, to_bft};
-use crate::consensus::{Input, Message, Proposal, Step};
+use crate::consensus::{Input, Message, Proposal, RoundStep};
 use crate::history::{Certificate, Certified, Draft, Entry, SignedVote, Slot};
 use crate::io::Context;
 use crate::{Hash, Time};
@@ -51,7 +51,7 @@ struct Host {
     slot: Slot,
     round: u32,
     drafts: BTreeMap<Hash, Draft>,
-    deadlines: BTreeMap<Step, Time>,
+    deadlines: BTreeMap<RoundStep, Time>,
     wants_value: bool,
     outputs: Vec<Output>,
 }
@@ -93,7 +93,7 @@ impl Engine {
     }
 
     /// When each step that is being waited for should get its [`Input::Timeout`].
-    pub fn deadlines(&self) -> &BTreeMap<Step, Time> {
+    pub fn deadlines(&self) -> &BTreeMap<RoundStep, Time> {
         &self.host.deadlines
     }
 
@@ -118,9 +118,9 @@ impl Engine {
             Input::Timeout(step) => {
                 self.host.deadlines.remove(step);
                 consensus::Input::TimeoutElapsed(match step {
-                    Step::Propose => Timeout::propose(round),
-                    Step::Prevote => Timeout::prevote(round),
-                    Step::Precommit => Timeout::precommit(round),
+                    RoundStep::Propose => Timeout::propose(round),
+                    RoundStep::Prevote => Timeout::prevote(round),
+                    RoundStep::Precommit => Timeout::precommit(round),
                 })
             }
         };
@@ -208,11 +208,11 @@ impl Host {
         Resume::Continue
     }
 
-    fn step(&self, timeout: Timeout) -> Option<Step> {
+    fn step(&self, timeout: Timeout) -> Option<RoundStep> {
         let step = match timeout.kind {
-            TimeoutKind::Propose => Step::Propose,
-            TimeoutKind::Prevote => Step::Prevote,
-            TimeoutKind::Precommit => Step::Precommit,
+            TimeoutKind::Propose => RoundStep::Propose,
+            TimeoutKind::Prevote => RoundStep::Prevote,
+            TimeoutKind::Precommit => RoundStep::Precommit,
             TimeoutKind::Rebroadcast | TimeoutKind::FinalizeHeight(_) => return None,
         };
         (number(timeout.round) == self.round).then_some(step)
@@ -247,8 +247,8 @@ impl Host {
 }
 
 /// The later steps start with a quorum's votes in hand and only wait for stragglers.
-fn patience(step: Step, round: u32) -> Duration {
-    let first = if step == Step::Propose { PROPOSE_TIMEOUT } else { PROPOSE_TIMEOUT / 2 };
+fn patience(step: RoundStep, round: u32) -> Duration {
+    let first = if step == RoundStep::Propose { PROPOSE_TIMEOUT } else { PROPOSE_TIMEOUT / 2 };
     (first + (first / 2).saturating_mul(round)).min(MAX_TIMEOUT)
 }
 

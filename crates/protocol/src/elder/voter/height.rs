@@ -12,7 +12,7 @@ use super::ballots::{Ballots, voters};
 use super::engine::{Broken, Engine, Output};
 use super::inbox::{Forgotten, Inbox};
 use super::log::Log;
-use crate::consensus::{Input, Logged, Message, Step};
+use crate::consensus::{Input, Logged, Message, RoundStep};
 use crate::elder::Stall;
 use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
@@ -25,7 +25,7 @@ const GRACE: Duration = Duration::from_millis(400);
 /// How long after the quiet an elder starts for work that only another has. Reports and "ready" are
 /// good for one slot, and it takes a second to say who holds it up. A liar can always make
 /// up valid work, and must not end each slot before that.
-const HEARSAY_WAITS: Duration = Duration::from_secs(1);
+const OTHERS_WORK_WAITS: Duration = Duration::from_secs(1);
 /// How often a round's messages are sent again.
 const TICK: Duration = Duration::from_secs(1);
 /// After each run of this many ticks in one round, they come a [`TICK`] further apart...
@@ -35,9 +35,9 @@ const SLOWEST_TICK: Duration = Duration::from_secs(5);
 /// A height takes a second or two, even with a few dead proposers. The owner hears of a longer one.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
 
-enum Phase {
+enum HeightPhase {
     Asleep(Alarm),
-    Running(Box<Running>),
+    Running(Box<RunningHeight>),
     Decided,
     /// We may have cast votes that we do not remember.
     Abstaining,
@@ -51,7 +51,7 @@ enum Alarm {
     Ringing,
 }
 
-struct Running {
+struct RunningHeight {
     engine: Engine,
     /// What we have published in this round, besides our votes.
     published: Vec<Message>,
@@ -63,7 +63,7 @@ struct Running {
 /// The deciding of one slot.
 pub struct Height {
     inbox: Inbox,
-    phase: Phase,
+    phase: HeightPhase,
     quiet_until: Time,
     precommitted: bool,
     /// What has made us abstain, until the owner has been told.
@@ -73,13 +73,13 @@ pub struct Height {
 impl Height {
     /// The height after `cx.section`, as far as `logged` had taken it.
     pub fn new(cx: &mut Context, log: &mut Log, logged: Vec<Logged>) -> Self {
-        let (inbox, phase) = (Inbox::new(cx.section), Phase::Asleep(Alarm::Off));
+        let (inbox, phase) = (Inbox::new(cx.section), HeightPhase::Asleep(Alarm::Off));
         let quiet_until = cx.now + PAUSE;
         let mut height = Self { inbox, phase, quiet_until, precommitted: false, error: None };
         if !logged.is_empty()
             && let Err(error) = height.replay(cx, log, logged)
         {
-            (height.phase, height.error) = (Phase::Abstaining, Some(error));
+            (height.phase, height.error) = (HeightPhase::Abstaining, Some(error));
         }
         height
     }
@@ -101,19 +101,19 @@ impl Height {
 
     /// Whether we have seen enough of this height to say who did not vote in it.
     pub fn was_attended(&self) -> bool {
-        matches!(self.phase, Phase::Running(_) | Phase::Decided)
+        matches!(self.phase, HeightPhase::Running(_) | HeightPhase::Decided)
     }
 
     /// Whether we are sure to have precommitted no value, and know of no decision.
     pub fn is_open(&self) -> bool {
-        !self.precommitted && matches!(self.phase, Phase::Asleep(_) | Phase::Running(_))
+        !self.precommitted && matches!(self.phase, HeightPhase::Asleep(_) | HeightPhase::Running(_))
     }
 
     /// Why we do not vote in this height, or why it does not end.
     pub fn stall(&self, now: Time, log: &Log) -> Option<Stall> {
         match &self.phase {
-            Phase::Abstaining => Some(Stall::Abstaining),
-            Phase::Running(running) if now - running.started >= STALLED_AFTER => {
+            HeightPhase::Abstaining => Some(Stall::Abstaining),
+            HeightPhase::Running(running) if now - running.started >= STALLED_AFTER => {
                 Some(if log.is_syncing() { Stall::Disk } else { Stall::NoQuorum })
             }
             _ => None,
@@ -127,8 +127,11 @@ impl Height {
 
     /// Takes an elder's message for this slot.
     pub fn admit(&mut self, cx: &mut Context, log: &mut Log, from: PublicKey, message: Message) {
-        let round =
-            if let Phase::Running(running) = &self.phase { running.engine.round() } else { 0 };
+        let round = if let HeightPhase::Running(running) = &self.phase {
+            running.engine.round()
+        } else {
+            0
+        };
         if let Err(Forgotten) = self.inbox.admit(cx, from, message, round) {
             self.abstain(cx, log);
         }
@@ -136,7 +139,7 @@ impl Height {
 
     /// Asks the others for a height, unless one has started.
     pub fn send_heartbeat(&mut self, cx: &mut Context, log: &mut Log) {
-        if let Phase::Asleep(_) = self.phase {
+        if let HeightPhase::Asleep(_) = self.phase {
             self.inbox.callers.insert(cx.key.public());
             log.send(cx, Message::Heartbeat(self.slot()), |_| true);
         }
@@ -144,7 +147,7 @@ impl Height {
 
     /// A change is pending. Says whether that is news.
     pub fn wake(&mut self, cx: &Context, absent: &BTreeSet<PublicKey>) -> bool {
-        let Phase::Asleep(alarm @ Alarm::Off) = &mut self.phase else { return false };
+        let HeightPhase::Asleep(alarm @ Alarm::Off) = &mut self.phase else { return false };
         let first = self.inbox.proposers.0.iter().find(|key| !absent.contains(key));
         let grace = if first == Some(&cx.key.public()) { Duration::ZERO } else { GRACE };
         *alarm = Alarm::At(cx.now.max(self.quiet_until) + grace);
@@ -154,16 +157,16 @@ impl Height {
     /// Whether the height waits for [`Self::offer`].
     pub fn wants_change(&self) -> bool {
         match &self.phase {
-            Phase::Asleep(alarm) => *alarm == Alarm::Ringing,
-            Phase::Running(running) => running.engine.wants_value(),
-            Phase::Decided | Phase::Abstaining => false,
+            HeightPhase::Asleep(alarm) => *alarm == Alarm::Ringing,
+            HeightPhase::Running(running) => running.engine.wants_value(),
+            HeightPhase::Decided | HeightPhase::Abstaining => false,
         }
     }
 
     /// The drafts that are known for this slot.
     pub fn drafts(&self) -> impl Iterator<Item = &Draft> {
         let proposed = match &self.phase {
-            Phase::Running(running) => Some(running.engine.drafts()),
+            HeightPhase::Running(running) => Some(running.engine.drafts()),
             _ => None,
         };
         proposed.into_iter().flatten().chain(&self.inbox.work)
@@ -171,7 +174,7 @@ impl Height {
 
     /// Starts the height with `draft`, or proposes it.
     pub fn offer(&mut self, cx: &mut Context, log: &mut Log, draft: Option<Draft>) {
-        if let Phase::Asleep(alarm) = &mut self.phase {
+        if let HeightPhase::Asleep(alarm) = &mut self.phase {
             *alarm = Alarm::Off;
             draft.iter().for_each(|draft| self.inbox.adopt(draft));
             let Some(work) = self.inbox.work.clone() else { return };
@@ -192,8 +195,8 @@ impl Height {
 
     /// Does all that is due. Only this and [`Self::offer`] ever sign.
     pub fn advance(&mut self, cx: &mut Context, log: &mut Log, absent: &BTreeSet<PublicKey>) {
-        if let Phase::Asleep(alarm) = &mut self.phase {
-            let heeded = *alarm != Alarm::Off || self.quiet_until + HEARSAY_WAITS <= cx.now;
+        if let HeightPhase::Asleep(alarm) = &mut self.phase {
+            let heeded = *alarm != Alarm::Off || self.quiet_until + OTHERS_WORK_WAITS <= cx.now;
             if self.inbox.calls_for_height(cx.section) || heeded && self.inbox.work.is_some() {
                 self.start(cx, log);
             } else {
@@ -213,11 +216,11 @@ impl Height {
     /// When [`Self::advance`] next has something to do.
     pub fn poll_timeout(&self) -> Option<Time> {
         match &self.phase {
-            Phase::Asleep(Alarm::At(at)) => Some(*at),
-            Phase::Asleep(Alarm::Off) if self.inbox.work.is_some() => {
-                Some(self.quiet_until + HEARSAY_WAITS)
+            HeightPhase::Asleep(Alarm::At(at)) => Some(*at),
+            HeightPhase::Asleep(Alarm::Off) if self.inbox.work.is_some() => {
+                Some(self.quiet_until + OTHERS_WORK_WAITS)
             }
-            Phase::Running(running) => {
+            HeightPhase::Running(running) => {
                 let step = running.engine.deadlines().values().min().copied();
                 earliest([step, Some(running.next_tick)])
             }
@@ -227,15 +230,15 @@ impl Height {
 
     fn start(&mut self, cx: &mut Context, log: &mut Log) {
         match self.running(cx) {
-            Ok(running) => self.phase = Phase::Running(running),
+            Ok(running) => self.phase = HeightPhase::Running(running),
             Err(error) => self.fail(cx, log, error),
         }
     }
 
-    fn running(&self, cx: &Context) -> Result<Box<Running>, Broken> {
+    fn running(&self, cx: &Context) -> Result<Box<RunningHeight>, Broken> {
         let engine = Engine::start(cx, self.slot(), self.inbox.proposers.clone())?;
         let (started, next_tick) = (cx.now, cx.now + TICK);
-        Ok(Box::new(Running { engine, published: Vec::new(), started, ticks: 0, next_tick }))
+        Ok(Box::new(RunningHeight { engine, published: Vec::new(), started, ticks: 0, next_tick }))
     }
 
     fn fail(&mut self, cx: &mut Context, log: &mut Log, error: Broken) {
@@ -244,8 +247,8 @@ impl Height {
     }
 
     fn abstain(&mut self, cx: &mut Context, log: &mut Log) {
-        if !matches!(self.phase, Phase::Abstaining) {
-            self.phase = Phase::Abstaining;
+        if !matches!(self.phase, HeightPhase::Abstaining) {
+            self.phase = HeightPhase::Abstaining;
             log.record(Logged::Abstained);
             log.sync(cx);
         }
@@ -258,7 +261,7 @@ impl Height {
         log: &mut Log,
         logged: Vec<Logged>,
     ) -> Result<(), Broken> {
-        self.phase = Phase::Running(self.running(cx)?);
+        self.phase = HeightPhase::Running(self.running(cx)?);
         let (mut outputs, mut cast) = (Vec::new(), Vec::new());
         for record in logged {
             match record {
@@ -268,7 +271,7 @@ impl Height {
                 }
                 Logged::Cast(vote) => cast.push(vote),
                 Logged::Abstained => {
-                    self.phase = Phase::Abstaining;
+                    self.phase = HeightPhase::Abstaining;
                     return Ok(());
                 }
             }
@@ -284,7 +287,7 @@ impl Height {
 
     /// Gives the engine an input, logs it, and sends what follows from it.
     fn apply(&mut self, cx: &mut Context, log: &mut Log, input: Input) {
-        if !matches!(self.phase, Phase::Running(_)) {
+        if !matches!(self.phase, HeightPhase::Running(_)) {
             return;
         }
         let outputs = match self.step(cx, &input) {
@@ -307,7 +310,7 @@ impl Height {
 
     /// Gives the engine an input, and remembers what follows from it.
     fn step(&mut self, cx: &Context, input: &Input) -> Result<Vec<Output>, Broken> {
-        let Phase::Running(running) = &mut self.phase else { return Ok(Vec::new()) };
+        let HeightPhase::Running(running) = &mut self.phase else { return Ok(Vec::new()) };
         let round = running.engine.round();
         let outputs = running.engine.apply(cx, input)?;
         if running.engine.round() != round {
@@ -325,7 +328,7 @@ impl Height {
                 signed.vote.kind == VoteKind::Precommit && signed.vote.value.is_some();
         }
         if outputs.iter().any(is_decision) {
-            self.phase = Phase::Decided;
+            self.phase = HeightPhase::Decided;
         }
         Ok(outputs)
     }
@@ -333,16 +336,16 @@ impl Height {
     /// The timeout of a step that has run out, or in which waiting is pointless. A timeout is safe
     /// at any moment.
     fn overdue(&self, cx: &Context, absent: &BTreeSet<PublicKey>) -> Option<Input> {
-        let Phase::Running(running) = &self.phase else { return None };
+        let HeightPhase::Running(running) = &self.phase else { return None };
         let (round, authority) = (running.engine.round(), &cx.section.authority);
         let pointless = |step| match step {
             // Once for each elder at most, or elders that think each other absent would spin.
-            Step::Propose => {
+            RoundStep::Propose => {
                 (round as usize) < authority.seats.len()
                     && absent.contains(self.inbox.proposers.of_round(round))
             }
-            Step::Prevote => false,
-            Step::Precommit => {
+            RoundStep::Prevote => false,
+            RoundStep::Precommit => {
                 let votes = self.inbox.ballots.of_round(round).map(|signed| signed.vote);
                 let nil = votes.filter(|v| v.kind == VoteKind::Precommit && v.value.is_none());
                 nil.count() >= authority.quorum()
@@ -356,7 +359,7 @@ impl Height {
     /// Sends again whatever a peer may lack. That includes other elders' votes, so that one who
     /// tells different elders different things is caught.
     fn tick(&mut self, cx: &mut Context, log: &mut Log) {
-        let Phase::Running(running) = &mut self.phase else { return };
+        let HeightPhase::Running(running) = &mut self.phase else { return };
         if cx.now < running.next_tick {
             return;
         }

@@ -28,7 +28,7 @@ pub struct VoteRecovery {
     retry_gap: Duration,
     satisfied: bool,
     /// Whether an earlier slot's vote recovery was satisfied already.
-    is_encore: bool,
+    is_repeat: bool,
 }
 
 impl VoteRecovery {
@@ -43,7 +43,7 @@ impl VoteRecovery {
             retry_at: None,
             retry_gap: FIRST_RETRY,
             satisfied: false,
-            is_encore: false,
+            is_repeat: false,
         };
         vote_recovery.ask(cx);
         vote_recovery
@@ -52,10 +52,10 @@ impl VoteRecovery {
     /// The section has moved on. If we may have been there before, asks again for the new slot.
     /// A liar who always claims to be ahead gains only one such delay.
     pub fn follow(self, cx: &mut Context) -> Option<Self> {
-        let again = !self.satisfied || !(self.ahead.is_empty() || self.is_encore);
-        let is_encore = self.satisfied || self.is_encore;
+        let again = !self.satisfied || !(self.ahead.is_empty() || self.is_repeat);
+        let is_repeat = self.satisfied || self.is_repeat;
         self.cancel(cx);
-        again.then(|| Self { is_encore, ..Self::new(cx) })
+        again.then(|| Self { is_repeat, ..Self::new(cx) })
     }
 
     /// Stops asking.

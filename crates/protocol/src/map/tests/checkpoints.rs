@@ -54,7 +54,7 @@ fn offer(map: &mut Map, past: &Past, step: &Arc<Certified>) -> Result<(), Reject
 fn a_map_that_no_proof_reaches_starts_from_the_checkpoint() {
     let (map, mut past) = Past::left_behind();
     assert_eq!(look_up(map.clone(), &past, ROOT.first()).0, Err(LookupError::Unproved));
-    let map = told(map, &past.notices(0));
+    let map = from_notices(map, &past.notices(0));
     past.age(ROOT, 1);
     let (result, map) = look_up(map, &past, ROOT.first());
     assert_eq!((result, head(&map)), (Ok(()), past.sections[&ROOT].head()));
@@ -66,7 +66,7 @@ fn an_old_checkpoint_that_comes_first_does_not_keep_a_blank_map_from_the_newest(
     let mut past = Past::new();
     let map = past.checkpointed();
     past.split(ROOT);
-    assert_eq!(told(map, &past.notices(0)).anchors(), past.checkpointed().anchors());
+    assert_eq!(from_notices(map, &past.notices(0)).anchors(), past.checkpointed().anchors());
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn s48_one_honest_member_keeps_a_map_from_a_false_checkpoint_however_many_others
         (0..20).map(|n| Contact::new(past.network(), &key("node", n), <_>::default(), 1));
     let contacts = Vec::from_iter(contacts.filter(|contact| keys.contains(&contact.peer.key)));
     for honest in &contacts {
-        let mut bench = Bench::new(&past, told(past.map(), &thief.notices(0)), 20);
+        let mut bench = Bench::new(&past, from_notices(past.map(), &thief.notices(0)), 20);
         for contact in &contacts {
             bench.resolver.book_mut().learn(past.network(), contact.clone());
         }
@@ -93,7 +93,7 @@ fn s48_one_honest_member_keeps_a_map_from_a_false_checkpoint_however_many_others
 fn a_checkpoint_that_most_paths_do_not_bear_out_is_not_taken() {
     let ((map, past), thief) = (Past::left_behind(), Past::invented(8).forgetful());
     for (liars, is_moved) in [(1, false), (2, false), (3, true)] {
-        let mut bench = Bench::new(&past, told(map.clone(), &thief.notices(0)), 4);
+        let mut bench = Bench::new(&past, from_notices(map.clone(), &thief.notices(0)), 4);
         bench.want(ROOT.first(), 0, Vec::new()).run(|who, address, since| {
             proof(if (0..liars).any(|n| is(who, n)) { &thief } else { &past }, address, since)
         });
@@ -120,17 +120,17 @@ fn s48_a_new_key_undoes_a_false_checkpoint_and_leaves_true_maps_alone() {
         (look_up(thief.checkpointed(), &thief, ROOT.first()).1, past.checkpointed());
     past.age(ROOT, 1);
     let notices = past.notices(1);
-    assert_eq!(told(misled.clone(), &past.notices(0)).anchors(), misled.anchors());
-    assert_eq!(head(&told(misled, &notices)), past.sections[&ROOT].head());
+    assert_eq!(from_notices(misled.clone(), &past.notices(0)).anchors(), misled.anchors());
+    assert_eq!(head(&from_notices(misled, &notices)), past.sections[&ROOT].head());
 
     for handovers in 0..2 {
         past.age(ROOT, handovers);
-        let honest = told(look_up(honest.clone(), &past, ROOT.first()).1, &notices);
+        let honest = from_notices(look_up(honest.clone(), &past, ROOT.first()).1, &notices);
         assert_eq!(honest.section(&ROOT.first()), Some(&past.sections[&ROOT]));
         // The new key has vouched for it once, and its thief cannot move it.
-        assert_eq!(told(honest.clone(), &thief.notices(1)).anchors(), honest.anchors());
+        assert_eq!(from_notices(honest.clone(), &thief.notices(1)).anchors(), honest.anchors());
     }
-    assert_eq!(told(past.map(), &thief.notices(2)).anchors(), past.map().anchors());
+    assert_eq!(from_notices(past.map(), &thief.notices(2)).anchors(), past.map().anchors());
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn s46_a_fork_by_elders_who_retired_before_the_checkpoint_is_only_logged() {
         let draft = crate::history::Draft { header, change: Change::empty().into() };
         let step = fork.cast.certify(draft).certified;
         assert_eq!(offer(&mut past.map(), &past, &step), Err(Rejected::Fork));
-        let mut map = told(past.map(), &past.notices(0));
+        let mut map = from_notices(past.map(), &past.notices(0));
         assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Retired));
         assert_eq!((map.forks().count(), map.retired_forks().count()), (0, 1));
         assert_eq!(map.anchors(), past.map().anchors());
@@ -177,11 +177,11 @@ fn no_checkpoint_silences_an_alarm_about_sitting_elders_or_clears_one() {
     past.idle(ROOT);
     let step = fork.hand_over(ROOT).certified;
     (0..8).for_each(|_| past.idle(ROOT));
-    let mut map = told(past.map(), &thief.notices(0));
+    let mut map = from_notices(past.map(), &thief.notices(0));
     assert_eq!(offer(&mut map, &past, &step), Err(Rejected::Fork));
     past.age(ROOT, 2);
     let map = look_up(map, &past, ROOT.first()).1;
-    assert!(told(map, &past.notices(1)).is_forked(&ROOT.first()));
+    assert!(from_notices(map, &past.notices(1)).is_forked(&ROOT.first()));
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn a_true_merge_is_no_alarm_in_a_map_that_has_skipped_only_one_side() {
     past.merge(ROOT);
     past.split(ROOT);
     past.age(prefix("1"), 1);
-    let mut map = told(map, &past.notices(0));
+    let mut map = from_notices(map, &past.notices(0));
     map.skip(&ROOT.last());
     assert_eq!(map.correct(past.network(), &past.correction(&ROOT.first(), 0)).ok(), None);
     assert_eq!(map.forks().count(), 0);
@@ -226,7 +226,7 @@ fn a_proof_is_cut_only_behind_both_what_is_kept_and_a_true_checkpoint() {
     for (notices, left) in cases {
         let mut proof_chain = ProofChain::default();
         past.steps.iter().for_each(|step| proof_chain.insert(step));
-        proof_chain.trim(&told(past.map(), &notices), 2);
+        proof_chain.trim(&from_notices(past.map(), &notices), 2);
         assert_eq!(proof_chain.proof(&past.sections[&ROOT].authority.id()).count(), left);
     }
 }

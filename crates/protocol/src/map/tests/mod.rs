@@ -151,12 +151,12 @@ impl Past {
 
     /// The map of a new client with a checkpoint of this moment.
     fn checkpointed(&self) -> Map {
-        told(Map::new(self.network()), &self.notices(0))
+        from_notices(Map::new(self.network()), &self.notices(0))
     }
 }
 
 /// What `map` is once its owner has had `notices`.
-fn told(mut map: Map, notices: &Notices) -> Map {
+fn from_notices(mut map: Map, notices: &Notices) -> Map {
     map.handle_notices(notices);
     map.recheck(None);
     map
@@ -164,7 +164,7 @@ fn told(mut map: Map, notices: &Notices) -> Map {
 
 /// `map` after lookups that have found no proof, for every address.
 fn skipped(map: Map, past: &Past) -> Map {
-    let mut map = told(map, &past.notices(0));
+    let mut map = from_notices(map, &past.notices(0));
     past.sections.keys().for_each(|prefix| map.skip(&prefix.first()));
     map
 }

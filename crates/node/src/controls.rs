@@ -1,7 +1,7 @@
 //! What a node's owner asks of it, which may change while it runs.
 //!
-//! Each order is a small file in the node's folder. So a command, the local page and an installer all
-//! give orders in the same way on every system, and only those who can write there can give any.
+//! Each control is a small file in the node's folder. So a command, the local page and an installer all
+//! set them in the same way on every system, and only those who can write there can set any.
 //!
 //! | file | |
 //! |---|---|
@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tracing::warn;
 
 use crate::Config;
-use crate::capacity::Space;
+use crate::capacity::MeasuredSpace;
 use crate::disk::blocking;
 
 const PAUSED: &str = "paused";
@@ -108,10 +108,10 @@ fn remove(dir: &Path, name: &str) -> io::Result<bool> {
     }
 }
 
-/// The orders in force.
+/// The controls in force.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Orders {
-    pub space: Space,
+pub(crate) struct Controls {
+    pub space: MeasuredSpace,
     pub monthly_traffic: Option<u64>,
     /// Up, then down.
     pub rates: [Option<u64>; 2],
@@ -122,7 +122,7 @@ pub(crate) struct Orders {
     pub folder: Condition,
 }
 
-impl Orders {
+impl Controls {
     /// Remembers the limits that the node is started with.
     pub fn at_start(config: &Config) -> io::Result<Self> {
         let dir = &config.dir;
@@ -138,7 +138,7 @@ impl Orders {
 
     fn read(dir: &Path) -> io::Result<Self> {
         Ok(Self {
-            space: Space::new(dir, Limit::Capacity.get(dir)?),
+            space: MeasuredSpace::new(dir, Limit::Capacity.get(dir)?),
             monthly_traffic: Limit::MonthlyTraffic.get(dir)?,
             rates: [Limit::Upload.get(dir)?, Limit::Download.get(dir)?],
             paused: is_paused(dir),
@@ -149,26 +149,26 @@ impl Orders {
     }
 }
 
-/// Sends `orders` anew every two seconds, for ever. A file that cannot be read changes nothing.
-pub(crate) async fn follow(dir: PathBuf, orders: &watch::Sender<Orders>) -> ! {
+/// Sends `controls` anew every two seconds, for ever. A file that cannot be read changes nothing.
+pub(crate) async fn follow(dir: PathBuf, controls: &watch::Sender<Controls>) -> ! {
     let mut was_failing = false;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let dir = dir.clone();
-        let look = move || (Condition::of(&dir), Orders::read(&dir), Condition::of(&dir));
+        let look = move || (Condition::of(&dir), Controls::read(&dir), Condition::of(&dir));
         let (before, found, folder) = blocking(look).await;
         if before == Condition::Gone || folder == Condition::Gone {
             // The limits have not been lifted just because their files are gone too.
-            orders.send_modify(|orders| orders.folder = Condition::Gone);
+            controls.send_modify(|controls| controls.folder = Condition::Gone);
             continue;
         }
         if let (Err(error), false) = (&found, was_failing) {
             warn!("cannot read its limits, and keeps the last ones: {error}");
         }
         was_failing = found.is_err();
-        orders.send_modify(|old| {
+        controls.send_modify(|old| {
             let new = found.unwrap_or(*old);
-            *old = Orders { leave: old.leave || new.leave, stop: old.stop, folder, ..new };
+            *old = Controls { leave: old.leave || new.leave, stop: old.stop, folder, ..new };
         });
     }
 }
