@@ -6,7 +6,7 @@ with their numbers, why we chose one, what failed, and our wrong guesses. For th
 "Trials before the code" are throwaway programs and models that were run on one shared machine before this repository
 existed. Their CPU figures vary by about 25%, and they cannot be rerun from here. Every other figure is of the commit
 that is named with it, and not of today's code. Figures from before [nineteen-elders.md](nineteen-elders.md) had at most 13 elders, unless they say otherwise.
-Reasoning that was never measured says so.
+Reasoning that was never measured says so. Older files use [words that the code no longer does](#old-words).
 
 | What went wrong, and how we look for it | |
 |---|---|
@@ -22,6 +22,7 @@ Reasoning that was never measured says so.
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
 | [v0.1.0.md](v0.1.0.md) | The first whole version, which later ones are measured against. |
 | [simplifying.md](simplifying.md) | What was merged, removed or left alone once the features were done. |
+| [words.md](words.md) | Replacing our private words with the field's. |
 
 | Sections and their history | |
 |---|---|
@@ -99,3 +100,54 @@ Reasoning that was never measured says so.
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |
+
+## Old words
+
+The journal keeps the words and the names of tests that it was written with. [words.md](words.md) says why they changed.
+
+| in the journal | in the code and the documents |
+|---|---|
+| absorb (an entry), absorber | merge commit (`Change::CommitMerge`), merge target |
+| aftermath | `RecentVotes` |
+| agenda | `PendingChanges` |
+| attendance | `MissedVotes` |
+| barren | a stalled source |
+| companions | `overlapping_adults` |
+| crowd (in the transport) | `PeerGroup`: members, or strangers |
+| door | `HandshakeLimiter` |
+| doubt, rumour | suspicion |
+| duty | the assigned share: a node's share by the signed state alone |
+| envoy | `MergeCoordinator` |
+| failing, sound (of a neighbour) | `fails_challenges`, `copies_count` |
+| farewell | `ElderExit` |
+| finding | an elder's observation |
+| gauge | `UplinkEstimator` |
+| go-between | forwarder |
+| hub | the transport's `Shared` |
+| in doubt (of a map) | `rests_on_replaced_key` |
+| keeper (of `dev`) | supervisor |
+| laggard, unfit | inactive, and then ranked last |
+| leads | bootstrap peers |
+| line, link (in the transport) | a connection (`Conn`), a peer's `Session` |
+| lineage | `ProofChain` |
+| lookout | `RelayMonitor` |
+| mandate, motion, order (of a re-founding) | its approval, its proposal, the root's signature |
+| mark | tip |
+| navigator | `Resolver` |
+| notice (between members) | a note's body (`NoteBody`) |
+| orders (of a node's owner) | controls |
+| petition, wish | a member's request (`MemberRequest`), its intent |
+| pledge | preparing a merge (`Change::PrepareMerge`) |
+| ration | quota |
+| recall | vote recovery |
+| review | refreshing the neighbours |
+| rival, rivals | a conflicting entry, a fork |
+| roll call | a heartbeat entry; before a re-founding or a seal, a quorum check |
+| room (a type) | `Quota`, `DiskBudget`, `BatchBudget`, `Permit`, `Capacity` |
+| shelf | `Storage` |
+| stance | `ConsentStatus` |
+| survey | set reconciliation with a neighbour; in a client, a scan of the network |
+| tour | a scan of the network |
+| vigil | `QuorumWatch` |
+| visit | a round of anti-entropy |
+| warden | one of the four nearest neighbours, who challenge a node |
