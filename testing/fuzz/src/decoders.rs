@@ -21,11 +21,11 @@ use sectionstore_sim::Message;
 
 use crate::private::file::Shape;
 use crate::private::folder::{self, Page, Run};
-use crate::private::frame::{self, Frame, Header};
+use crate::private::frame::{self, Frame, FrameHeader};
 use crate::private::reference::Reference;
 use crate::private::{chunk_file, range};
 use crate::stage::{STAGE, Task};
-use crate::{Entry, FileLink, Link, manifest::Manifest, pick};
+use crate::{FileLink, FolderEntry, Link, manifest::Manifest, pick};
 
 /// Gives none for input that it refuses.
 type Decoder = fn(&[u8]) -> Option<()>;
@@ -68,22 +68,22 @@ pub fn run(input: &[u8]) {
     }
 }
 
-fn framed<M: frame::Message + Clone + Debug + PartialEq>(input: &[u8]) -> Option<()> {
-    let (header, rest) = input.split_at_checked(Header::BYTES)?;
+fn framed<M: frame::FrameMessage + Clone + Debug + PartialEq>(input: &[u8]) -> Option<()> {
+    let (header, rest) = input.split_at_checked(FrameHeader::BYTES)?;
     let most = wire::max_message_bytes(STAGE.captured.params());
-    let header = Header::decode(header, most).ok()?;
+    let header = FrameHeader::decode(header, most).ok()?;
     assert!(header.len() <= most);
     // Both parts are cut from the end, so that a mutation need not get the message's length right.
     let (message, payload) = rest.split_at(rest.len().saturating_sub(header.payload_len));
     let message: M = frame::assemble(PROTOCOL, message, payload.to_vec().into()).ok()?;
     let [head, payload] = Frame::new(PROTOCOL, header.priority, message.clone()).parts;
-    let again = frame::assemble::<M>(PROTOCOL, &head[Header::BYTES..], payload);
+    let again = frame::assemble::<M>(PROTOCOL, &head[FrameHeader::BYTES..], payload);
     assert_eq!(again.unwrap(), message);
     Some(())
 }
 
 fn reply(input: &[u8]) -> Option<()> {
-    let reply = input.get(Header::BYTES..).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    let reply = input.get(FrameHeader::BYTES..).and_then(|bytes| postcard::from_bytes(bytes).ok());
     assert!(!matches!(reply, Some(Reply { response: wire::Response::Verified(_), .. })));
     framed::<Reply>(input)
 }
@@ -247,7 +247,8 @@ fn files() -> Vec<Vec<u8>> {
         samples.push([codec::encode(&(len, range)), slice.encoded.into()].concat());
     }
     for count in [2, 40] {
-        let entries = (0..count).map(|at| Entry { name: format!("{at:02}"), link: file.clone() });
+        let entries =
+            (0..count).map(|at| FolderEntry { name: format!("{at:02}"), link: file.clone() });
         let mut top = Bytes::new();
         let link = folder::build(&Vec::from_iter(entries), 1024, &mut |page| {
             top = page;

@@ -33,7 +33,7 @@ mod private {
 }
 extern crate self as sectionstore_client;
 use private::error::{Error, Flaw};
-use private::folder::Entry;
+use private::folder::FolderEntry;
 use private::link::{FileLink, FolderLink, Link};
 use private::{link, manifest};
 
