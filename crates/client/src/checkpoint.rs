@@ -44,8 +44,9 @@ impl Service<'_> {
         let scanned = self.client.scan_and_confirm().await?;
         let (mut notices, alarms) =
             (self.notices(last.as_ref()).await?, self.client.forks().await?);
-        // Every party that started from the old key's checkpoints gives up its map for the new key's
-        // first. Signed from a map that the thief has misled, that would carry off nearly all nodes.
+        // When the service's key is replaced, everyone who started from the old key's checkpoints
+        // takes the new key's first one in place of their map. If we signed that from a map which
+        // the thief has misled, nearly all nodes would follow the thief.
         let (epoch, map) = (Some(notices.service_key(network).epoch), self.client.map().await?);
         let is_untrusted = map.anchors().values().any(|it| it.epoch.is_some() && it.epoch < epoch);
         if is_untrusted && !self.trusts_map {

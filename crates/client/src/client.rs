@@ -36,9 +36,11 @@ use crate::map_file::MapFile;
 use crate::proofs::{ProofLog, Remembering};
 use crate::{ChunkSource, Error, Publisher, Reader, Sink, Stats};
 
-/// Each lookup may open a connection. This many cover 400 sections in a few round trips.
+/// Lookups under way at once, each of which may open a connection. This many cover 400 sections in
+/// a few round trips.
 const LOOKUPS_AT_ONCE: usize = 64;
-/// Each opens a connection to every elder, and too many handshakes at once would all be late.
+/// Sections that are being confirmed at once. Each takes a connection to every elder, and too many
+/// handshakes at once would all be late.
 const CONFIRMATIONS_AT_ONCE: usize = 32;
 /// A confirmation that takes longer is waiting for silent elders, and lets the next one begin.
 const CONFIRMATION_TURN: Duration = Duration::from_secs(2);

@@ -90,7 +90,8 @@ fn compare(
 }
 
 impl DiffItem {
-    /// What to look at first. Of runs that start alike that is the longer, which may have the other in it.
+    /// Which item to look at first. Of two runs that start with the same name it is the longer, as
+    /// that may contain the other.
     fn rank(&self) -> (&str, Reverse<Option<u64>>) {
         match self {
             Self::Run(run) => (run.first(), Reverse(Some(run.link.size.entries))),

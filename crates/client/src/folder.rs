@@ -199,8 +199,9 @@ fn emit_page(page: &Manifest, emit: Emit) -> Result<(String, FolderLink), Error>
     Ok((first, FolderLink { size, page: emit(page.encode())? }))
 }
 
-/// How many of `items` go in the next page: all if they fit, or else at least half as many as fit,
-/// up to the name with the least hash. That name is likely to win again when others come or go.
+/// How many of `items` go in the next page. If they do not all fit, the page is at least half full,
+/// and ends at the name with the least hash. This is content-defined chunking: when other names
+/// come or go, the page is likely to end at the same one.
 fn page_end<T: Serialize>(items: &[T], name: fn(&T) -> &String, room: usize) -> usize {
     let mut used = 0;
     let too_many = items.iter().position(|item| {

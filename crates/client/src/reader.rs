@@ -310,8 +310,9 @@ impl Reader {
     pub async fn data(&self, span: &Span, range: &Range<u64>) -> Result<Bytes, Error> {
         let part = span.part_of(range);
         let chunk_bytes = self.source.chunk_bytes() as u64;
-        // The length is only the link's claim, so asking for a whole chunk may bring a full one.
-        // A range brings no more than was asked for, and one byte more shows where the chunk ends.
+        // A link can lie about the length. Asking for a whole chunk could then bring far more bytes
+        // than expected, but a range brings no more than was asked for. So a short chunk is read as
+        // a range, with one byte more to show where it ends.
         let is_whole = part == (0..span.bytes) && span.bytes > chunk_bytes / 2;
         let end = part.end + u64::from(part.end == span.bytes && span.bytes < chunk_bytes);
         let slice = (!is_whole).then_some(part.start as u32..end as u32);

@@ -61,9 +61,9 @@ impl Branch {
         matches!(self, Self::Span(span) if span.is_data())
     }
 
-    /// Branches with the same identity have the same below them. The address alone would not do: a
-    /// file's bytes may equal a manifest, and a manifest that one parent misdescribes is refused there
-    /// but read under another.
+    /// Two branches with the same identity have the same chunks below them. The address alone would
+    /// not show that. A file's bytes may equal a manifest, and two parents may describe one
+    /// manifest differently, so that it is refused under one and read under the other.
     pub fn identity(&self) -> Hash {
         match self {
             Self::Span(span) => Hash::of("span", &(span.address, span.bytes, span.height)),

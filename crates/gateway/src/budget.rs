@@ -1,12 +1,14 @@
 //! The bounds on requests under way: on their memory, and on what they ask of the network.
 //!
-//! Both are queues, so that a burst only waits. A queue that keeps someone waiting for long means
-//! overload, and then newcomers do not join it. So the network stays as busy as is good for it,
-//! refusals are prompt, and they end when the queue has gone.
+//! Both are queues, so a short burst only has to wait. If someone has waited for long, the gateway
+//! is overloaded, and sheds load: new requests are refused at once and do not join the queue. So
+//! the network gets no more work than it can do, and the refusals end as soon as the queue has
+//! drained.
 //!
-//! A response *leases* the little memory that it cannot do without. For reading ahead it gets *loans*,
-//! without waiting or not at all. Loans take at most half of what leases leave, so however many
-//! requests wait for the network or for their readers, there is memory for one that the cache answers.
+//! Memory is given out in two ways. A [`Lease`] is the little that a response cannot do without,
+//! and it waits for that. A [`Loan`] is for reading ahead, and is granted at once or not at all.
+//! Loans take at most half of what leases leave. So however many requests wait for the network or
+//! for their readers, there is memory for one that the cache can answer.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,12 +23,14 @@ use crate::problem::Problem;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A wait this long means overload. A busy machine's hiccups are shorter.
 const OVERLOAD: Duration = Duration::from_millis(500);
-/// So does this wait for a turn, once there is next to nothing left to lend. Fast readers would then go
-/// block by block, which costs the network more just when it has the least to give. Likewise once three
-/// quarters of all memory are taken: the rest is left for what is in the cache.
+/// This shorter wait counts as an overload too, once there is almost no memory left to lend. Fast
+/// readers would then go block by block, which costs the network more just when it can least afford
+/// it. The same holds once three quarters of all memory are taken: the rest is kept for requests
+/// that the cache can answer.
 const CROWDED_OVERLOAD: Duration = Duration::from_millis(100);
-/// For this long after an overload, half of the loans count as that. At first a flood looks like a
-/// crowd of slow readers, who must be let in. But a flood that comes back should not get so far again.
+/// For this long after an overload, the shorter wait already applies when half of the loans are
+/// out. At first a flood looks like many slow readers, who must be let in. But a flood that comes
+/// back should be stopped sooner.
 const FLOOD_LASTS: Duration = Duration::from_secs(2);
 /// The most stalled readers that one request ends. Usually the first makes room enough.
 const RECLAIMS: u32 = 20;
@@ -44,8 +48,9 @@ const BYTES_PER_NODE: usize = 4 << 20;
 const QUIET_BYTES_PER_NODE: usize = BYTES_PER_NODE / 8;
 /// About a round trip.
 const LOOK_FOR_QUIET_EVERY: Duration = Duration::from_millis(50);
-/// So much of large fetches may stand in the queue for turns, and the rest wait before it. A reader
-/// who goes block by block queues many times, and must not find a flood of chunks ahead each time.
+/// At most so many bytes of large fetches stand in the queue for the network, and the rest wait to
+/// join it. A reader who goes block by block queues many times, and must not find a flood of whole
+/// chunks ahead each time.
 const LARGE_QUEUED_BYTES: usize = BYTES_PER_NODE / 4;
 /// A smaller network, or one that is not known yet, counts as this many nodes.
 const LEAST_NODES: usize = 16;

@@ -31,7 +31,8 @@ use crate::health::{MemberAnswers, NetworkHealth, SectionCondition};
 
 const TICK: Duration = Duration::from_secs(1);
 const ELDERS_EVERY: Duration = Duration::from_secs(15);
-/// Unless someone has looked at the picture since it was drawn.
+/// How often the picture of the network is drawn anew. It is drawn sooner if someone has looked at
+/// it since the last time.
 const DRAW_EVERY: Duration = Duration::from_secs(15);
 /// How much more often a section is counted if it has changed or is not sound.
 const TROUBLE_WEIGHS: u32 = 10;
@@ -53,8 +54,8 @@ const FOR_PAGE: Pace = Pace {
     count_every: Duration::from_secs(2),
     each_member_takes: Duration::from_millis(20),
 };
-/// This takes 21 minutes, and the alert for sections without news waits for 30. Prometheus itself
-/// gives up on a figure that is five minutes old.
+/// At this pace a round of all members takes 21 minutes, and the alert for sections without news
+/// waits for 30. Prometheus itself drops a figure that is five minutes old.
 const FOR_METRICS: Pace = Pace {
     lasts: Duration::from_secs(300),
     count_every: Duration::from_secs(60),

@@ -34,7 +34,8 @@ const CURRENT_FOR: Duration = Duration::from_secs(5);
 const CONFIRM_EVERY: Duration = Duration::from_secs(2);
 /// How soon a section is taken up once it is wanted.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// So many sections of 19 elders cost 600 calls a second. Names in others are never current.
+/// The most sections whose names are followed. With 19 elders they cost 600 calls a second. Names
+/// in other sections are never current.
 const MOST_SECTIONS: usize = 64;
 /// A network with no more is followed whole, so that even a name's absence is known at once.
 const FEW_SECTIONS: usize = 8;
@@ -79,8 +80,10 @@ struct LastSeen {
 }
 
 impl LastSeen {
-    /// Whether a state that the client has given since `asked` may be from before this one. The client's map
-    /// itself goes back only when it finds that it was misled, and then this must go too.
+    /// Whether this may be newer than a state of `generation`, which the client was asked for at
+    /// `asked`. If this was known before that question, the client's answer wins even if it is
+    /// older: the client's map goes back only when it finds that it was misled, and then we must
+    /// too.
     fn may_be_after(&self, generation: Generation, asked: Instant) -> bool {
         self.generation >= generation && self.at >= asked
     }

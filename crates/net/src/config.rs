@@ -20,8 +20,8 @@ pub enum PartyRole {
     Client,
 }
 
-/// Whether a client is going round the whole network. It then keeps no new connection for later, as
-/// those to all elders would take 500 MB. Clones share the answer.
+/// Whether a client is scanning every section. It then keeps no new connection for later, as
+/// connections to all elders would take 500 MB. Clones share the answer.
 #[derive(Clone, Debug, Default)]
 pub struct Scanning(Arc<AtomicUsize>);
 

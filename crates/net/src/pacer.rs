@@ -36,8 +36,8 @@ const PIECE: Duration = Duration::from_millis(10);
 const MIN_PIECE_BYTES: usize = 1200;
 /// How far those who never wait can push back those who do.
 const MAX_DEBT: Duration = Duration::from_secs(2);
-/// For this long readers who come to a link may have all of it. They come in bursts, and repair
-/// has the time between those.
+/// When readers begin to use the uplink, they may have all of it for this long. They come in
+/// bursts, and repair has the time in between.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// Packet headers add about a twentieth, and the limit is meant for the wire.
 const OVERHEAD: f64 = 1.05;

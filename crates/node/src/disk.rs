@@ -26,7 +26,8 @@ const FULL_RETRY: Duration = Duration::from_secs(1);
 
 /// A read that takes longer than this has moved a head, or has waited for other work on the disk.
 const SEEK: Duration = Duration::from_millis(4);
-/// After one, the scrub rests for so many times as long. It thus takes a fifth of such a disk at most.
+/// After such a slow read, the scrub rests for this many times as long. So it keeps a spinning disk
+/// busy for a fifth of the time at most.
 const SCRUB_REST: u32 = 4;
 /// A bad sector can take half a minute, and a write of the next chunk would wait out the rest too.
 const LONGEST_SCRUB_REST: Duration = Duration::from_secs(1);

@@ -158,9 +158,9 @@ pub(crate) async fn publish(dir: PathBuf, mut status: watch::Receiver<Status>) {
     let mut failing = false;
     loop {
         let mut error = write_latest(&dir, &mut status).await.err();
-        // Windows may refuse to replace a file that is being read, as `node leave` does all the time.
-        // No later version makes up for the last, and only that keeps a node that has left from
-        // joining again at the next boot.
+        // Windows may refuse to replace a file that is being read, and `node leave` reads this one
+        // all the time. So the write is retried. It matters for the last status of a run: only that
+        // keeps a node that has left from joining again at the next boot.
         for _ in 0..RETRIES {
             if error.is_none() {
                 break;

@@ -9,7 +9,8 @@ use crate::{Hash, Network, SecretKey, Signature};
 /// What elders send each other to decide one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// The sender has started the height for this, and a proposer with nothing better adopts it.
+    /// The sender has started the height in order to decide this draft. A proposer that has no
+    /// draft of its own proposes this one.
     Work(Draft),
     /// The sender wants a height, even an empty one, to see who still votes.
     Heartbeat(Slot),
@@ -86,7 +87,8 @@ pub enum Input {
     Proposal { proposal: Proposal, valid: bool },
     /// Another elder's vote.
     Vote(SignedVote),
-    /// A quorum's prevotes for one draft. They count even if some voter told us otherwise.
+    /// A quorum's prevotes for one draft, which Tendermint calls a polka. They count even if one of
+    /// those voters has already sent us a different prevote.
     Polka(Vec<SignedVote>),
     /// Votes of more than f elders in a round far ahead of ours.
     Skip(Vec<SignedVote>),

@@ -136,8 +136,9 @@ impl Statement for NameGranted<'_> {
     const PURPOSE: &'static str = "name";
 }
 
-/// The stamp of a version's chunk would not do as its signature: a publisher stamps whatever file it
-/// is given, and a gateway whatever is uploaded.
+/// What a publisher signs of a version. The stamp on the version's chunk would not do instead: a
+/// publisher stamps whatever file it is given, and a gateway whatever is uploaded, so anyone could
+/// have a version of their own stamped.
 #[derive(Serialize)]
 pub(crate) struct Published<'a>(&'a Name, u64, &'a [Address], &'a Bytes, u64);
 

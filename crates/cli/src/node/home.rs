@@ -23,7 +23,8 @@ pub fn default_dir() -> PathBuf {
     chosen().unwrap_or_else(|| home().join("node"))
 }
 
-/// The guide's commands say `--dir node`, which is wrong for those who have joined by the questions.
+/// Fails if `dir` is probably a mistake. The guide's commands say `--dir node`, but a volunteer who
+/// joined through the setup dialogue has the node's folder elsewhere.
 pub fn ensure_not_mistaken(dir: &Path) -> Result<()> {
     match chosen() {
         Some(own) if !dir.exists() && own.exists() => {

@@ -15,7 +15,8 @@ const KIND: &str = "invite";
 const MAX_FILE_BYTES: u64 = 64 << 10;
 /// The first line of an invite is longer than this, and a word such as "invite2027" is not.
 const LEAST_START: usize = 30;
-/// E-mail breaks lines before this. After so short a start the rest is on its way, and nothing is wrong.
+/// E-mail breaks lines before this column. So a shorter piece of an invite is no error: more lines
+/// are about to be pasted.
 const MAIL_COLUMNS: usize = 80;
 
 /// The lines of an invite so far.

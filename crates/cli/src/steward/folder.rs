@@ -195,8 +195,9 @@ impl Steward {
         self.notices.merge(&self.network, &theirs.root_alone());
     }
 
-    /// Makes ready to sign a steward's notice that is later than the network's, `theirs`. If that was
-    /// not signed here, building on it would put the steward's name to a thief's words.
+    /// Prepares to sign a steward's notice that is later than the network's, `theirs`. If that one
+    /// was not signed from this folder, it may be a thief's, and building on it would make the
+    /// steward sign the thief's changes.
     pub fn catch_up(&mut self, theirs: &Notices, overrule: bool) -> Result<()> {
         self.take_roots(theirs);
         self.ensure_current()?;

@@ -172,8 +172,8 @@ impl Holdings<'_> {
         self.chunks.as_ref().is_some_and(|chunks| chunks.contains_key(chunk))
     }
 
-    /// The copies that count: those of `unproved` that the member proves, and the listed ones,
-    /// of which it `must_prove` some too.
+    /// The member's copies that count. One of `unproved` counts only if the member proves it. One
+    /// that it has listed counts on its word, unless `must_prove` picks it.
     async fn confirm(
         &mut self,
         nodes: &impl Nodes,

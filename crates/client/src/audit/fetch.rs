@@ -37,9 +37,9 @@ struct Wanted {
     due: u32,
 }
 
-/// The ancestors of `head` by their hashes, those on sealed branches too. They go back to the
-/// `junctions`, or as far as any member of the `heads` gives them. Those that lie `old` entries
-/// back or more are not insisted on.
+/// Fetches the ancestors of `head`, those on sealed branches too, and gives them by their hashes.
+/// It stops at the `junctions`, or where no member of the `heads` has any more. It does not insist
+/// on entries that lie `old` entries back or further, which nodes may have dropped.
 pub(super) async fn entries(
     nodes: &impl Nodes,
     network: &Network,
@@ -123,8 +123,9 @@ async fn page(
     None
 }
 
-/// As much of `page` as is the certified chain that ends in `last`. Certificates are not hashed,
-/// so unchecked, one liar could make a sound history look broken.
+/// The part of `page` that is a certified chain ending in `last`. An entry's hash does not cover
+/// its certificate. So if certificates were not checked here, one liar could make a good history
+/// look broken.
 fn genuine(network: &Network, mut last: Hash, page: Vec<Entry>) -> Vec<Entry> {
     let follows = |entry: &Entry| {
         let expected = std::mem::replace(&mut last, entry.header().parent);

@@ -42,8 +42,8 @@ enum RecordItem {
 }
 
 impl Records {
-    /// An entry with this many after it may be gone for its age. Half of what nodes keep leaves room
-    /// for those that count otherwise, or are still fetching.
+    /// An entry with this many after it may be missing because nodes have dropped it. It is half of
+    /// what nodes keep, as they do not all count alike, and some are still fetching.
     pub(super) fn old(&self) -> u32 {
         self.nodes_keep.unwrap_or(KEEP_ENTRIES) / 2
     }

@@ -29,7 +29,8 @@ use crate::reader::walk;
 use crate::tree::{Below, Branch, SeenManifests};
 use crate::{Error, FileLink, Link, Reader};
 
-/// So that a line with many unavailable manifests does not hold up all the others.
+/// Lines are walked side by side, so that one with many unavailable manifests does not hold up all
+/// the others.
 const LINES_AT_ONCE: usize = 4;
 /// The spared chunks whose paths are remembered, to give each line an example.
 const EXAMPLES: usize = 16_384;

@@ -40,9 +40,9 @@ const QUEUED_BYTES: usize = 32 << 20;
 const READS_AT_ONCE: usize = 32;
 /// Reading ahead takes no more of those.
 const READS_AHEAD_AT_ONCE: usize = 8;
-/// By then the network would have answered too.
+/// How long a read waits for the disk alone. By then the network would have answered too.
 const READ_WITHIN: Duration = Duration::from_millis(500);
-/// So that a full disk costs next to no processor.
+/// The pause after a failed write, so that a full disk costs next to no processor time.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// It may be absent, and then has nothing.

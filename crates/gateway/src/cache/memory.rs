@@ -1,9 +1,9 @@
 //! Verified bytes in memory, in three pools that share one bound.
 //!
-//! A full pool of chunks or of manifests takes a new one only on probation, so a crawler that reads
-//! everything once does not push out what is popular. Probation is over in a second or so on a busy
-//! gateway. So chunks that were read ahead wait for their readers in a queue of their own, and only
-//! then begin it.
+//! A full pool of chunks or of manifests keeps a new entry only if it is read again soon, so a
+//! crawler that reads everything once does not push out what is popular. On a busy gateway "soon"
+//! is about a second, which is too short for a chunk that was read ahead. So those wait for their
+//! readers in a pool of their own, and move to the main one when they are read.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Mutex, MutexGuard};

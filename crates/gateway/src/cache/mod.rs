@@ -145,8 +145,8 @@ impl Cache {
                 let (fetch, _seat) = self.join(key, len, FetchCause::Reader);
                 fetch.await
             }
-            // This was its second read, which lets it stay when its probation ends. Or else it was being
-            // read ahead, and not in vain.
+            // A reader who joined a fetch under way is the chunk's second, which keeps it in the
+            // cache. Or the fetch was reading ahead, and this shows that it was of use.
             Ok(bytes) if seat.came_late => Ok(self.tiers.take(key).unwrap_or(bytes)),
             fetched => fetched,
         }

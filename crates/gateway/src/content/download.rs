@@ -33,15 +33,16 @@ pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 const PROOF_BYTES: u64 = 512 * 1024;
 /// The window grows by this many bytes for each that the reader takes.
 const GROWTH: u64 = 2;
-/// It shrinks by a factor of e while the reader keeps us waiting this long. So it settles at what
-/// the reader takes in half a second. Waiting for the network does not count, so a slow network
-/// widens it.
+/// The window shrinks by a factor of e while the reader keeps us waiting this long. So it settles
+/// at what the reader takes in half a second. Waiting for the network does not count, so a slow
+/// network widens it.
 const DECAY: Duration = Duration::from_millis(250);
 /// The most that is read ahead for a fast reader of a large file.
 const FAR_BYTES: u64 = 32 << 20;
-/// That is at most so many times what the reader has taken, which bounds the cost of one who leaves.
+/// Reading far ahead is limited to this many times what the reader has taken so far, which bounds
+/// the waste if the reader leaves.
 const FAR_GROWTH: u64 = 16;
-/// And at most what it takes in this time.
+/// Reading far ahead is also limited to what the reader takes in this time.
 const FAR_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct Download {

@@ -1,8 +1,9 @@
-//! Who has to go without in an overload.
+//! Load shedding by source: whose requests are refused in an overload.
 //!
-//! Links cost nothing to make up, so one stranger can fill the queues of the [`Budget`]. A source may
-//! have any share of them while it holds up nobody else, as a proxy is one source too. But in an
-//! overload, the request of a modest source ends all that a greedy one has waiting.
+//! Links cost nothing to make up, so one stranger can fill the queues of the [`Budget`]. A source
+//! may use any part of them while it holds up nobody else, since a proxy with many readers is one
+//! source too. But in an overload, a request from a source with few waiting cancels all that a
+//! source with many has waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -38,8 +39,8 @@ struct WaitingBySource {
 struct Counted<'a>(&'a Fairness, Source);
 
 impl Fairness {
-    /// Waits for `answer`, unless `source` is to go without. One that `is_popular` may wait even in an
-    /// overload.
+    /// Waits for `answer`, unless the requests of `source` are being shed. One that `is_popular`
+    /// may wait even in an overload.
     pub async fn wait<T>(
         &self,
         source: Source,

@@ -1,4 +1,4 @@
-//! Which requests are no first reads, even if the cache cannot answer them just now.
+//! Recognises requests for popular records, even if the cache cannot answer them just now.
 //!
 //! A flood can turn a cache over several times a second, and so evict even a popular record. If that
 //! were then shed like any miss, it would never get back in. Fetching it costs little, as all who ask
@@ -12,7 +12,8 @@ use tokio::time::Instant;
 
 /// A request counts for less by a factor of e after this long, so a count is about a rate a second.
 const DECAY: Duration = Duration::from_secs(1);
-/// So a flood must repeat itself this often to get past the shedding.
+/// The count from which a request is popular. A flood must repeat each request this often to get
+/// past the load shedding.
 const POPULAR: f64 = 8.0;
 /// Several seconds of all that a gateway can serve.
 const REQUESTS: usize = 8192;

@@ -21,7 +21,8 @@ use crate::deny::DenyList;
 
 /// Walks of other trees than the collection. Each may take 30 MiB.
 const WALKS_AT_ONCE: usize = 4;
-/// Then such a walk makes way. The next path in its tree begins it again, from the cache.
+/// After this long, the walk of a tree other than the collection makes way for the next. Another
+/// request for a path in that tree starts it again, and what it has read is then in the cache.
 const LONGEST_WALK: Duration = Duration::from_secs(600);
 /// A tree is walked again after this, for what the cache has lost. The rest costs the network nothing.
 const AGAIN_AFTER: Duration = Duration::from_secs(6 * 3600);
@@ -31,7 +32,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 const WIDTH_PER_NODE: usize = 2;
 /// 10,000 manifests a second, which a disk can still write.
 const MOST_WIDTH: usize = 1024;
-/// That of another tree, which overdraws its allowance by so many at most.
+/// The manifests that the walk of any other tree asks for at once. It can overdraw its allowance by
+/// at most so many.
 const OTHER_WIDTH: usize = 64;
 /// The trees that are remembered as walked.
 const TREES: usize = 4096;

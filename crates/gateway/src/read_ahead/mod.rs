@@ -4,7 +4,8 @@
 //! It begins only once the reader's own bytes have come, and while the network is quiet. How much it may
 //! fetch in vain is bounded by the cache's allowances, which real reads fill. This part decides what to spend them on.
 //!
-//! Runs are followed by what is asked for, and not by who asks, so readers may share an address.
+//! A run of pages is recognised from the paths that are asked for, and not from who asks. So it
+//! works when many readers share one IP address.
 
 mod folders;
 mod order;
@@ -34,11 +35,13 @@ const MOST_BYTES: u64 = 8 << 20;
 const WORTHWHILE_FOR: Duration = Duration::from_secs(10);
 /// Nobody looks at a page for less.
 const GLANCE: Duration = Duration::from_millis(250);
-/// So many pages in a row without a glance show a crawler. A person who leafs through rarely gets there.
+/// So many pages in a row, each left sooner than [`GLANCE`], show a crawler. A person who leafs
+/// through rarely gets there.
 const CRAWL_PAGES: u32 = 3;
 /// After a first page, it is a guess that the next one is wanted. A source has this many guesses.
 const GUESSES: u32 = 16;
-/// It gains so many whenever it does turn from a first page. So guessing goes on if a quarter come true.
+/// A source earns this many guesses each time that it does go on from a first page. So guessing
+/// goes on if a quarter of the guesses come true.
 const GUESSES_PER_TURN: u32 = 4;
 /// So many ranges, each starting where the last ended, show that a file is read from front to back.
 const SEQUENTIAL_RANGES: u32 = 3;

@@ -1,4 +1,4 @@
-//! Keeps handshakes from feeding on a shortage of processor time.
+//! Limits our own handshakes, so that a shortage of processor time does not cause more of them.
 //!
 //! A handshake costs as much as about a hundred small messages. When machines are starved, peers look
 //! silent and dials time out, so more are made and all that work is wasted. The time that our own
@@ -19,8 +19,8 @@ const LEAST_TIMEOUT: Duration = Duration::from_secs(4);
 const MOST_PATIENT_RTT: Duration = Duration::from_millis(666);
 /// Bounds what peers that answer slowly on purpose can make us wait for others.
 const SLOWEST: Duration = Duration::from_secs(4);
-/// A node's dials under way, and the least time after which one that is late gives up its turn,
-/// though not its try. So dead peers hold up nobody for long.
+/// How many dials a node has under way at once, and the least time after which a slow one stops
+/// counting towards that limit. It is not cancelled then. So dead peers hold up nobody for long.
 const NODE_TURNS: (usize, Duration) = (4, Duration::from_millis(50));
 /// The same for a client. A reader waits for each of its dials, so there are as many as fill a core
 /// over home links. But a client that hears no answers begins only 256 a second.

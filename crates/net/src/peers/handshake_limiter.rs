@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 /// Handshakes are counted anew this often.
 const PERIOD: Duration = Duration::from_secs(10);
-/// So many in a period are no load. A whole section dials a new elder with fewer.
+/// Up to this many handshakes in a period, nobody is limited. A whole section dials a new elder
+/// with fewer.
 const CALM: usize = 128;
 /// Beyond that, a source may have this many divided by the total: 64 at first, and 8 at 1,024.
 const SHARED: usize = 64 * CALM;

@@ -99,8 +99,9 @@ impl Usage {
         (keys.amount, keys.parts.get(key).map_or(0, |claims| claims.amount))
     }
 
-    /// The claim to end for `amount` more. Its holder has more than the claimant would then have,
-    /// so two equals never take turns. The newest has moved the fewest bytes.
+    /// The claim to cancel in order to make room for `amount`. Its holder must have more than the
+    /// claimant would then have, so that two equals do not keep evicting each other. Of its claims
+    /// the newest goes, as that has moved the fewest bytes.
     fn victim(&self, source: Source, key: &PublicKey, amount: usize) -> Option<ClaimId> {
         let (of_source, of_key) = self.held(source, key);
         let others = self.sources.iter().filter(|(_, keys)| keys.amount > of_source + amount);

@@ -22,7 +22,7 @@ use crate::shared::Shared;
 
 /// Handshakes that others may have under way. Beyond half, they must prove their address first.
 const MAX_HANDSHAKES: usize = 128;
-/// Those under way get this long to finish before the endpoint is replaced.
+/// Handshakes under way get this long to finish before the endpoint is replaced.
 const LAST_HANDSHAKES: Duration = Duration::from_millis(500);
 /// Who pays for the handshakes of unproved addresses, or anyone could have another shut out.
 const UNPROVED: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::UNSPECIFIED));

@@ -20,14 +20,17 @@ use crate::sync::lock;
 
 /// A node closes an unused connection that it dialled after this long, as each costs keep-alives.
 const NODE_LINGER: Duration = Duration::from_secs(30);
-/// A reader would notice the handshake, so a client waits longer.
+/// How long a client keeps an unused connection. It is longer, as a reader would notice a new
+/// handshake.
 const CLIENT_LINGER: Duration = Duration::from_secs(300);
-/// Either does not wait if it has only asked the way, or how the node is. That goes round all of the network, and
-/// this ends the connection before its first keep-alive.
+/// How long either keeps a connection that has carried only a lookup or a question about the node's
+/// health. Those go to nodes all over the network, and this closes the connection before its first
+/// keep-alive.
 const GLANCE_LINGER: Duration = Duration::from_secs(4);
 /// During a [scan of the network](crate::Scanning), which makes a thousand connections a second.
 const SCAN_LINGER: Duration = Duration::from_secs(1);
-/// Closing is left to the side that dialled. This is for one that never does.
+/// How long an unused connection that a peer has dialled is kept. Closing is the dialler's job, so
+/// this is only for one that never does it.
 const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
 
 /// Adds a new connection to its peer's session, and serves it in the background.

@@ -1,8 +1,8 @@
 //! The replies that one node owes us, and when they will have come.
 //!
-//! A node sends one reply after the other. So each begins when the one before it has ended, but no
-//! sooner than a round trip after its call. Reports of [`Progress`] say how far they have really got.
-//! Without those, a reply is seen only when it is whole.
+//! A node sends its replies one after the other. So each is expected to begin when the one before
+//! it has ended, but no sooner than a round trip after its call. If the driver reports
+//! [`Progress`], that corrects the estimate while a reply is arriving.
 
 use std::time::Duration;
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use crate::{PublicKey, Time};
 
-/// So many publishers can spend their credit at once before one of them is refused.
+/// A publisher's credit is this fraction of the holder's room. So this many publishers can spend
+/// theirs at once before one is refused.
 const SHARES: u64 = 64;
 /// How long credit lasts. At a terabyte a day, a node of 25,000 gains 2 MB in this time.
 const LASTS: Duration = Duration::from_secs(600);

@@ -85,14 +85,16 @@ impl Publish {
         {
             return Some(Ok(*head));
         }
-        // More than f include an honest one. Whoever is at another generation may know better or worse.
+        // The version is refused only if more than f elders say so, as one of those is honest. They
+        // must be at our generation: a refusal from any other says nothing about this state.
         let refusers = |why: Invalid| {
             let said = |key| self.refusals.get(key) == Some(&(section.tip(), why));
             section.authority.seats.iter().filter(|seat| said(&seat.key)).count()
         };
         let mut reasons = self.refusals.values().map(|(_, why)| *why);
         let why = reasons.find(|why| refusers(*why) > section.authority.tolerated())?;
-        // They and the map may all be one entry behind, while another elder has taken the version.
+        // Those elders and our map may all be one entry behind, and that entry may have this very
+        // version. So the refusal counts only once the generation is confirmed.
         if self.confirmed == Some(section.tip()) {
             return Some(Err(PublishError::Refused(why)));
         } else if !std::mem::replace(&mut self.is_confirming, true) {

@@ -45,7 +45,7 @@ const OUTWARD_WIDTH: usize = 4;
 /// to the holders within seconds.
 const FORMER_HOLDERS: usize = 4;
 
-/// Shared work that a pass asks for at most once.
+/// Whether this pass has had the map refreshed. It does so at most once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Refresh {
     #[default]
@@ -301,7 +301,8 @@ impl Read {
         let (keepers, mut members) = cx.members_in_order(section);
         if self.pass.refresh != Refresh::Done || !self.has_failed(cx) {
             let near = members.len().min(keepers + self.stood_in_for + BEYOND);
-            // One that is older than all but one of those ahead of it was a holder before they came.
+            // Beyond the near members, only former holders are asked. A member probably was one if
+            // it is older than all but one of those ahead of it.
             let mut oldest = [Generation::MAX; 3];
             let former = members.iter().enumerate().filter(|(rank, member)| {
                 let was_holder = member.since < oldest[1];

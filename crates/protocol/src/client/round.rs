@@ -4,11 +4,11 @@
 //! generation's elders has signed a [`Confirmation`] of it. That generation was then current at
 //! some moment after the nonce was made. The nonce covers a hash from each operation that waits.
 //!
-//! Elders sign for the generation that *they* are at, and a busy section moves on while the client
-//! fetches it. So a round keeps every signature and every generation that it sees, in whichever
-//! order they come. Each time that it learns of a new generation, it asks all elders and looks the
-//! section up in the same instant, so that the answers meet even if a round trip takes longer than
-//! an entry.
+//! Elders sign for the generation that *they* are at, and a busy section may move on while the
+//! client is still fetching the last state. So a round keeps every signature and every state that
+//! it sees, in whichever order they come, until a quorum matches one state. Whenever it learns of a
+//! new generation, it asks all elders and looks the section up at the same instant. The two answers
+//! are then for the same generation, even if entries come faster than round trips.
 //!
 //! A client may be unable to reach a quorum of elders that can reach each other. So those who are
 //! late are also asked through one who has signed.
@@ -137,7 +137,8 @@ impl Round {
             _ => None,
         };
         self.file(rcx.network, elder, tip, signature);
-        // Only more than f make sure of an honest one, so liars cause no lookups here.
+        // Only if more than f elders are ahead is one of them sure to be honest. So liars alone
+        // cause no lookup here.
         if self.elders_ahead().len() > self.latest.section.authority.tolerated() {
             self.look_up(rcx);
         }

@@ -28,12 +28,13 @@ const SAMPLES: u32 = 8;
 const DRIFT: (f64, f64) = (0.003, 0.01);
 /// Without a sample for this long, an estimate is no more certain than a guess.
 const FADE: Duration = Duration::from_secs(300);
-/// It is still a better guess than the typical one, as a home's link seldom changes. In a large network
-/// most nodes are asked seldom.
+/// How long a node's estimate is kept. An old one is still a better guess than the typical one, as
+/// a home's connection seldom changes, and in a large network most nodes are seldom asked.
 const MEMORY: Duration = Duration::from_secs(24 * 3600);
 /// A client's transport closes a connection that has been unused for this long.
 const CONNECTED: Duration = Duration::from_secs(300);
-/// A node that was overtaken is taken to have needed this many times as long as it was given.
+/// When a hedged request wins, the slower node's time is not known. It is taken to be this many
+/// times what it had taken so far.
 const OVERTAKEN: f64 = 1.5;
 /// The least time between two calls to a node of which the second is a probe, and the same if it is
 /// suspected. A probe is a leaf, so this bounds what a slow home's link pays for them.
@@ -43,7 +44,8 @@ const LATENESS: (f64, f64) = (1.25, 2.0);
 /// That factor rises by this much with each hedge that loses its race, and falls by that much with each
 /// stripe that needs none. So about one stripe in twenty-five is fetched twice for nothing.
 const LATENESS_STEPS: (f64, f64) = (0.025, 0.001);
-/// By then a dead member is usually removed. One that is only far away goes by its speed again.
+/// How long a silent node stays suspected. By then a dead member has usually been removed, and one
+/// that is only far away is judged by its speed again.
 const SUSPICION: Duration = Duration::from_secs(15);
 /// Each further chance for a liar costs a wasted chunk.
 const BAN: Duration = Duration::from_secs(600);
@@ -193,7 +195,7 @@ impl Speeds {
         self.lateness = (self.lateness + step).clamp(LATENESS.0, LATENESS.1);
     }
 
-    /// Whether a read may count on `key` for a chunk in whose order it has this `place`.
+    /// Whether `key` is likely to have a chunk for which it has this `place` in the order.
     pub fn is_likely_to_have(&self, key: &PublicKey, place: Rank) -> bool {
         let hits = self.nodes.get(key).map(|node| node.hits).unwrap_or_default();
         match place {
@@ -203,8 +205,8 @@ impl Speeds {
         }
     }
 
-    /// `key` has had a chunk in whose order it has this `place`, or has not. A miss counts double, so
-    /// it is relied on while it has two in three.
+    /// Records whether `key` had a chunk for which it has this `place` in the order. A miss counts
+    /// double, so it is relied on while it has two chunks in three.
     pub fn note_copy(&mut self, key: PublicKey, place: Rank, has: bool) {
         if place != Rank::Holder {
             let hits = &mut self.node(key).hits[usize::from(place == Rank::Beyond)];

@@ -10,8 +10,9 @@
 //! together, or the reader's own link is full, nothing is fetched twice. Where the driver reports how
 //! replies are arriving, a stripe is hedged as soon as others would deliver it much sooner.
 //!
-//! A read relies on no source that may well fail it. To find out when that has changed, it asks
-//! one of them for a few bytes that another is asked for too. Nothing waits for that *probe*.
+//! A read gives no stripe to a source that is suspected or often lacks the chunk. To notice when
+//! such a source has recovered, it sometimes probes one, by asking for a few bytes that another
+//! source is asked for too. Nothing waits for that answer.
 //!
 //! Striping gives bytes or gives up. Looking further is left to the plain
 //! [`Read`](super::read::Read) that then takes over.

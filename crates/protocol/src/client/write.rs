@@ -172,8 +172,9 @@ impl Write {
         (self.tries, self.retry_at) = (0, cx.shared.now);
     }
 
-    /// Lets the transfer to the fifth holder run on. Nobody will be left to act on a late
-    /// invitation, so one that is slow to answer gets a new chunk unasked.
+    /// Ends the write, and lets the transfer to the fifth holder run on. If that holder has not yet
+    /// said whether it has room, nothing will be left to act on its answer, so it is sent the chunk
+    /// without waiting.
     fn finish(&mut self, cx: &mut Cx, proof: WriteProof) -> WriteProof {
         let lacks = |holder: &Holder| {
             holder.direct == HolderStage::Asked
@@ -336,7 +337,8 @@ impl Write {
         if direct == HolderStage::Invited {
             self.call(cx, key, Way::Direct, HolderStage::Sending);
         }
-        // One that has since invited them directly may be counted on for that alone.
+        // If the holder has meanwhile asked for the bytes directly, that is enough, unless the
+        // direct way has failed before.
         if let Some(via) = forwarder.filter(|_| forwarded == HolderStage::Invited)
             && (is_shut_out || !matches!(direct, HolderStage::Invited | HolderStage::Sending))
         {
@@ -362,8 +364,9 @@ impl Write {
         if shut_out.len() > HOLDERS - RECEIPTS { shut_out } else { Vec::new() }
     }
 
-    /// Draws a holder that has answered, or an elder. The first is known to be in reach. The second
-    /// is for holders that refuse all but elders: one that refuses those too is demoted.
+    /// Picks a forwarder at random: a holder that has answered, or an elder. A holder is known to
+    /// be in reach. An elder is for holders that refuse everyone else: they cannot refuse elders
+    /// too without being demoted.
     fn forwarder(
         &self,
         cx: &mut Cx,
@@ -374,7 +377,7 @@ impl Write {
         let in_reach = |key: &PublicKey| cx.shared.credits.is_in_reach(cx.shared.now, key);
         let elders = section.authority.seats.iter().map(|seat| seat.key);
         let mut elders: Vec<_> = elders.filter(|key| !shut_out.contains(key)).collect();
-        // Only more than f make sure of an honest one.
+        // Keeps to the elders in reach only if they are more than f, so that one of them is honest.
         if elders.iter().filter(|key| in_reach(key)).count() > section.authority.tolerated() {
             elders.retain(in_reach);
         }

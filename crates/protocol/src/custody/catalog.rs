@@ -20,7 +20,7 @@ pub type Flags = u128;
 /// What is known of one chunk.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Known {
-    /// Until the chunk is held, this is only a neighbour's word.
+    /// The chunk's length. Until the chunk is held, this is only a neighbour's word.
     pub len: u32,
     /// Whether it is on this node's disk, and not known to be damaged.
     pub held: bool,
@@ -30,8 +30,9 @@ pub struct Known {
     pub claims: Flags,
 }
 
-/// A chunk that the node has heard of stays here for as long as it lies in the node's share, even if
-/// nobody is left who claims it. That is how an operator sees that it is lost.
+/// Every chunk that the node has, or that a neighbour has claimed. A missing chunk stays here for
+/// as long as it lies in the node's share, even if nobody is left who claims it. That is how an
+/// operator sees that it is lost.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     /// A purged chunk is never in the catalog, and so is never listed, wanted or owed.
@@ -120,11 +121,12 @@ impl Catalog {
         if let Some(known) = self.chunks.get_mut(&address) {
             known.claims |= by;
             if !known.held {
-                // The least, so that a liar cannot make a chunk seem too large to fetch.
+                // Keeps the least length that anyone claims, so that a liar cannot make a chunk
+                // seem too large to fetch.
                 known.len = known.len.min(len);
             }
         } else if self.takedowns.is_purged(&address) {
-            // The neighbour has not heard yet.
+            // The neighbour has not heard of the purge yet.
         } else if self.missing.len() < MAX_MISSING {
             self.chunks.insert(address, Known { len, held: false, confirmed: 0, claims: by });
             self.missing.insert(address);

@@ -24,13 +24,15 @@ const REST: (Duration, Duration) = (Duration::from_millis(250), Duration::from_s
 /// the rest of this one too. If it ended there, the farthest copies could block all the others.
 const MAX_FAILURES: u32 = 64;
 
-/// Whether a copy is an extra one, and how many adults are ahead of this node. Without the first, the
-/// spares of a node that stands in could go before its extra copies, and be fetched again for ever.
+/// The priority for deleting: whether a copy is an extra one, and how many adults are ahead of this
+/// node. The first part is needed because a node that stands in for others is far down the order
+/// for chunks that it wants. It would delete those before its extra copies, and fetch them again
+/// for ever.
 type EvictionRank = (bool, usize);
 
 #[derive(Clone, Debug, Default)]
 pub struct Evictor {
-    /// What this pass may still try, the first to go last.
+    /// The copies that this pass has yet to try. It takes them from the end.
     todo: Vec<(EvictionRank, Address)>,
     proofs: CopyProofs,
     /// The rank that the pass has come to, and its failures in a row there.
@@ -114,17 +116,18 @@ impl Evictor {
         reply: (CallId, CallResult),
     ) {
         let Some(attempt) = self.proofs.handle_reply(cx, asking, reply) else { return };
-        // Each prover was at this generation, so if it deletes its own copy later, it relies on a
-        // later generation or on an earlier place in this one. Reliance therefore has no cycles.
-        // Had this node moved on, it might be ahead of its provers now, and one of them might be
-        // deleting on a proof that this node has just given.
+        // The bad case is a cycle: we delete because of a prover's copy, and it deletes because of
+        // ours. Each prover is ahead of us in this generation's order. If it deletes later, it
+        // relies on adults that are further ahead still, or on a later generation, so there is no
+        // cycle. But that holds only while we are at this generation. In a later one we might be
+        // ahead of a prover, which might be deleting on a proof that we have just given.
         let is_current =
             attempt.tip == cx.section.tip() || !cx.section.prefix().covers(&attempt.chunk);
         if attempt.has_succeeded() && is_current {
             storage.discard(cx, attempt.chunk);
             (self.failures, self.fruitless, self.deleted) = (0, 0, self.deleted + 1);
         } else if is_current {
-            // Its holders may lack it.
+            // Too few could prove it, so its holders may lack it. This makes `handoff` ask them.
             storage.catalog.set_confirmed(&attempt.chunk, 0);
             self.failures += 1;
         }

@@ -1,7 +1,8 @@
 //! Has other adults prove that they have a chunk, before this node deletes its copy or leaves.
 //!
-//! A *proof* is a kilobyte of the chunk from a place that the prover could not foresee, with the
-//! hashes that tie it to the address. It counts only if it was made at the generation asked about.
+//! The proof is a kilobyte of the chunk from a place that the prover could not foresee, with the
+//! hashes that tie it to the address. It counts only if the prover was at the generation that this
+//! node asked about.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

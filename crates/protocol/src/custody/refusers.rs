@@ -1,9 +1,10 @@
 //! How an elder finds out for itself that an adult answers but will not store.
 //!
-//! A member's complaint names a holder and a chunk, and proves nothing. It opens an *inquiry*: the
-//! elder asks the holder for a receipt. If the holder lacks the chunk, the elder gets it from another
-//! holder and writes it as a publisher would. Any receipt ends the inquiry. So all that a liar can do
-//! to an honest holder is to have it given a chunk that it should have.
+//! A member's complaint names a holder and a chunk, and proves nothing. So the elder tests the
+//! holder itself, by asking it for a receipt. If the holder lacks the chunk, the elder gets it from
+//! another holder and writes it as a publisher would. Any receipt clears the holder. So the worst
+//! that a false complaint can do to an honest holder is to have it sent a chunk that it should have
+//! anyway.
 //!
 //! A full disk is no fault, but two of them block writes as surely as two liars. An adult that is
 //! short of room shrinks its radius. So "full" counts as a refusal only if it lasts, and only while
@@ -27,8 +28,8 @@ const MAX_OPEN: (usize, usize) = (8, 2);
 const PAUSE: Duration = Duration::from_secs(8);
 /// Long enough for a chunk on a slow, busy link.
 const TIMEOUT: Duration = Duration::from_secs(45);
-/// The strikes that convict. An attempt that finds the holder full, busy or starting gives one,
-/// so those must last over a minute.
+/// A holder is reported after this many strikes. An attempt that finds it full, busy or starting
+/// gives one, so those states must last for over a minute.
 const STRIKES: u32 = 9;
 /// Any other failure gets this many.
 const STRIKES_FOR_REFUSAL: u32 = 3;
@@ -147,8 +148,9 @@ impl Refusers {
             return;
         };
         let (address, key) = (inquiry.address, inquiry.accused.key);
-        // Publishers send nothing to anyone while two holders lack room, so there may be no chunk
-        // to try the holder with. Its own word that it could not take a whole one is enough.
+        // While two holders lack room, publishers send no bytes to any of the five. So there may be
+        // no chunk to test this one with, and its own word that it has no room for a whole one
+        // counts as a refusal.
         let response = said(result).map(|response| match response {
             Lacks { room, .. } if room < footprint(cx.network.params().chunk_bytes() as u32) => {
                 Refused(Refusal::Full)

@@ -1,8 +1,10 @@
-//! The adults that hold the section up: successors that are not ready, and elders that do not vote.
+//! Finds the adults that hold the section up: future elders that do not say "ready", and sitting
+//! elders that do not vote.
 //!
-//! They rank last for a seat, for days. So only one that answers probes is charged, and one that is
-//! dead is removed instead. If a crash cost rank, seats would drift to whoever stays online, and
-//! whoever can flood a node for a few seconds could unseat the honest one by one.
+//! Such an adult is reported as inactive, and then ranks last for a seat for days. That is only for
+//! those who answer probes: one that is dead is removed instead, and keeps its rank if it returns.
+//! If a crash cost rank, seats would drift to whoever stays online, and an attacker who can flood a
+//! node for a few seconds could unseat the honest elders one by one.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +16,13 @@ use crate::liveness::Liveness;
 
 /// Ticks for which an adult may hold the section up before it is reported.
 const INACTIVE_AFTER: u32 = 4;
-/// Ticks after which a successor is no longer waited for. By then it has been passed over, unless
-/// there is nobody else, or it has said "ready" to just enough elders that no quorum reports it.
+/// Ticks after which a handover or split goes ahead without a future elder's "ready". Normally it
+/// has been ranked last and replaced by then. It has not if there is no other candidate, or if it
+/// has said "ready" to just enough elders that no quorum reports it.
 const GIVE_UP_AFTER: u32 = 2 * INACTIVE_AFTER;
 
-/// The ticks that each has been charged in this term. One "ready" does not clear them, or two
-/// liars could take turns.
+/// For how many ticks each adult has held the section up in this term. Saying "ready" does not
+/// reset the count, or two liars could take turns at being late.
 #[derive(Debug, Default)]
 pub struct Inactivity(BTreeMap<Address, u32>);
 
@@ -29,7 +32,8 @@ impl Inactivity {
         self.0.retain(|address, _| same_term && section.is_adult(address));
     }
 
-    /// Charges a tick to the successors that the `pending_changes` wait for, and to the `silent` elders.
+    /// Counts one more tick against each future elder whose "ready" is missing, and each of the
+    /// `silent` elders, if it answers probes.
     pub fn count(
         &mut self,
         cx: &Context,
@@ -54,8 +58,9 @@ impl Inactivity {
         self.0.get(address).is_some_and(|ticks| *ticks >= GIVE_UP_AFTER)
     }
 
-    /// A successor that cannot be reached is reported too, so that one who answers only half of the
-    /// elders is passed over. If it is dead, a quorum finds both, and its removal goes first.
+    /// The adults to report as inactive. That includes a future elder that this node cannot reach,
+    /// so that one who answers only half of the elders is still passed over. If it is really dead,
+    /// a quorum also reports it unreachable, and its removal takes precedence.
     pub fn observations(
         &self,
         section: &Section,

@@ -10,13 +10,15 @@ use crate::history::Observation;
 use crate::io::Context;
 use crate::{Prefix, PublicKey, Time};
 
-/// How long a member's word stands. It repeats it every 5 s at least, until a restart makes it stay.
+/// How long a member counts as leaving after it has said so. It repeats that at least every 5 s. If
+/// it stops, it has been restarted, which cancels its leaving.
 const WORD_LASTS: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub struct Leavers {
     until: BTreeMap<PublicKey, Time>,
-    /// After a merge: until when those of the other side may not have spoken yet.
+    /// After a merge, this elder does not know who on the other side is leaving. By this time they
+    /// will all have said so again.
     incomplete_until: Time,
 }
 
@@ -45,7 +47,7 @@ impl Leavers {
         self.incomplete_until <= cx.now && !halves.any(|half| self.drain(cx, half))
     }
 
-    /// Whether those who stay under `prefix` are too few for a section.
+    /// Whether so many adults under `prefix` are leaving that the rest are too few for a section.
     fn drain(&self, cx: &Context, prefix: Prefix) -> bool {
         let stays = |key| self.until.get(key).is_none_or(|until| *until <= cx.now);
         let staying = cx.section.adults().filter(|(a, m)| prefix.covers(a) && stays(&m.key));

@@ -1,9 +1,11 @@
-//! An elder's dealings with the other side of a merge.
+//! An elder's part in the two-phase commit of a merge: it watches the other side, and asks it to
+//! prepare.
 //!
-//! A section that has prepared to merge deals only with the section at the first address of its sibling's prefix. If
-//! that side has split meanwhile, the merge prepare spreads from there in the same way, and its parts
-//! merge pair by pair. Each elder verifies the other side through its own map and reports what it
-//! finds, so no entry has to carry a proof that grows with age.
+//! A section that has prepared to merge talks only to the section that owns the first address of
+//! its sibling's prefix. If the sibling has split meanwhile, that section is one of its parts. It
+//! then prepares too and asks its own sibling, and so the parts merge pair by pair. Each elder
+//! verifies the other side through its own map and reports what it sees. So no entry has to carry
+//! the other side's chain of steps, which grows with age.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,8 +24,9 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct MergeCoordinator {
-    /// Sides that claim to have prepared to merge, at most one for each bit of the prefix, and who last said
-    /// so. A side that has shrunk may have nobody left whom this node's routes lead to.
+    /// The sections that claim to have prepared a merge with this side, at most one for each bit of
+    /// the prefix, each with the node that last said so. That node is asked first, as a section
+    /// that has shrunk may have no member left that is in our routing table.
     asking: BTreeMap<Prefix, PublicKey>,
     next_look: Time,
     pause: Duration,
@@ -67,8 +70,9 @@ impl MergeCoordinator {
         sides.into_iter().map(|side| (side.first(), asking.get(&side).copied())).collect()
     }
 
-    /// Every other look goes first to one of the side's elders, each in turn. A lookup takes any
-    /// answer that is not behind the map, so one stale or lying node could hide a seal for good.
+    /// Whom to ask first about `side`: on every second lookup one of its elders, each in turn. A
+    /// lookup ends at the first answer that is not behind the map. Without this, one stale or lying
+    /// node could hide a seal for good.
     pub fn informant(&self, map: &Map, side: &Address) -> Option<PublicKey> {
         let seats = &map.anchor(side).1.last_seen.as_ref()?.authority.seats;
         let seat = seats.get((self.looks / 2).checked_rem(seats.len())?)?;
@@ -98,8 +102,9 @@ impl MergeCoordinator {
         }
     }
 
-    /// What the map shows of merges that concern `section`. Old news does no harm: a merge prepare
-    /// stands until its merge is done, and after that the split that it names is gone.
+    /// What the map shows of merges that concern `section`. It does no harm if the map is out of
+    /// date. A section that has prepared stays so until its merge is done. After that, the split
+    /// which its state names no longer exists, so its old state matches nothing.
     pub fn observations(&self, section: &Section, map: &Map) -> impl Iterator<Item = Observation> {
         other_sides(section.prefix())
             .filter_map(|side| section.merge_observation(map.section(&side.first())?))

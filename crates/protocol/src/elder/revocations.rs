@@ -46,8 +46,9 @@ impl Revocations {
     }
 }
 
-/// The notices that the section should adopt. Those that revoke nothing new cost no entry, and a list
-/// that nobody has would stop all admissions.
+/// The notices that the section should adopt, if any. Notices that revoke nothing new are not worth
+/// an entry. Nor are they adopted before this node has their whole lists: every admission needs a
+/// proof from those, so adopting a list that nobody has would stop all admissions.
 pub fn due_notices(cx: &Context) -> Option<Notices> {
     let (newest, adopted) = (cx.notices, &cx.section.notices);
     let is_due = newest.revokes_otherwise(adopted)

@@ -9,7 +9,7 @@ use crate::history::{Intent, MemberRequest, Role, Section};
 use crate::io::back_off;
 use crate::{Address, Name, Time};
 
-/// Admissions of one address that come without a wait, and the first and the longest wait after them.
+/// How many times one address is admitted without a wait, and then the first and the longest wait.
 const ADMISSIONS: (u32, Backoffs) = (2, (Duration::from_secs(5), Duration::from_secs(30 * 60)));
 /// The same for promotions after a demotion.
 const PROMOTIONS: (u32, Backoffs) = (0, (Duration::from_secs(60), Duration::from_secs(30 * 60)));
@@ -27,13 +27,16 @@ pub struct Throttles {
     pub admissions: Throttle,
     promotions: Throttle,
     growth: Throttle,
-    /// When each name's versions so far would have been due, at the pace of [`VERSIONS`].
+    /// A leaky bucket for each name: the time by which its versions so far would have been
+    /// published, at the steady rate in [`VERSIONS`].
     versions: BTreeMap<Name, Time>,
 }
 
 impl Throttles {
-    /// One elder's word admits or promotes, so a new one must know who has to wait. A demotion
-    /// often frees a seat, and whoever takes it must not undo the demotion at once.
+    /// Starts from the recent departures and demotions in the state. A single elder can propose an
+    /// admission or a promotion, so a new elder must know who has to wait. That matters most after
+    /// a demotion, which often frees a seat: whoever takes it would otherwise promote the demoted
+    /// node at once.
     pub fn new(now: Time, section: &Section) -> Self {
         let (mut admissions, mut promotions) =
             (Throttle::new(ADMISSIONS), Throttle::new(PROMOTIONS));

@@ -1,8 +1,9 @@
 //! The entries that came shortly before a state.
 //!
-//! A header names only its parent, and a proof skips all that is no step. So two certified entries
-//! that lie a few generations apart could pass for one history although they conflict. Each state
-//! therefore names its latest ancestors, and whoever holds it can tell at once what conflicts with them.
+//! A header names only its parent, and a proof has only the entries that changed authority. So
+//! someone who is shown two certified entries a few generations apart cannot tell from those
+//! whether they are in one history. Each state therefore lists its latest ancestors. An entry that
+//! has the generation of one of them, and another hash, is a fork.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +20,8 @@ impl Ancestry {
     /// They take 1.2 KB of each state, and are some hours of a real section's history.
     pub const LENGTH: usize = 32;
 
-    /// The ancestor that `entry` contradicts, if it claims to have left a section at `tip`: a
-    /// generation never repeats for any address.
+    /// The ancestor that conflicts with `entry`, which claims the prefix and generation in `tip`. A
+    /// generation never repeats for any address, so any other hash in that place is a conflict.
     pub fn conflict_with(&self, tip: Tip, entry: Hash) -> Option<Hash> {
         let is_fork = |(generation, prefix, hash): &&(Generation, Prefix, Hash)| {
             *generation == tip.generation && prefix.overlaps(tip.prefix) && *hash != entry

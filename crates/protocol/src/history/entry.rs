@@ -132,7 +132,7 @@ impl Serialize for Term {
     }
 }
 
-/// The place in history that one entry will fill: one height of consensus.
+/// The place in the history that one entry will fill. One height of Tendermint decides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot {
     /// The id of the authority that decides it, which covers the prefix.
@@ -165,8 +165,9 @@ pub struct Header {
     pub change: Hash,
     /// The resulting section, or both children of a split.
     pub outcomes: Vec<Outcome>,
-    /// In a merge commit that passes a multiple of [`JUMP`](super::JUMP), as the other side was re-founded:
-    /// the proof that the root has used that number.
+    /// Elders may not count past a multiple of [`JUMP`](super::JUMP) on their own. But a merge with
+    /// a re-founded sibling must, as it takes the later generation. It then has here the root's
+    /// signature on that re-founding's number.
     pub permit: Option<Box<Refounding>>,
 }
 
@@ -189,8 +190,8 @@ impl Header {
         signers.parent().filter(absorbs).unwrap_or(signers)
     }
 
-    /// Whether it installs new authority: a handover, split, absorb or re-founding. Proofs are
-    /// made of these.
+    /// Whether it is a *step*: an entry that installs a new authority. That is a handover, split,
+    /// merge commit or re-founding. A chain of steps proves who the elders are.
     pub fn is_step(&self) -> bool {
         let signer = self.authority.id();
         self.outcomes.iter().any(|outcome| outcome.authority != signer)
@@ -274,7 +275,7 @@ pub struct Certified {
     pub header: Header,
     /// Who decided it.
     pub certificate: Certificate,
-    /// Who did instead, if it is a re-founding.
+    /// In a re-founding, what it has in place of a certificate.
     pub approval: Option<Arc<RefoundingApproval>>,
 }
 
@@ -315,7 +316,7 @@ pub struct Draft {
     pub change: Arc<Change>,
 }
 
-/// One step of a section's history.
+/// One record in a section's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// The signed part.

@@ -1,7 +1,7 @@
 //! Re-founding a stopped section: the one entry that no elders certify.
 //!
-//! It is openly outside promises 3 and 4. Like the genesis it follows from no entry, because all who
-//! had the last one may be gone. It brings a whole state, and in place of a certificate it has a
+//! It is openly outside promises 3 and 4. Like the genesis it has no parent, because all who had
+//! the last entry may be gone. It brings a whole state. In place of a certificate it has a
 //! [`RefoundingApproval`]: the root's signature, and the consent of each node that it seats.
 //!
 //! The root numbers its re-foundings across the network, and number n starts at generation
@@ -249,15 +249,16 @@ impl RefoundingProposal {
 /// What a re-founding has in place of its elders' votes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RefoundingApproval {
-    /// That of each seat in the header. They guard against a mistake and not against the root, which
-    /// can invite nodes of its own.
+    /// The consent of each elder in the header. These guard against a mistake. They are no defence
+    /// against the root, which can invite nodes of its own.
     pub consents: Vec<SignedConsent>,
     /// The root's.
     pub by_root: Signature,
 }
 
 impl RefoundingApproval {
-    /// Checks that it is for `certified`, which must claim no votes: nobody would verify them.
+    /// Checks that it approves `certified`. That must have an empty certificate, as nobody would
+    /// verify any votes in it.
     #[track_caller]
     pub(super) fn verify(
         &self,
@@ -293,8 +294,9 @@ impl State {
         self.generation >= JUMP
     }
 
-    /// Whether the elders who are not among `consenting` are a quorum. They may then have gone on
-    /// by themselves, and saved chunks at any address that the others have never heard of.
+    /// Whether the old elders who are not among `consenting` are a quorum. If so, they may only be
+    /// cut off and still at work, and may have saved chunks that the re-founded section will never
+    /// hear of.
     pub fn may_have_gone_on(&self, consenting: &BTreeSet<Address>) -> bool {
         let absent = self.authority.seats.iter().filter(|seat| !consenting.contains(&seat.address));
         absent.count() >= self.authority.quorum()

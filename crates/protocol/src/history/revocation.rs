@@ -54,7 +54,8 @@ impl State {
         })
     }
 
-    /// Moves on to `later`, which must be just that, authentic, and nothing but the two notices.
+    /// Adopts `later`. It must be authentic, newer than what the state has, and hold only the
+    /// root's and the steward's notices.
     pub(super) fn adopt(&mut self, network: &Network, later: &Notices) -> Result<(), Invalid> {
         ensure(*later == later.brief(), Invalid::BadBatch)?;
         let (is_later, fault) = self.notices.merge_checked(network, later);

@@ -1,13 +1,15 @@
 //! When a lookup may give up on proofs, and take the service's checkpoint.
 //!
-//! Nobody can prove that no proof exists, and a thief of the service's key may run nodes that say so.
-//! So no single answer counts. A node whose proof does not start from the map is asked for one from
-//! the checkpoint. If it has one, the lookup also asks every member that the section was last seen
-//! to have, and waits for them all. A proof from the map, from anyone, still wins. Failing that, the
-//! checkpoint is taken if most of the paths that reached the section have borne it out.
+//! Nobody can prove that no proof exists, and a thief of the service's key may run nodes that say
+//! so. So no single answer counts. If a node's proof does not connect to the map, the node is asked
+//! for one that starts at the checkpoint. If it has one, the lookup also asks every member that the
+//! section was last seen to have, and waits for them all. A proof that connects to the map, from
+//! anyone, still wins. Failing that, the checkpoint is taken if most of the paths that reached the
+//! section have ended in a proof from it.
 //!
-//! A thief must therefore keep a party from nearly all of the section's honest nodes. Against that,
-//! a party that has been up to date within the last day is not moved at all.
+//! To mislead a party, a thief must therefore cut it off from nearly all of the section's honest
+//! nodes. As a further defence, a map that has been up to date within the last day never jumps to
+//! the checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -74,7 +74,8 @@ impl ProofChain {
 
     /// The steps that lead to the term with this id, newest first.
     pub fn proof(&self, authority: &Hash) -> impl Iterator<Item = &Arc<Certified>> {
-        // No step installed the founder's term. A later one that claims to have would close a loop.
+        // Follows each step back to the one that installed its signers, which must have an earlier
+        // generation. Otherwise a step that claims to have installed the founder would make a loop.
         let installer = |step: &&Arc<Certified>| {
             let authority = &step.header.authority;
             // A re-founding needs no trusted term, only a map that has its prefix.

@@ -1,8 +1,9 @@
 //! Lookups: finding a node of an address's section, and having it prove that section.
 //!
-//! All who want addresses under one anchor share one lookup, so a thousand requests that hit a
-//! stale section cost one correction. Addresses that turn out to lie in other sections carry on in
-//! lookups of their own. Each lookup is a bounded [`Walk`], and ends by itself.
+//! Lookups are single-flight: all who want addresses under one trust anchor share one, so a
+//! thousand requests that hit a stale section cost one correction. Addresses that turn out to lie
+//! in other sections carry on in lookups of their own. Each lookup is a bounded [`Walk`], and ends
+//! by itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -337,8 +338,9 @@ impl Resolver {
         }
     }
 
-    /// The target's section may have no node left. A neighbour's proof then still shows the splits that
-    /// made it. Without those, all other addresses under the same anchor would fail with the target.
+    /// Asks the nearest node that has answered to prove its own section. The target's section may
+    /// have no node left, and that proof still shows the splits around it. Without them, every
+    /// other address under the same anchor would fail along with the target.
     fn ask_neighbour(&mut self, out: &mut Outbox, target: Address, lookup: &mut Lookup) {
         let Tip { prefix: anchor, generation: known } = self.map.tip(&target);
         let is_inside = |part: &Prefix| anchor.contains(*part) && !part.covers(&target);
@@ -390,8 +392,9 @@ impl Resolver {
             );
             return None;
         }
-        // A section whose parts have all moved while apart hears of itself only from outside. One
-        // contact is enough, as members swap the rest.
+        // If all of a section's members have changed their IP addresses while apart, only an
+        // outsider can tell them of each other. So we pass one newer contact on. The members then
+        // exchange the rest.
         let mut newer =
             correction.contacts.iter().filter_map(|theirs| self.book.newer_than(theirs));
         if let Some(contact) = newer.next() {
@@ -526,7 +529,8 @@ fn follow_up(
         (Err(Rejected::Unconnected(signers)), _) if !ask.rewound => {
             // After a merge, the proof comes through the other side, which we may know less of.
             let other_side = map.anchor(&signers.first()).1.generation;
-            // Otherwise it is forged or a conflicting entry, and only the step where it parts can tell.
+            // Otherwise the proof is forged or on a fork. To tell which, we need the step at which
+            // it parts from our history, so we ask for it from the start.
             ask.rewound = other_side >= ask.since;
             let since = if ask.rewound { map.start() } else { Some(other_side) };
             since.filter(|since| *since < ask.since)

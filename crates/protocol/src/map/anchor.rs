@@ -1,4 +1,4 @@
-//! A map's entries. Their prefixes always tile the address space.
+//! A map's trust anchors, one for each prefix. Their prefixes always tile the address space.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,8 @@ pub struct Anchor {
     pub head: Hash,
     /// The last full section that covered the prefix, which may be older than the anchor.
     pub last_seen: Option<Section>,
-    /// That of the service's key, if its proof starts from a checkpoint and not from the genesis.
+    /// If the anchor descends from a checkpoint and not from the genesis: the epoch of the
+    /// service's key that signed the checkpoint.
     pub epoch: Option<Epoch>,
 }
 

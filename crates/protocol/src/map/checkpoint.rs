@@ -1,4 +1,5 @@
-//! What a map makes of the service's [`Checkpoint`], and of the root's word on it.
+//! When a map trusts the service's [`Checkpoint`], and what it does when the root replaces that
+//! key.
 //!
 //! Nodes drop old proofs, so a party that is new, or has been away for a month, cannot reach the
 //! present by proofs. It must take the service's word. That key is online and may be stolen, so a
@@ -18,8 +19,9 @@ use crate::history::{Generation, Header, Section};
 use crate::notice::{Checkpoint, Epoch, Point};
 use crate::{Address, Hash, Notices, Prefix};
 
-/// A term that ended this many generations ago is older than what nodes keep. That stands in for a
-/// checkpoint in a network that has no service.
+/// Nodes no longer keep the entries of a term that ended this many generations ago, so a fork by
+/// its elders is only logged. In a network without a checkpoint service, this is the only way for
+/// that to come about.
 const LONG_AGO: Generation = 4096;
 
 /// What the newest notices say that concerns a map. Its owner stores those itself.
@@ -76,7 +78,8 @@ impl Map {
         checkpoint.overlapping(region).all(|(_, point)| point.generation > latest).then_some(region)
     }
 
-    /// Moves the anchor of `address` forwards to the checkpoint, with those that it cannot be parted from.
+    /// Moves the anchor of `address` forwards to the checkpoint. If the checkpoint has a merged
+    /// section there, all anchors under its prefix move together.
     pub(crate) fn skip(&mut self, address: &Address) {
         if let Some(region) = self.skippable(address) {
             self.replace(region);
@@ -110,7 +113,8 @@ impl Map {
                 self.from_notices.moved = true;
             } else if except.is_none_or(|address| !region.covers(address)) {
                 self.replace(region);
-                // The thief's own elders may have raised them.
+                // Drops the fork alarms here too: elders that the key's thief invented may have
+                // caused them.
                 self.forks.retain(|alarmed, _| !alarmed.overlaps(region));
             }
         }
@@ -142,8 +146,9 @@ impl Map {
     /// Whether a conflicting entry with this header is only logged: its signers' term has ended, and that was
     /// before the checkpoint or long ago, or the root has cleared it.
     ///
-    /// What generation the conflicting entry claims plays no part. And a false checkpoint cannot silence the
-    /// alarm about elders that still sit in this map.
+    /// The generation that the header claims plays no part, as its signers could claim any. And the
+    /// term must have ended in this map, so a false checkpoint cannot silence the alarm about
+    /// elders that still sit.
     pub fn is_retired(&self, header: &Header) -> bool {
         let is_covered = |prefix: Prefix, generation| {
             let mut points = self.checkpoint().map(|checkpoint| checkpoint.overlapping(prefix));
@@ -156,7 +161,9 @@ impl Map {
                     || self.is_long_ago(signers.prefix, end.generation)
                     || self.is_cleared(header)
             }
-            // A true absorb seems to undo its sibling's entries if only the sibling has been skipped.
+            // If the map has jumped to the checkpoint for the sibling alone, a genuine merge commit
+            // from before the checkpoint looks as if it conflicted with the sibling's later
+            // generation.
             None => {
                 let sibling = signers.prefix.sibling().filter(|_| header.scope() != signers.prefix);
                 sibling.is_some_and(|sibling| {
@@ -185,13 +192,16 @@ impl Map {
         epochs.is_some_and(|(own, (newest, _))| own < *newest)
     }
 
-    /// Whether the map has been at the checkpoint's section of `address`, or has had word from its elders since.
+    /// Whether the history that the map has followed for `address` passes through the checkpoint:
+    /// it has the checkpoint's own entry, or a later one that the checkpoint's elders have
+    /// certified.
     fn has_passed(&self, address: Address) -> bool {
         let Some((prefix, point)) = self.checkpoint().map(|c| c.point(&address)) else {
             return false;
         };
         match (self.ended.get(&(prefix, point.authority)), self.anchors.get(&prefix)) {
-            // Only the merge target's elders sign a merge commit, and they may be a thief's.
+            // A merge commit is signed only by the elders of the other side, which a thief may have
+            // invented. So that side must have passed through the checkpoint too.
             (Some(end), _) if end.cause == TermEndCause::CommitMerge => {
                 let merge_target = prefix.parent().map(|parent| parent.first());
                 merge_target.is_some_and(|merge_target| {

@@ -13,8 +13,8 @@ use super::anchor::Anchor;
 use crate::history::{Certified, Section, Tip};
 use crate::{Hash, Prefix};
 
-/// Two certified entries that cannot both be in one history. More than f of some term's elders
-/// have lied, which is an alarm and not a choice.
+/// Two certified entries that cannot both be in one history. More than f of some term's elders have
+/// lied. Nobody can tell which entry is the true one, so this raises an alarm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fork {
     /// The addresses whose history has forked.

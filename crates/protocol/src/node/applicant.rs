@@ -49,7 +49,8 @@ impl Applicant {
     /// Asks every elder, so that whoever proposes next can batch all who are waiting.
     pub fn ask(&mut self, cx: &mut Context, contact: &Contact) {
         let section = cx.section;
-        // Not the last that was named, as a liar can always answer last.
+        // Takes the zone that most elders have named. If it took the last one named, a liar could
+        // always answer last.
         let most_named =
             std::mem::take(&mut self.named).into_iter().max_by_key(|(_, count)| *count);
         self.zone = most_named.map_or(self.zone, |(zone, _)| zone);

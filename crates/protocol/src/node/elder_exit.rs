@@ -1,10 +1,13 @@
-//! An elder that leaves stays until the entry that ended its seat can do without it.
+//! An elder that leaves keeps running until others have the entry that ended its seat.
 //!
-//! The first to decide that entry may be the only ones who have it, and if they stop, too few of
-//! the old elders may be left to decide it again. So the node shows its tip to its successors
-//! until a quorum of them has caught up. A seal has no successors, and is safe once it is absorbed.
-//! But the merge commit carries only its header, so the node then stays a little, to be asked for the rest.
-//! So it does if a successor has caught up by a proof, and is still fetching the entries.
+//! The first elders to decide that entry may be the only ones who have it. If they stop at once,
+//! too few of the old elders may be left to decide it again. So the node pings its successors,
+//! which shows them its tip, until a quorum of them has caught up. After a seal there are no
+//! successors, so it waits for the merge commit.
+//!
+//! In two cases it then stays a little longer, so that it can be asked for whole entries: after a
+//! seal, as the merge commit carries only the seal's header; and if a successor has caught up by a
+//! proof, and is still fetching the entries that it skipped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

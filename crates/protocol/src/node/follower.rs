@@ -1,7 +1,8 @@
 //! Decides when the node looks its own section up.
 //!
-//! Tips are unproved, so they never say how far to catch up, only that it is worth asking. A
-//! liar gains one lookup now and then, and cannot keep the node from a real one.
+//! A peer's tip is not signed. So a later one only means that a lookup is worth making, and never
+//! says how far to catch up. A liar can cause one useless lookup now and then, and cannot prevent a
+//! real one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,8 +17,9 @@ const WAIT_FOR_PUSH: Duration = Duration::from_millis(120);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// Between lookups that nothing but silence calls for.
 const POLL_EVERY: Duration = Duration::from_secs(3);
-/// A node that has been running rests this many times as long as its last lookup took. One that
-/// meets silence dials dozens of nodes, and if they are starved, that is what keeps them so.
+/// After a failed lookup, a node that is probably just cut off waits this many times as long as the
+/// lookup took. Such a lookup dials dozens of nodes. If they are silent for lack of processor time,
+/// more dials would keep them so.
 const REST: u32 = 4;
 
 /// Enough for a dial and one entry on a poor link.

@@ -1,10 +1,11 @@
 //! A node's part in a re-founding: finding out for itself that the quorum is gone, and afterwards
 //! telling the old elders.
 //!
-//! Nothing happens until someone asks for its consent. From then on it keeps pinging the
-//! elders, until a quorum answers or an entry is decided. It consents once the quorum checks have
-//! failed for long enough. Silence is counted in quorum checks, so a clock that jumps shortens nothing,
-//! and a node that restarts begins again. It need not be a member: a stopped section admits nobody.
+//! Nothing happens until someone asks for the node's consent. From then on it checks regularly
+//! whether a quorum of elders answers, until one does or an entry is decided. It consents once
+//! those checks have failed for long enough. The time is counted in checks, so a clock that jumps
+//! shortens nothing, and a node that restarts begins again. The node need not be a member, as a
+//! stopped section admits nobody.
 //!
 //! Liars can answer every quorum check and never vote, and a captured section answers too. So an owner
 //! can set the patience to zero, and the node then consents whatever the elders say.
@@ -43,8 +44,8 @@ struct QuorumCheck {
 pub struct QuorumWatch {
     pub patience: Duration,
     quorum_check: Option<QuorumCheck>,
-    /// The elders that a re-founding has unseated in their absence. If they have gone on by
-    /// themselves they have removed everyone else, and would never ask.
+    /// The old elders that a re-founding has replaced in their absence. They must be told: if they
+    /// were only cut off, they have removed everyone else by now, and would never ask.
     deposed: Vec<Peer>,
     reminders: u32,
     next_reminder: Option<Time>,
@@ -95,7 +96,9 @@ impl QuorumWatch {
         self.quorum_check.as_ref().is_some_and(|quorum_check| quorum_check.calls.contains(&id))
     }
 
-    /// A node at `own` that has never reached its section calls the founder, who may sit elsewhere.
+    /// Counts an elder's answer, if it is from the section of `own`. A node that has never reached
+    /// its section knows only the genesis and calls the founder, who may be in another section by
+    /// now.
     pub fn handle_reply(&mut self, own: &Address, id: CallId, result: &CallResult) {
         if let Some(quorum_check) = &mut self.quorum_check
             && quorum_check.calls.remove(&id)
@@ -123,8 +126,9 @@ impl QuorumWatch {
             self.reminders += 1;
             self.next_reminder =
                 (self.reminders < REMINDERS).then(|| cx.now + PERIOD * self.reminders);
-            // Fresh nodes have no routes, and nobody has any to them until they call. So each
-            // reminder also meets the next part of the network, the nearest first.
+            // The nodes of a re-founded section may be new, with empty routing tables, and no other
+            // section knows them until they call. So with each reminder the node also looks up one
+            // more part of the network, the nearest first.
             let bit = u32::from(depth).checked_sub(self.reminders)?;
             return Some((cx.address.flip(bit as u8), 0));
         } else if self.next_look <= cx.now {

@@ -297,7 +297,7 @@ pub enum NoteBody {
     Ahead,
     /// Between elders: deciding the entry after the note's tip.
     Consensus(consensus::Message),
-    /// Between elders: what the sender finds, for the slot after the note's tip.
+    /// Between elders: the sender's observations, for the slot after the note's tip.
     Report(Report),
     /// To elders: an elder-to-be's signature on [`Ready`](crate::history::Ready) for that slot.
     Ready((Address, Signature)),

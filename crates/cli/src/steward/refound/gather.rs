@@ -25,7 +25,8 @@ pub const SECTIONS_AT_ONCE: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough for elders that are there to answer a node.
 const QUORUM_CHECK: Duration = Duration::from_secs(2);
-/// Nodes whose hours began together end them up to a quorum check apart. None should be left out for that.
+/// Nodes that began their hour of waiting together can end it up to one quorum check apart. This
+/// extra wait keeps any of them from being left out for that.
 const STRAGGLERS: Duration = Duration::from_secs(10);
 
 /// The network as it is now.

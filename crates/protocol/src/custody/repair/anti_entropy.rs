@@ -14,11 +14,12 @@ use crate::network::RECEIPTS;
 use crate::wire::NoteBody;
 use crate::{Address, Hash, Time};
 
-/// While all is calm, the node reconciles with one neighbour, and challenges it, this often. An anti-entropy round usually needs
-/// a new connection, and that is nearly all that an idle node's custody costs.
+/// Each round, the node reconciles with one neighbour and challenges it. That usually needs a new
+/// connection, which is nearly all that an idle node's custody costs.
 const ROUND_EVERY: Duration = Duration::from_secs(20);
-/// A neighbour's proof stands for this long, so it is challenged at every third anti-entropy round. With half a minute
-/// for the verdict, that leaves half of the promised three minutes for those who stand in.
+/// A neighbour is challenged again this long after it last passed, which is in every third round.
+/// Finding that it fails takes half a minute more. That leaves half of the promised three minutes
+/// for others to fetch its chunks.
 const PROOF_LASTS: Duration = Duration::from_secs(50);
 /// A neighbour that has been silent for this long should have been removed, so those who watch it
 /// on the ring may be keeping quiet. Each anti-entropy round then tells an elder, who passes it on.
@@ -47,8 +48,9 @@ impl AntiEntropy {
         self.last
     }
 
-    /// The one whose turn it is, as the connection is open, or else any that claims a chunk. Then
-    /// those that have left a claim unproved, and those that it falls to this node to challenge.
+    /// First the neighbour of this round, as the connection is open, or else any that claims a
+    /// chunk. Then those that have failed to prove a claim, and those for which this node is one of
+    /// the four nearest.
     pub fn whom_to_challenge(
         &self,
         cx: &Context,

@@ -45,7 +45,8 @@ const LONGEST_DISK_REST: u32 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Group {
     spare: bool,
-    /// Sound neighbours that have these chunks. None if the sources are failing or stalled ones.
+    /// How many neighbours whose copies count have these chunks. It is zero if the only sources
+    /// fail challenges or are stalled.
     copies: u8,
     sources: Flags,
     /// Whether they may take the room of a holder's copies. Those for a larger radius may, although
@@ -224,8 +225,9 @@ impl Fetcher {
             if storage.expects(&address) || coming + needs(&address) > room {
                 continue;
             }
-            // Not `group.copies`: a source that has been busy with last copies for a minute looks
-            // stalled, and this would then plead a greater need than they have.
+            // The need is counted from all sources, and not from `group.copies`. That is zero for a
+            // source that looks stalled, which may only be because it is busy with last copies. We
+            // would then get ahead of those.
             let urgent = Need::Urgent { copies: group.sources.count_ones() as u8 };
             let need = if group.spare || !neighbours.is_adult() { Need::Spare } else { urgent };
             let fetch = Request::Fetch { address, need };

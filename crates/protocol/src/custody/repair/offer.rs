@@ -1,8 +1,9 @@
 //! Tells the other keepers of chunks that have just been stored here, and checks that the
 //! other holders take writes.
 //!
-//! Offers only make repair prompt: a reconciliation finds the same. But anti-entropy with all neighbours takes minutes,
-//! and a keeper that was cut off for a moment has no other sign of it, so an offer is repeated.
+//! Offers only make repair prompt: anti-entropy finds the same chunks, but takes minutes to get
+//! round all neighbours. A keeper that was cut off for a moment cannot know that it has missed an
+//! offer, so a failed one is repeated.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,8 +87,9 @@ impl Offers {
         }
     }
 
-    /// A written chunk goes to all its keepers: those that have it are the ones who challenge this node.
-    /// A fetched one goes to the holders that lack it, for which this node is now one more source.
+    /// A chunk that a publisher has written is offered to all its keepers, even those that have it:
+    /// they challenge this node only on chunks that they know it to claim. A fetched chunk is
+    /// offered only to the holders that lack it.
     fn offer(&mut self, cx: &mut Context, catalog: &Catalog, neighbours: &Neighbours) {
         let mut offers = BTreeMap::<_, Vec<_>>::new();
         for (chunk, written) in std::mem::take(&mut self.stored) {

@@ -1,9 +1,9 @@
-//! Finds out which chunks in this node's share a neighbour has.
+//! Set reconciliation by ranges: finds out which chunks in this node's share a neighbour has.
 //!
-//! The neighbour sends a digest for each sixteenth of a prefix. This node has two guesses for each:
-//! that the neighbour has every known chunk that it should, and that it has what it had before.
-//! Where neither is right, a large part is compared in turn and a small one is listed. So what
-//! travels depends on what is news, and not on how much there is.
+//! The neighbour sends a digest for each sixteenth of a prefix. This node compares each with two
+//! guesses: that the neighbour has what it had last time, and that it has every known chunk of
+//! which it is a keeper. Where neither fits, a large range is divided again and a small one is
+//! listed. So the traffic depends on how much has changed, and not on how much is stored.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -158,8 +158,10 @@ impl Reconciliations {
         if let Ok(Reply { response: wire::Response::Refused(why), .. }) = result
             && why != Refusal::Busy
         {
-            // No honest node says this. A liar could as well say that it has nothing, so it is
-            // taken at that, and cannot keep a newcomer waiting. Nor can it prove the chunk named.
+            // An honest node refuses only because it is busy. A liar could as well have said that
+            // it has nothing, so that is what we record, and it cannot keep a newcomer waiting. It
+            // is also marked as failing, on a chunk that does not exist and that it can therefore
+            // never prove.
             catalog.disclaim_all(neighbours.flag(&from), Prefix::ROOT);
             neighbours.note(&from, |n| {
                 (n.heard, n.fails_challenges, n.unproved) = (true, true, Some(from))

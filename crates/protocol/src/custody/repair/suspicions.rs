@@ -1,9 +1,10 @@
-//! Which of others' suspicions a node looks into, and when.
+//! Decides which of the suspicions that neighbours report this node checks for itself, and when.
 //!
-//! A suspicion is only a reason to look for oneself, and a look costs a handshake. On a starved network
-//! handshakes make more suspicions. So a node keeps what it hears at no cost, and looks only at those
-//! whom it would have to stand in for if all of it were true. Only a few looks at a time may be in
-//! vain, and fewer while the node is slow. One that bears the suspicion out frees its turn at once.
+//! A reported suspicion is never believed, only checked, and a check costs a handshake. When
+//! machines are short of processor time, handshakes make nodes look silent, which causes more
+//! suspicions. So a node only records what it hears, and checks an adult only if it might have to
+//! stand in for it. Only a few checks in each period may turn out to be false alarms, and fewer
+//! while the node is slow. A check that confirms the suspicion does not count towards that limit.
 //! The reporters take turns, so that a liar cannot drown a true suspicion in false ones.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,8 @@ use crate::share::overlapping_adults;
 use crate::wire::custody::Suspicion;
 use crate::{Address, PublicKey, Radius, Time};
 
-/// Looks that have not borne their suspicion out, in any such time. A chunk's other keepers fit in one.
+/// At most so many checks that have not confirmed their suspicion, in any such time. That is about
+/// enough for all the other keepers of one chunk.
 const LOOKS: (usize, Duration) = (6, Duration::from_secs(20));
 
 #[derive(Clone, Debug)]

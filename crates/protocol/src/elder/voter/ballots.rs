@@ -7,7 +7,8 @@ use arc_malachitebft_core_consensus::MAX_FUTURE_ROUND_LOOKAHEAD;
 use crate::history::{Certified, Equivocation, SignedVote, Slot, Term, VoteKind};
 use crate::{Network, PublicKey};
 
-/// Whether `round` is so far ahead of `current` that one elder's word for it takes no memory.
+/// Whether `round` is too far ahead of `current` to keep its messages on one elder's word. A liar
+/// could otherwise fill our memory with rounds.
 pub fn is_far(round: u32, current: u32) -> bool {
     round.saturating_sub(current) > MAX_FUTURE_ROUND_LOOKAHEAD
 }

@@ -1,9 +1,10 @@
-//! One slot, from its first quiet moment to its decision.
+//! Runs Tendermint for one slot, and decides when to start it.
 //!
-//! A height sleeps until there is a reason to run it, as Tendermint cannot stop once started. With
-//! work, the first proposer starts at once and its proposal wakes the rest. Any other elder gives it
-//! a grace, then starts and tells all of its work. An elder with no work of its own is slow to start
-//! for that, so that one liar cannot set the pace.
+//! Once started, Tendermint cannot stop until it has decided something. So a height sleeps until
+//! there is a change to decide. Then the proposer of round 0 starts at once, and its proposal wakes
+//! the others. Any other elder that has a change waits for [`GRACE`] first, and then starts and
+//! sends its draft to all. An elder that has only heard of another's draft waits longer still, so
+//! that one liar cannot make entries come as fast as it likes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,13 +19,15 @@ use crate::history::{Change, Draft, SignedVote, Slot, VoteKind};
 use crate::io::{Context, earliest};
 use crate::{PublicKey, Time};
 
-/// The quiet after a new head, in which confirmations get through and changes gather in a batch.
+/// The pause after each entry. In it the waiting confirmations get signed, and changes gather into
+/// a batch.
 const PAUSE: Duration = Duration::from_millis(200);
 /// Time for the first proposer to see the same work, sync its log and reach us.
 const GRACE: Duration = Duration::from_millis(400);
-/// How long after the quiet an elder starts for work that only another has. Reports and "ready" are
-/// good for one slot, and it takes a second to say who holds it up. A liar can always make
-/// up valid work, and must not end each slot before that.
+/// How long after [`PAUSE`] an elder waits before it starts a height for a draft that only another
+/// elder has. Reports and "ready" signatures are good for one slot, and it takes a second to find
+/// out who is holding a handover up. A liar can always make up a valid draft, and must not be able
+/// to end every slot before then.
 const OTHERS_WORK_WAITS: Duration = Duration::from_secs(1);
 /// How often a round's messages are sent again.
 const TICK: Duration = Duration::from_secs(1);
@@ -43,7 +46,7 @@ enum HeightPhase {
     Abstaining,
 }
 
-/// When to ask the pending changes for a change to start with.
+/// When a sleeping height should ask its owner for a change to start with.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Alarm {
     Off,
@@ -333,13 +336,14 @@ impl Height {
         Ok(outputs)
     }
 
-    /// The timeout of a step that has run out, or in which waiting is pointless. A timeout is safe
-    /// at any moment.
+    /// The next timeout to give the engine: that of a step whose time has run out, or in which
+    /// waiting is pointless. Tendermint is safe whenever its timeouts fire.
     fn overdue(&self, cx: &Context, absent: &BTreeSet<PublicKey>) -> Option<Input> {
         let HeightPhase::Running(running) = &self.phase else { return None };
         let (round, authority) = (running.engine.round(), &cx.section.authority);
         let pointless = |step| match step {
-            // Once for each elder at most, or elders that think each other absent would spin.
+            // Skips an absent proposer, but only in the first turn of each elder. Otherwise elders
+            // that take each other for absent would race through rounds for ever.
             RoundStep::Propose => {
                 (round as usize) < authority.seats.len()
                     && absent.contains(self.inbox.proposers.of_round(round))
@@ -356,8 +360,8 @@ impl Height {
         Some(Input::Timeout(*step))
     }
 
-    /// Sends again whatever a peer may lack. That includes other elders' votes, so that one who
-    /// tells different elders different things is caught.
+    /// Sends again whatever another elder may have missed. That includes other elders' votes, so
+    /// that one who sends different votes to different elders is caught.
     fn tick(&mut self, cx: &mut Context, log: &mut Log) {
         let HeightPhase::Running(running) = &mut self.phase else { return };
         if cx.now < running.next_tick {

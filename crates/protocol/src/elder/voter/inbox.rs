@@ -1,7 +1,8 @@
 //! The input filter of a height: it checks what other elders send, and lets each thing in once.
 //!
-//! What gets in waits here until the engine may run. That is bounded, as an elder has two votes
-//! and two proposals for a round, and a far round takes the word of more than f elders.
+//! Messages that pass wait here until the engine may run. Their number is bounded: an elder has two
+//! votes and two proposals for a round, and a round far ahead is accepted only with votes of more
+//! than f elders.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -44,7 +45,9 @@ impl Inbox {
         Self { ballots, proposers, backlog, work: None, callers, proposals, polkas }
     }
 
-    /// Whether there is a reason to run the height at once, which f liars have only in their turns.
+    /// Whether to start the height at once: round 0's proposer has proposed a real change, or more
+    /// than f elders have asked. So f liars can force that only when it is the turn of one of them
+    /// to propose.
     pub fn calls_for_height(&self, section: &Section) -> bool {
         let proposed = self.proposals.get(&0).is_some_and(|first| !first.is_empty());
         proposed && self.work.is_some() || self.callers.len() > section.authority.tolerated()
@@ -157,7 +160,9 @@ impl Inbox {
                 self.backlog.push_back(Input::Vote(*vote));
             }
         }
-        // The votes one by one make the polka too, unless a voter told us something else first.
+        // Normally the votes above make the engine see the polka. But if a liar has sent us another
+        // prevote first, its vote here was not counted, so the polka must be given to the engine
+        // whole.
         if votes.iter().any(|vote| !self.ballots.contains(vote))
             && let Some(polka) = polka(&votes, authority.quorum())
             && self.polkas.insert(round)

@@ -1,7 +1,8 @@
 //! The write-ahead log, and all that waits for it.
 //!
-//! Whatever could carry an own signature out of the voter goes through here, in order, and leaves
-//! only when every record that led to it is durable.
+//! Every message that could carry this elder's signature goes through here. They leave in order,
+//! and each only when all the records that led to it are on disk. So after a crash the elder never
+//! contradicts a vote that someone has seen.
 
 use std::collections::VecDeque;
 

@@ -1,8 +1,8 @@
 //! Finds the elders that answer probes but do not vote.
 //!
-//! An elder is silent once it has missed several heights in a row *and* those span some time, so
-//! that a burst of heights during a short pause proves nothing. When heights do not come by
-//! themselves, a heartbeat asks for an empty one.
+//! An elder counts as silent once it has missed several heights in a row *and* those span some
+//! time, so that a burst of heights during a short pause proves nothing. An idle section has no
+//! heights to miss, so now and then the elders decide an empty entry: a heartbeat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -93,7 +93,8 @@ impl MissedVotes {
         if now < self.next_look {
             return false;
         }
-        // Go on after our own mind is made up: a quorum must see it, and some began to count later.
+        // Heartbeats go on for twice as long as this elder needs to find another silent. A quorum
+        // must report it, and some of them began to count later.
         let is_suspect = self.unexplained(absent).any(|run| !run.exceeds(2));
         let due = is_suspect || now - self.idle_since >= self.idle_gap;
         if due {

@@ -1,7 +1,7 @@
-//! The votes of the slots that have lately been filled.
+//! Keeps the votes of the last few slots, to catch an elder that has voted both ways.
 //!
-//! A height is over as soon as a quorum agrees, so the slowest votes come late, and a liar's two
-//! stories may never have met. Two things bring them together:
+//! A height ends as soon as a quorum agrees. By then a liar's two conflicting votes may have
+//! reached different elders, and nobody has both. Two things bring them together:
 //!
 //! - Of two votes in the deciding round, at least one is against the decision. Elders pass on each
 //!   such vote once, which costs nothing while all agree.

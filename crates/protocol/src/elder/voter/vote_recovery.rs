@@ -1,7 +1,9 @@
 //! A restarted elder asks the others for its own votes before it casts more.
 //!
-//! That catches an honest restore from a backup. It is no proof, as the only elder that saw the vote may be away.
-//! The elder waits for everyone for a while, then makes do with a quorum and keeps asking the rest.
+//! If another elder holds a vote of ours that our log lacks, our disk has been rolled back, and we
+//! abstain. That catches an honest restore from a backup. It can miss one, as the only elder that
+//! saw the vote may be away. So the elder waits a while for everyone. Then it makes do with a
+//! quorum's answers, and keeps asking the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -49,8 +51,10 @@ impl VoteRecovery {
         vote_recovery
     }
 
-    /// The section has moved on. If we may have been there before, asks again for the new slot.
-    /// A liar who always claims to be ahead gains only one such delay.
+    /// The section has moved on. Asks again about the new slot if this elder may have voted in it
+    /// before the rollback: that is, if the answers were not all in, or someone was ahead. The
+    /// second reason counts only once, so a liar who always claims to be ahead causes only one
+    /// delay.
     pub fn follow(self, cx: &mut Context) -> Option<Self> {
         let again = !self.satisfied || !(self.ahead.is_empty() || self.is_repeat);
         let is_repeat = self.satisfied || self.is_repeat;
