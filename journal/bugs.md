@@ -95,6 +95,9 @@ Test: `s32_a_liar_among_the_holders_of_a_lone_chunk_is_stood_in_for`, which allo
 keepers had restarted or come since, so they asked nobody there. A split now waits until such chunks have crossed. See
 [not-found.md](not-found.md). Tests: `s25_keepers_that_restart_around_a_split_never_deny_a_saved_chunk` and those beside it.
 
+**A chunk under a revoked grant could not cross into another section,** and so stayed unreadable if a split had left its copies in the other half. Holders took such chunks only from
+their own section's members. A node now shows its signed invite with each chunk that it hands over. Test: `a_chunk_crosses_although_its_grant_has_been_revoked`.
+
 ## In the deep sweep
 
 The seeds from a billion on were first run with the harsher mix as a local patch, which was committed afterwards.

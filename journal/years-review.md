@@ -36,7 +36,6 @@ Only the first is tried by a test. The rest is by reading.
 - **One lying elder can propose a version whose record is purged.** Validity cannot depend on purges, as a section does not adopt them.
 - **A purge spares only what it can see:** not a name that a re-founding has lost or set back, a version that comes while the command waits for "yes", or a collection in a later release's format. A publisher who moves
   good records under a bad folder has them covered with it. Each of these chunks must have been withdrawn first.
-- **A chunk under a revoked grant does not cross into another section,** as it is taken only from members. If a split leaves its only copies in the other half, they stay there, and their nodes cannot finish leaving.
 - **The thief of the service's key can sign a notice of 384 KiB as often as he likes.** Every node fetches and stores each, and counts it against its allowance.
 
 ## Read, and nothing found

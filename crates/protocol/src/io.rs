@@ -9,6 +9,7 @@ use crate::chunk::BadChunk;
 use crate::contact::Book;
 use crate::disk::DiskOp;
 use crate::history::{Member, Section, Tip};
+use crate::notice::Credential;
 use crate::wire::{Call, Note, NoteBody, Refusal, Reply, Request, Response};
 use crate::{Address, Network, Notices, Peer, PublicKey, SecretKey, Stamp};
 
@@ -259,14 +260,19 @@ impl Context<'_> {
         }
     }
 
-    /// Whether the section still takes new chunks under the grant of `stamp`.
+    /// Whether holders take `credential` to be live. None while the node lacks a piece of a list.
     ///
     /// Holders, forwarders and elders must agree on this, or an elder would demote a holder for
-    /// refusing. So the notices that the section has adopted decide. Only for the moment between
-    /// hearing of later ones and adopting them are their lists gone, and then the later ones do.
+    /// refusing. So the notices that the section has adopted decide. Only a node that lacks their
+    /// lists goes by the newest.
+    pub fn is_live(&self, credential: Credential) -> Option<bool> {
+        let by = |notices: &Notices| notices.is_live(credential, self.notices);
+        by(&self.section.notices).or_else(|| by(self.notices))
+    }
+
+    /// Whether the section still takes new chunks under the grant of `stamp`.
     pub fn check_grant(&self, stamp: &Stamp) -> Result<(), Refusal> {
-        let by = |notices: &Notices| notices.is_live(stamp.credential(), self.notices);
-        match by(&self.section.notices).or_else(|| by(self.notices)) {
+        match self.is_live(stamp.credential()) {
             Some(true) => Ok(()),
             Some(false) => Err(Refusal::Chunk(BadChunk::Revoked)),
             None => Err(Refusal::Starting),

@@ -16,7 +16,7 @@ use super::proofs::MOST_ASKED;
 use super::storage::{Purpose, Storage, Work};
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
-use crate::history::{Section, Tip};
+use crate::history::{Join, Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off, said};
 use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{PAGE, Request, Response};
@@ -49,6 +49,8 @@ struct HolderAnswers {
 
 #[derive(Clone, Debug, Default)]
 pub struct Handoff {
+    /// Shows the holders that this is a node, and no publisher whose grant has been revoked.
+    pub join: Option<Box<Join>>,
     /// The section as of the last entry.
     section: Option<Section>,
     is_leaving: bool,
@@ -205,7 +207,7 @@ impl Handoff {
         chunk: Option<Chunk>,
     ) {
         if let Some((to, chunk)) = self.loading.remove(&address).zip(chunk) {
-            let store = Request::Store { address, chunk: chunk.into() };
+            let store = Request::Store { address, chunk: chunk.into(), join: self.join.clone() };
             self.sending.insert(peers.call(cx, to, store, TIMEOUTS.1), to);
         }
     }

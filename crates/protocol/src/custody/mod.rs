@@ -53,7 +53,7 @@ use storage::{Purpose, Question, RequestKind, Storage, Work};
 use crate::chunk::Chunk;
 use crate::crypto::Nonces;
 use crate::disk::{DiskResult, Done};
-use crate::history::{Generation, Section};
+use crate::history::{Generation, Join, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, RequestId, earliest};
 use crate::wire::custody::{PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
@@ -120,6 +120,12 @@ impl Custody {
     pub fn with_set_aside(mut self, copies: Vec<(Address, u32)>) -> Self {
         self.storage.take_over_set_aside(copies);
         self.wake = self.storage.poll_timeout();
+        self
+    }
+
+    /// Has the node show `join`, its own, with each chunk that it hands over.
+    pub fn with_join(mut self, join: Join) -> Self {
+        self.handoff.join = Some(join.into());
         self
     }
 
@@ -190,8 +196,8 @@ impl Custody {
             wire::Request::Custody(Request::Prove { address, range }) => {
                 (address, RequestKind::Proof(range))
             }
-            wire::Request::Custody(Request::Store { address, chunk }) => {
-                (address, RequestKind::Keep(chunk))
+            wire::Request::Custody(Request::Store { address, chunk, join }) => {
+                (address, RequestKind::Keep(chunk, join))
             }
             wire::Request::Custody(Request::Fetch { address, need }) => {
                 (address, RequestKind::Copy(need))

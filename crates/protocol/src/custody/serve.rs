@@ -8,6 +8,7 @@ use super::storage::{Job, Purpose, Question, RequestKind, Storage, Work};
 use crate::Time;
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
+use crate::history::Join;
 use crate::io::{Context, Origin};
 use crate::notice::Takedown;
 use crate::wire::custody::{self, MAX_PROOF_BYTES, Need};
@@ -73,7 +74,7 @@ impl Server {
         place: Option<&Neighbours>,
         Question { from, address, asks, .. }: &Question,
     ) -> Result<Option<Work>, Refusal> {
-        let writes = matches!(asks, RequestKind::Receipt { .. } | RequestKind::Keep(_));
+        let writes = matches!(asks, RequestKind::Receipt { .. } | RequestKind::Keep(..));
         match storage.catalog.takedowns.of(address) {
             Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
             // Proofs and fetches give bytes too. Members need all three, to challenge and to repair.
@@ -84,7 +85,7 @@ impl Server {
         if writes {
             // Stamps can be replayed, so a stamp alone must not be enough to fill a disk.
             let place = place.ok_or(Refusal::Starting)?;
-            let share = if matches!(asks, RequestKind::Keep(_)) {
+            let share = if matches!(asks, RequestKind::Keep(..)) {
                 place.share()
             } else {
                 place.assigned_share()
@@ -100,7 +101,7 @@ impl Server {
         }
         // A writer that asks first hears "busy" before it has sent the bytes in vain.
         let brings = !expected
-            || matches!(asks, RequestKind::Receipt { chunk: Some(_), .. } | RequestKind::Keep(_));
+            || matches!(asks, RequestKind::Receipt { chunk: Some(_), .. } | RequestKind::Keep(..));
         ensure(has_time(cx, storage, from, brings), Refusal::Busy)?;
         Ok(Some(match asks {
             RequestKind::Read(None) => Work::Load,
@@ -128,12 +129,12 @@ impl Server {
                 Work::Store(Chunk::clone(chunk))
             }
             RequestKind::Stamp => Work::Check,
-            RequestKind::Keep(_) if expected => Work::Check,
-            RequestKind::Keep(chunk) => {
+            RequestKind::Keep(..) if expected => Work::Check,
+            RequestKind::Keep(chunk, join) => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
-                // What was saved under a revoked grant is still handed on, but only by members.
-                if !cx.section.knows(&from.key) {
-                    cx.check_grant(&chunk.stamp)?;
+                // What was saved under a revoked grant is still handed on, but only by nodes.
+                if let Err(refusal) = cx.check_grant(&chunk.stamp) {
+                    ensure(is_node(cx, from, join.as_deref()), refusal)?;
                 }
                 if !storage.fits(address, chunk) {
                     storage.turned_away();
@@ -192,7 +193,7 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
                 cx.network.sign(cx.key, &Receipt { address: question.address, nonce }),
             )
         }
-        (RequestKind::Keep(_), Ok(_)) => {
+        (RequestKind::Keep(..), Ok(_)) => {
             custody::Response::Noted { full: storage.is_full() }.into()
         }
         (RequestKind::Receipt { .. }, Ok(Done::Free(free))) => lacks(cx, storage, free),
@@ -210,7 +211,7 @@ fn absent(cx: &Context, storage: &Storage, asks: &RequestKind) -> Response {
         RequestKind::Receipt { .. } => lacks(cx, storage, u64::MAX),
         RequestKind::Proof(_)
         | RequestKind::Copy(_)
-        | RequestKind::Keep(_)
+        | RequestKind::Keep(..)
         | RequestKind::Stamp => custody::Response::Missing.into(),
     }
 }
@@ -232,6 +233,17 @@ fn lacks(cx: &Context, storage: &Storage, disk_free: u64) -> Response {
 fn can_make_room(cx: &Context, storage: &Storage) -> bool {
     let is_behind = storage.is_full() || storage.used() > storage.room().at(Watermark::HoldersOnly);
     !(is_behind && cx.section.is_tight(cx.network.params()))
+}
+
+/// Whether `from` is a member, or could be one of some section. One of another section, or one that
+/// has been removed, may have a chunk's only copy.
+fn is_node(cx: &Context, from: &Origin, join: Option<&Join>) -> bool {
+    let is_invited = |join: &Join| {
+        join.key == from.key
+            && join.verify(cx.network)
+            && cx.is_live(join.invitation.credential(cx.network)) == Some(true)
+    };
+    cx.section.knows(&from.key) || join.is_some_and(is_invited)
 }
 
 /// The steward must read withdrawn manifests to tell what lies under them, and could undo it anyway.

@@ -16,6 +16,7 @@ use super::catalog::Catalog;
 use super::room::{DiskBudget, Load, Watermark};
 use crate::chunk::{Chunk, footprint};
 use crate::disk::{DiskError, DiskOp, DiskResult, Done};
+use crate::history::Join;
 use crate::io::{Context, DiskId, Origin, RequestId, back_off};
 use crate::notice::Takedown;
 use crate::wire::custody::Need;
@@ -74,7 +75,7 @@ pub struct Question {
 pub enum RequestKind {
     Read(Option<Range<u32>>),
     Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
-    Keep(Box<Chunk>),
+    Keep(Box<Chunk>, Option<Box<Join>>),
     Proof(Range<u32>),
     Copy(Need),
     Stamp,

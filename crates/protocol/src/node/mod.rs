@@ -51,15 +51,15 @@ pub use quorum_watch::REFOUND_AFTER;
 
 use crate::crypto::Nonces;
 use crate::custody::Custody;
-use crate::disk::{DiskOp, DiskResult};
+use crate::disk::{DiskOp, DiskResult, Identity};
 use crate::elder::Elder;
 pub use crate::elder::{REVOKE_EVERY, Stall};
-use crate::history::{Section, Tip};
+use crate::history::{Generation, Join, Section, Tip};
 use crate::io::{CallId, CallResult, DiskId, NetOp, earliest};
 use crate::liveness::Liveness;
 use crate::lookup::{RoutingTable, StableContacts};
 use crate::wire::{Note, Reply, Response, custody};
-use crate::{Contact, PublicKey, Reach, Time};
+use crate::{Contact, PublicKey, Reach, Time, Zone};
 
 /// A node that has lost track of its sibling would take the checkpoint's word for it. A thief of the
 /// service's key could then have a false sibling absorbed. Probes wake a node often enough for this.
@@ -95,6 +95,10 @@ impl Node {
             boot;
         let mut nonces = Nonces::new(seed);
         let chain = Chain::new(network, identity, release, &journal, nonces.rng());
+        let Identity { key, invite } = &chain.identity;
+        // No section ever gets to this generation, so nobody can use it to have the node admitted.
+        let zone = invite.zone.unwrap_or(Zone::Unknown);
+        let join = Join::new(&chain.network, invite, key, zone, Generation::MAX);
         let mut node = Self {
             phase: Phase::starting(now, journal.votes),
             elder: None,
@@ -111,7 +115,8 @@ impl Node {
             contacts: StableContacts::default(),
             liveness: Liveness::default(),
             custody: Custody::new(limits, chunks, Nonces::new(nonces.draw().0))
-                .with_set_aside(set_aside),
+                .with_set_aside(set_aside)
+                .with_join(join),
             forwarder: Forwarder::default(),
             quorum_watch: QuorumWatch::new(now),
             next_sibling_look: now + FOLLOW_SIBLING_EVERY,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Priority;
 use crate::chunk::{Chunk, Slice};
+use crate::history::Join;
 use crate::{Address, Hash, Prefix, Release, Share, Stamp};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
@@ -39,7 +40,10 @@ pub enum Request {
     Offer { chunks: Vec<(Address, u32)> },
     /// Hands over a chunk that the node should have and lacks. Unlike a publisher's write, it may
     /// use the room that is kept for repair. Gives [`Response::Noted`] once it is on disk.
-    Store { address: Address, chunk: Box<Chunk> },
+    ///
+    /// A chunk whose grant has been revoked is taken only from a node: from a member, or from one
+    /// whose `join` shows that it has a live invite.
+    Store { address: Address, chunk: Box<Chunk>, join: Option<Box<Join>> },
     /// To an elder: this holder will not store this chunk. Gives [`Response::Noted`].
     Complain { holder: Address, chunk: Address },
     /// Which of these chunks, up to [`PAGE`], does the node have? It looks for each one's file

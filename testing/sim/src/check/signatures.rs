@@ -70,7 +70,8 @@ impl Signatures<'_> {
         match request {
             Request::Contacts(contacts) => self.contacts(contacts),
             Request::Write { address, chunk: Some(chunk), .. } => self.chunk(address, chunk),
-            Request::Custody(custody::Request::Store { address, chunk }) => {
+            Request::Custody(custody::Request::Store { address, chunk, join }) => {
+                join.iter().try_for_each(|join| self.join(join))?;
                 self.chunk(address, chunk)
             }
             other => has_no_garbage(other),

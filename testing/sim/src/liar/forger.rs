@@ -422,7 +422,7 @@ fn store_unstamped(cx: &mut Lies) -> Option<()> {
     let request = if cx.rng.bool() {
         Request::Write { address, nonce: Hash(address.0), chunk: Some(chunk) }
     } else {
-        custody::Request::Store { address, chunk: chunk.into() }.into()
+        custody::Request::Store { address, chunk: chunk.into(), join: None }.into()
     };
     let (_, holder) = *cx.section?.holders(&address).first()?;
     cx.send(holder, Message::Call(Call { known: cx.tip(), request }));

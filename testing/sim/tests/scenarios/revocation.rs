@@ -21,7 +21,7 @@ fn await_adoption(world: &mut World) {
     world.run_for(secs(2));
 }
 
-fn revoke(world: &mut World, items: impl IntoIterator<Item = Item>) {
+pub fn revoke(world: &mut World, items: impl IntoIterator<Item = Item>) {
     let (mut notices, (list, pieces)) = (world.notices().clone(), List::new(items));
     let steward = &world.cast().steward().secret;
     notices.amend_steward(world.network(), steward, |notice| notice.revoked = list).unwrap();
@@ -64,7 +64,7 @@ fn a_revoked_grant_writes_nothing_more_and_what_it_saved_is_still_repaired() {
     revoke(&mut world, others.chain([grant.credential().item]));
     let (address, chunk) = world.new_chunk(1024);
     assert_eq!(world.write(client, (address, chunk.clone())), Err(REVOKED));
-    let store = Request::from(custody::Request::Store { address, chunk: chunk.into() });
+    let store = Request::from(custody::Request::Store { address, chunk: chunk.into(), join: None });
     let answer = world.ask(world.holders(&address)[0], store).unwrap().response;
     assert_eq!(answer, Response::Refused(Refusal::Chunk(BadChunk::Revoked)));
     assert_eq!(world.keepers(&address), []);
@@ -284,7 +284,7 @@ fn a_member_can_still_hand_on_chunks_under_a_revoked_grant() {
     revoke(&mut world, [grant.credential().item]);
     let (address, chunk) = world.new_chunk(1024);
     let [holder, member, ..] = world.holders(&address)[..] else { panic!() };
-    let store = custody::Request::Store { address, chunk: chunk.into() };
+    let store = custody::Request::Store { address, chunk: chunk.into(), join: None };
     world.inject_call(member, holder, store.into());
     world.run_until("it is stored", secs(5), |w| w.keepers(&address).contains(&holder));
 }

@@ -18,16 +18,17 @@ use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::BadProof;
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
-use sectionstore_protocol::history::{Authority, Certified, Invalid, Refounding};
+use sectionstore_protocol::history::{Authority, Certified, Invalid, Join, Refounding};
 use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::testing::{impostor, key, steward_notice};
 use sectionstore_protocol::wire::{Forwarded, Receipt, Refusal, Reply, Request, Response, custody};
 use sectionstore_protocol::{
-    Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature,
+    Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature, Zone,
 };
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Batch, Detail, Message, Setup, World, chaos, secs};
 
+use crate::revocation::revoke;
 use crate::words::*;
 
 /// The purposes that have been refused, and the places as `file:line`.
@@ -114,6 +115,32 @@ fn forge_a_stamp() {
     world.calm_down();
     let ask = Request::Write { address, nonce: Hash([0; 32]), chunk: None };
     assert!(!matches!(world.ask(holder, ask).unwrap().response, Response::Receipt(_)));
+}
+
+/// The thief of a revoked grant hands a chunk over, as a node of another section would.
+fn pose_as_a_node() {
+    let mut world = world();
+    let (network, grant) = (world.network().clone(), world.cast().grant());
+    let [live, revoked] = [1_000_000, 1_000_001].map(|number| world.cast().invite(number, None));
+    revoke(&mut world, [grant.credential().item, revoked.invitation().address(&network).0]);
+    let thief = world.add_node_with(revoked.clone());
+    let own = world.secret_key(thief).clone();
+    let homemade = impostor(&network, &own);
+    let homemade = Invite::issue(&network, &homemade, world.ticket(), key("thief", 1), None);
+    let anothers = key("volunteer", 0);
+    for (invite, node, is_taken) in [
+        (&homemade, &own, false),
+        (&revoked, &own, false),
+        (&live, &anothers, false),
+        (&live, &own, true),
+    ] {
+        let (address, chunk) = world.new_chunk(1024);
+        let join = Some(Join::new(&network, invite, node, Zone::Unknown, 0).into());
+        let store = custody::Request::Store { address, chunk: chunk.into(), join };
+        world.inject_call(thief, world.holders(&address)[0], store.into());
+        world.run_for(secs(5));
+        assert_eq!(!world.keepers(&address).is_empty(), is_taken);
+    }
 }
 
 /// A forwarder is given a forged stamp to pass on, and forged answers to pass back.
@@ -250,6 +277,7 @@ fn every_signature_check_refuses_something() {
 
     forge_an_invite();
     forge_a_stamp();
+    pose_as_a_node();
     forge_a_complaint();
     forge_for_a_forwarder();
     forge_a_proof();

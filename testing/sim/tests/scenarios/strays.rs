@@ -5,6 +5,7 @@ use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::liar::{Liar, Lies};
 use sectionstore_sim::{Envelope, FilterId, Kind, World, secs};
 
+use crate::revocation::revoke;
 use crate::words::*;
 
 /// Saves a chunk of the empty half just before seven newcomers are promoted there, which makes a
@@ -64,6 +65,17 @@ fn s44_the_other_half_never_gives_up_on_a_chunk_that_only_it_has() {
     world.run_for(secs(600));
     nodes_under(&world, away).into_iter().for_each(|node| world.restart(node));
     assert_crosses(&mut world, stranded);
+}
+
+#[test]
+fn a_chunk_crosses_although_its_grant_has_been_revoked_and_its_old_keepers_can_leave() {
+    let (mut world, away) = lopsided(25);
+    let stranded = strand(&mut world, away);
+    let (grant, leaver) = (world.cast().grant(), world.keepers(&stranded.0)[0]);
+    revoke(&mut world, [grant.credential().item]);
+    assert_crosses(&mut world, stranded);
+    world.leave(leaver);
+    world.run_until("it has left", secs(180), |world| !world.is_member(leaver));
 }
 
 #[test]
