@@ -98,6 +98,11 @@ keepers had restarted or come since, so they asked nobody there. A split now wai
 **A chunk under a revoked grant could not cross into another section,** and so stayed unreadable if a split had left its copies in the other half. Holders took such chunks only from
 their own section's members. A node now shows its signed invite with each chunk that it hands over. Test: `a_chunk_crosses_although_its_grant_has_been_revoked`.
 
+**Replacing the steward's key lifted all withdrawals for a moment, and so did a restart between a notice and its list.** See [withdrawal.md](withdrawal.md#decisions).
+Test: `a_node_serves_nothing_withdrawn_while_it_waits_for_a_list`.
+
+**A notice whose revocations were never announced stopped writes,** as new nodes asked only for the newest lists. Test: `nodes_that_join_while_a_list_is_nowhere`.
+
 ## In the deep sweep
 
 The seeds from a billion on were first run with the harsher mix as a local patch, which was committed afterwards.

@@ -530,3 +530,8 @@ It compared all that `status` says of a generation, and that now includes `confi
 Two adults have one seat, and it goes to the one whose address ranks first. An address is a hash that covers the genesis, so any change to the
 parameters tossed a coin. If the joiner won, it rightly became the elder, and the test waited in vain for the standing `Adult`. The system was right.
 The test now picks an invite that loses, with the same assertions and limit. A second test runs the same steps with one that wins, and demands `Elder`.
+
+## A replaced key's withdrawals
+
+`the_last_whole_list_counts…` ended by demanding that nothing is withdrawn between the replacement of the steward's key and the new key's list. That was the bug which `upkeep.py` found. It now demands that the old
+list holds until then, and that only the new one does afterwards. The simulator's check of an entry's notices reads four more empty lists at their end. Nobody else has checked these two yet.

@@ -305,7 +305,7 @@ no violation once [a fault of its own](changed-tests.md#outsidepy-took-a-lost-qu
 | 4. No stale authority | Held. |
 | 5. Five holders within 3 minutes | Held. At each last census of `upkeep.py`, every chunk that was not purged had nine copies or more. |
 | Versions form one chain, `get` gives the newest, and a gateway lags by 5 s at most and never goes back | Held. |
-| A withdrawn record is refused | **Broken twice,** each time while the steward's key was being replaced: [open](../docs/known-issues.md). Otherwise the last read began 11 s after the command. |
+| A withdrawn record is refused | **Broken twice,** each time while the steward's key was being replaced: [fixed since](withdrawal.md#decisions). Otherwise the last read began 11 s after the command. |
 | It is still repaired, an undo or a new key brings it back, and shared files are spared | Held. |
 | A purge deletes every copy and nothing else | Held, but for the run with the node that stayed paused. |
 | A revoked grant, or one that a new key has voided, writes nothing; a revoked invite's node is removed | Held. |

@@ -21,6 +21,9 @@ alone, and no revocation can make saved chunks unrepairable. Only joining and pu
 **Lists are named by hash, and entries bring proofs.** 25,000 invites are 800 KB, which fits neither a state nor a ticket. A list is cut into Merkle trees over the gaps between
 its items, as in NSEC, so 450 bytes show that an item is listed or that it is not. Whoever replays an entry years later needs no list. Elders adopt a notice only once they have its lists.
 
+**A node fetches the lists that its section has adopted, and not only the newest.** A ticket can bring in a notice whose lists nobody has. Nodes that joined after that could judge no grant, and so
+took no write. A request names one piece of each unfinished list, so that such a list holds up no other.
+
 **The root lists what to keep, and not what to void.** Nobody knows what a thief has issued, but the steward knows its own. So every invite and grant goes into the ledger
 before it is printed, and `replace-key` signs that. Issuing them all again would need every volunteer to act. A line that is missing from the ledger costs an honest node its place, so the
 command first says how many members it would remove.

@@ -17,7 +17,13 @@ read has failed, and then says why. Gateways ask every 3 s, since their caches w
 copies proved, and that a copy left in the other half of a split cannot get the proofs on which it would be deleted.
 
 **The last whole list counts.** A notice comes seconds before its list. Failing open would expose all earlier withdrawals at each new one, and failing closed would stop all
-reads. A node that restarts in just those seconds does fail open until it has the list, as its journal has only the newest notice.
+reads. The last whole list is stored with the notices, so a restart changes nothing.
+
+**That holds for a replaced key too.** At first its list went at once, as it may be a thief's. That lifted the true withdrawals as well, and a reader got such a record in two of six runs of `upkeep.py`.
+Now the thief's list lasts until the new key's is there, which is seconds longer. The root's notice names that list too, or whoever passed it on without the new key's notice could lift everything.
+
+**A gateway that is cut off goes on serving its cache.** It could refuse once it has not heard from the network for some minutes. But then each outage of its link would close the
+archive, to hide a record that is seldom there. Its `/readyz` fails meanwhile, and its operator's deny list needs no network.
 
 **The steward reads as a member does.** A second withdrawal may lie above or beside the first, and must know what is under its manifests. The other ways were to keep those
 manifests in the steward's folder, where a purge would leave them behind, or to lift a withdrawal for a moment. Showing the key to nodes adds one comparison, and gives its thief nothing that he could not take by undoing the withdrawal.

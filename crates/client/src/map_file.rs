@@ -10,7 +10,7 @@ use sectionstore_protocol::client::Saved;
 use sectionstore_protocol::{Address, Network, codec};
 use tracing::warn;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 #[derive(Clone)]
 pub(crate) struct MapFile {

@@ -40,7 +40,7 @@ impl Client {
         let asks = FuturesUnordered::from_iter(adults.into_iter().map(|(_, key)| pull(key)));
         let sources: Vec<_> = asks.filter_map(std::future::ready).take(ASKED.1).collect().await;
         for source in &sources {
-            while self.notices().await?.missing_for_client().is_some()
+            while !self.notices().await?.client_lacks().is_empty()
                 && self.pull_notices(*source).await == Some(true)
             {}
         }
@@ -50,7 +50,7 @@ impl Client {
     /// Whether `source` has given anything new. None if it has not answered.
     async fn pull_notices(&self, source: PublicKey) -> Option<bool> {
         let mut notices = self.notices().await.ok()?;
-        let lacks = notices.missing_for_client();
+        let lacks = notices.client_lacks();
         let request = Request::Notices(Swap { pulls: true, lacks, ..notices.swap(None) }.into());
         let reply = self.call(source, Call { known: Default::default(), request }, TIMEOUT).await;
         let Response::Notices(theirs) = reply.ok()?.response else { return None };

@@ -135,6 +135,11 @@ impl Transport {
         self.shared.relays.learn(notices);
     }
 
+    /// Fetches, keeps and serves the revocations of `adopted` too, as the node's section judges by them.
+    pub fn set_adopted(&self, adopted: &Notices) {
+        self.shared.relays.set_adopted(adopted);
+    }
+
     /// Asks the stable contacts and `peers` for a checkpoint, for a party that has no map. It ends
     /// within a few seconds, with a contact's answer if there is one.
     pub fn seek_checkpoint(

@@ -309,6 +309,9 @@ impl<T: Tap> Driver<T> {
         let (members, elders) = (section.members.len(), section.authority.seats.len());
         info!(prefix, generation, hash = %section.head(), members, elders, "accepted");
         self.transport.set_members(section.keys());
+        self.transport.set_adopted(&section.notices);
+        // After a restart, only the node has the pieces of those.
+        self.transport.learn(self.node.notices());
         let zone = section.members.get(&self.address).map(|member| member.zone.to_string());
         self.report(|status| {
             (status.prefix, status.generation, status.zone) = (prefix, generation, zone);

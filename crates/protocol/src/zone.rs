@@ -140,7 +140,7 @@ mod tests {
         let zone =
             |ip: &str, notices: &Notices| Zone::observed(ip.parse().ok(), notices).to_string();
         assert_eq!(zone("8.1.0.0", &notices), "8.1.0.0/16");
-        assert!(notices.missing().next().is_some() && notices.missing_for_client().is_none());
+        assert!(notices.missing().next().is_some() && notices.client_lacks().is_empty());
         notices.add_pieces(&pieces);
         let cases = [
             ("8.0.255.255", "8.0.0.0/16"),

@@ -93,7 +93,7 @@ impl ReplaceKey {
         steward.take_roots(&theirs);
         let what = match self.whose {
             KeyRole::Steward => {
-                self.replace_stewards(&mut steward, &root, &members)?;
+                self.replace_stewards(&mut steward, &root, &members, before.withdrawn.clone())?;
                 let Steward { notices, network, key, .. } = &mut steward;
                 notices.amend_steward(network, &key.secret, |notice| *notice = before)?;
                 notices.merge(network, &pieces);
@@ -113,6 +113,7 @@ impl ReplaceKey {
         steward: &mut Steward,
         root: &SecretKey,
         members: &[[u8; 32]],
+        withdrawn: List,
     ) -> Result<()> {
         let mut entries = ledger::read(&steward.dir)?;
         entries.retain(|entry| entry.revoked.is_none());
@@ -137,7 +138,7 @@ impl ReplaceKey {
         *key = StewardKey::new(network, root, epoch, key.secret.clone());
         let ((kept, pieces), named) = (List::new(items), RoleKey { epoch, key: key.issuer.key });
         notices.amend_root(network, root, |notice| {
-            (notice.steward, notice.kept) = (Some(named), kept)
+            (notice.steward, notice.kept, notice.withdrawn) = (Some(named), kept, withdrawn)
         })?;
         notices.add_pieces(&pieces);
         // The key first: a notice that names a key which was never stored would need another replacement.

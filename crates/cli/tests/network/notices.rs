@@ -243,6 +243,34 @@ fn grants_and_invites_are_revoked_and_an_invite_is_issued_again() -> Result<()> 
     Ok(())
 }
 
+/// The second revocation is only signed. Its notice gets in by the new nodes' invites, without its list.
+#[test]
+fn nodes_that_join_while_a_list_is_nowhere_take_writes_and_refuse_what_was_revoked() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    for grant in ["first", "second"] {
+        shell.write(grant, shell.run("steward grant")?);
+    }
+    shell.run("steward revoke first --yes")?;
+    let is_revoked = || {
+        let said = shell.script("date +%s%N > new; ! sectionstore put new --grant first 2>&1");
+        Ok(said.is_ok_and(|said| said.contains("been revoked")))
+    };
+    wait_until("the revocation", is_revoked)?;
+    shell.script("env -u SECTIONSTORE_TICKET sectionstore steward revoke second --yes")?;
+    // One old holder would do, as the others would then get the chunk by repair.
+    let record = Address::of(b"a page of the census");
+    let around = Prefix::of(&record.to_string().parse()?, 12);
+    let invites = shell.run(&format!("steward invite --count 5 --section /{around}"))?;
+    let new = ["a", "b", "c", "d", "e"].iter().zip(invites.lines());
+    let _new = Vec::from_iter(new.map(|(name, invite)| join(&shell, name, invite)));
+    await_adults(&shell, &ticket, 10)?;
+    shell.write("scan", "a page of the census");
+    shell.run("put scan")?;
+    wait_until("the same refusal", is_revoked)
+}
+
 #[test]
 fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
     let (shell, other) = (Shell::new(), Shell::new());

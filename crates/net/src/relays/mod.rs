@@ -26,6 +26,8 @@ pub struct KnownRelays {
     /// From loopback, only loopback is dialled.
     local: bool,
     latest: watch::Sender<Notices>,
+    /// Those that a node's section has adopted.
+    adopted: watch::Sender<Notices>,
     /// Shared too, or a client's endpoints would each find out in turn.
     check_requests: watch::Sender<()>,
 }
@@ -33,8 +35,9 @@ pub struct KnownRelays {
 impl KnownRelays {
     pub fn new(config: &Config) -> Self {
         let (network, local) = (config.network.clone(), config.listen.ip().is_loopback());
-        let (latest, check_requests) = Default::default();
-        let known = Self { network, key: config.key.public(), local, latest, check_requests };
+        let (latest, adopted, check_requests) = Default::default();
+        let known =
+            Self { network, key: config.key.public(), local, latest, adopted, check_requests };
         known.learn(&config.notices);
         known
     }
@@ -45,7 +48,19 @@ impl KnownRelays {
 
     /// Keeps what is later and authentic in `notices`, and says whether there was any.
     pub fn learn(&self, notices: &Notices) -> bool {
-        self.latest.send_if_modified(|latest| latest.merge(&self.network, notices))
+        let adopted = self.adopted();
+        self.latest.send_if_modified(|latest| latest.merge_under(&self.network, notices, &adopted))
+    }
+
+    pub fn adopted(&self) -> Notices {
+        self.adopted.borrow().clone()
+    }
+
+    pub fn set_adopted(&self, adopted: &Notices) {
+        if self.adopted.send_replace(adopted.clone()).versions() != adopted.versions() {
+            // There may be pieces to fetch.
+            self.latest.send_modify(|_| {});
+        }
     }
 
     /// Those at which peers may be dialled.

@@ -66,7 +66,7 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
         }
         theirs = call(&shared, &peer, offer).await?;
     }
-    Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_none())
+    Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_empty())
 }
 
 /// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer.
@@ -138,8 +138,9 @@ pub async fn spread(shared: Arc<Shared>) {
 pub async fn fetch_lists(shared: Arc<Shared>) {
     let (mut changes, mut pause, mut turn) = (shared.relays.changes(), RETRY.0, 0);
     loop {
-        let ask = pull(&shared, &changes.borrow_and_update());
-        if ask.lacks.is_none() {
+        let ours = changes.borrow_and_update().clone();
+        let ask = pull(&shared, &ours);
+        if ask.lacks.is_empty() {
             _ = changes.changed().await;
             continue;
         }
@@ -164,8 +165,8 @@ pub async fn fetch_lists(shared: Arc<Shared>) {
 /// Asks for later notices than `ours`, or else for a piece that this party needs.
 fn pull(shared: &Shared, ours: &Notices) -> Swap {
     let lacks = match shared.config.role {
-        PartyRole::Node => ours.missing().next(),
-        PartyRole::Client => ours.missing_for_client(),
+        PartyRole::Node => ours.lacks(&shared.relays.adopted()),
+        PartyRole::Client => ours.client_lacks(),
     };
     Swap { pulls: true, lacks, ..ours.swap(None) }
 }

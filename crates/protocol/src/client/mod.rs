@@ -81,8 +81,8 @@ impl Client {
                 && tiles(Prefix::ROOT, saved.map.anchors().keys().copied())
         };
         let saved = saved.filter(sound);
-        let known = saved.iter().map(|saved| &saved.notices).chain([&ticket.notices]);
-        let notices = Notices::newest(&network, known);
+        let mut notices = saved.as_ref().map(|saved| saved.notices.clone()).unwrap_or_default();
+        notices.merge(&network, &ticket.notices);
         let (mut map, book) = saved
             .map_or_else(|| (Map::new(&network), Book::default()), |saved| (saved.map, saved.book));
         map.handle_notices(&notices);

@@ -62,10 +62,10 @@ impl Chain {
         let stored = journal.routes.iter().map(|node| &node.peer);
         let fallback = identity.invite.ticket.peers.iter().chain(stored).cloned().collect();
         let resolver = Resolver::new(network.clone(), map, book, fallback, rng);
-        // The journal's may have pieces that only the section's notices name.
         let mut notices = journal.notices.clone();
-        notices.merge(&network, &identity.invite.ticket.notices);
-        notices.merge(&network, &section.notices);
+        for other in [&identity.invite.ticket.notices, &section.notices] {
+            notices.merge_under(&network, other, &section.notices);
+        }
         let mut out = Outbox::default();
         out.tip = section.tip();
         Self {

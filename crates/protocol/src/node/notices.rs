@@ -16,13 +16,14 @@ impl Node {
 
     /// Stores and obeys what is new in `notices`, and says whether there was any.
     pub(super) fn take_notices(&mut self, now: Time, notices: &Notices) -> bool {
-        let Chain { network, notices: own, out, .. } = &mut self.chain;
-        let before = own.versions();
-        if !own.merge(network, notices) {
+        let Chain { network, notices: own, section, out, .. } = &mut self.chain;
+        let progress = |own: &Notices| (own.versions(), own.lacks(&section.notices).len());
+        let before = progress(own);
+        if !own.merge_under(network, notices, &section.notices) {
             return false;
         }
-        // A long list is written once, and not again for each of its pieces.
-        if own.versions() != before || own.missing().next().is_none() {
+        // A long list is written once it is whole, and not again for each of its pieces.
+        if progress(own) != before {
             out.disk(DiskOp::Append(vec![Record::Notices(own.clone())]));
         }
         self.custody.handle_notices(&mut self.chain.cx(now));

@@ -11,6 +11,9 @@
 //! [`Notices`] is the newest of each series that a party has seen. A notice counts only under the key
 //! and epoch that the root's newest names, so replacing a key voids all that its thief has said.
 //! Tickets carry them, and parties pass them on in a [`Swap`] whenever they connect.
+//!
+//! A notice comes before its lists, and those may never come. So beside the newest lists a party keeps
+//! the last of each kind that it had whole, and a node those that its section has adopted.
 
 mod checkpoint;
 mod keys;
@@ -21,6 +24,8 @@ mod signed;
 mod takedowns;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +70,18 @@ pub struct Notices {
     steward: Signed<StewardNotice>,
     service: Signed<ServiceNotice>,
     pieces: Vec<Piece>,
+    /// The party's own memory, which nobody has signed. It is never taken from another's notices.
+    whole: Whole,
+}
+
+/// The last list of each kind whose pieces were all at hand.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Whole {
+    withdrawn: List,
+    purged: List,
+    /// An entry that adopts these two may be on its way when a later notice comes.
+    kept: List,
+    revoked: List,
 }
 
 /// How far a party has followed each series.
@@ -88,8 +105,8 @@ impl Versions {
 pub struct Swap {
     /// What the sender has.
     pub has: Versions,
-    /// A piece that it lacks.
-    pub lacks: Option<Hash>,
+    /// Pieces that it lacks: one of each list, so that a list which nobody has holds up no other.
+    pub lacks: Vec<Hash>,
     /// Whether the reply should bring what it lacks. Otherwise the two only compare.
     pub pulls: bool,
     /// What the receiver was seen to lack.
@@ -97,9 +114,6 @@ pub struct Swap {
 }
 
 impl Notices {
-    /// Two full lists. A thief could otherwise have one unfinished list after another kept.
-    const MAX_OLD_PIECES: usize = 2 * List::MAX_PIECES;
-
     /// Those of `all` that are authentic and the newest.
     pub fn newest<'a>(network: &Network, all: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut newest = Self::default();
@@ -145,9 +159,24 @@ impl Notices {
         self.merge_checked(network, other).0
     }
 
-    /// The same, with the first fault in `other`. Each series is taken whatever the others are like,
-    /// so that nothing which a thief signs can hold up the root's correction.
+    /// The same for a node whose section has `adopted` these notices, and judges by their lists.
+    pub fn merge_under(&mut self, network: &Network, other: &Self, adopted: &Self) -> bool {
+        self.take(network, other, adopted).0
+    }
+
+    /// The same as [`Self::merge`], with the first fault in `other`.
     pub fn merge_checked(&mut self, network: &Network, other: &Self) -> (bool, Option<BadNotice>) {
+        self.take(network, other, &Self::default())
+    }
+
+    /// Each series is taken whatever the others are like, so that nothing which a thief signs can hold
+    /// up the root's correction.
+    fn take(
+        &mut self,
+        network: &Network,
+        other: &Self,
+        adopted: &Self,
+    ) -> (bool, Option<BadNotice>) {
         let root = self.root.take(network, root_key(network), &other.root);
         let (steward, service) = (self.steward_key(network), self.service_key(network));
         if self.steward.version.epoch != steward.epoch {
@@ -158,7 +187,7 @@ impl Notices {
         }
         let steward = self.steward.take(network, steward, &other.steward);
         let taken = [root, steward, self.service.take(network, service, &other.service)];
-        let has_pieces = self.add_pieces(&other.pieces);
+        let has_pieces = self.take_pieces(&other.pieces, adopted);
         (has_pieces || taken.contains(&Ok(true)), taken.into_iter().find_map(Result::err))
     }
 
@@ -227,7 +256,7 @@ impl Notices {
             root: self.root.since(known.root),
             steward: self.steward.since(known.steward),
             service: self.service.since(known.service),
-            pieces: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -237,42 +266,57 @@ impl Notices {
         let gives = theirs.map(|theirs| match self.versions().is_ahead_of(theirs.has) {
             true => self.since(theirs.has),
             false => {
-                let piece = theirs.lacks.and_then(|hash| self.piece(&hash)).cloned();
+                let piece = theirs.lacks.iter().find_map(|hash| self.piece(hash)).cloned();
                 Self { pieces: Vec::from_iter(piece), ..Self::default() }
             }
         });
-        let (has, lacks) = (self.versions(), self.missing().next());
+        let (has, lacks) = (self.versions(), self.lacks(&Self::default()));
         Swap { has, lacks, pulls: false, gives: gives.unwrap_or_default() }
     }
 
     /// Keeps those of `pieces` that the notices name, and says whether any was new.
-    ///
-    /// Earlier notices' pieces stay until the new revocations are whole. Until then no section adopts
-    /// those, and each needs the old ones to take a write or a member.
     pub fn add_pieces(&mut self, pieces: &[Piece]) -> bool {
-        let named = Vec::from_iter(self.named());
-        let before = self.pieces.len();
-        for piece in pieces.iter().filter(|p| p.is_bounded() && named.contains(&p.hash())) {
+        self.take_pieces(pieces, &Self::default())
+    }
+
+    fn take_pieces(&mut self, pieces: &[Piece], adopted: &Self) -> bool {
+        let (wanted, before) = (self.wanted(adopted), self.pieces.len());
+        for piece in pieces.iter().filter(|p| p.is_bounded() && wanted.contains(&p.hash())) {
             if let Err(at) = self.pieces.binary_search_by_key(&piece.hash(), Piece::hash) {
                 self.pieces.insert(at, piece.clone());
             }
         }
         let has_new = self.pieces.len() > before;
-        let old = self.pieces.iter().filter(|piece| !named.contains(&piece.hash())).count();
-        if self.has_revocations() || old > Self::MAX_OLD_PIECES {
-            self.pieces.retain(|piece| named.contains(&piece.hash()));
-        }
+        let last = |newest: &List, old: &List| match self.first_missing(newest) {
+            None => newest.clone(),
+            Some(_) => old.clone(),
+        };
+        self.whole = Whole {
+            withdrawn: last(self.withdrawn(), &self.whole.withdrawn),
+            purged: last(&self.root().purged, &self.whole.purged),
+            kept: last(&self.root().kept, &self.whole.kept),
+            revoked: last(&self.steward().revoked, &self.whole.revoked),
+        };
+        let wanted = self.wanted(adopted);
+        self.pieces.retain(|piece| wanted.contains(&piece.hash()));
         has_new
     }
 
     /// The pieces that the notices name, and that are not at hand.
     pub fn missing(&self) -> impl Iterator<Item = Hash> {
-        self.named().filter(|hash| self.piece(hash).is_none())
+        self.lists().flat_map(List::pieces).copied().filter(|hash| self.piece(hash).is_none())
     }
 
-    /// The first of those that a client has a use for. The table of zones is megabytes, and only for elders.
-    pub fn missing_for_client(&self) -> Option<Hash> {
-        self.missing().find(|piece| !self.steward().zones.pieces().contains(piece))
+    /// What a node asks for whose section has `adopted` these notices: a piece of each unfinished list.
+    pub fn lacks(&self, adopted: &Self) -> Vec<Hash> {
+        let lists = adopted.revocations().into_iter().chain(self.lists());
+        lists.filter_map(|list| self.first_missing(list)).collect()
+    }
+
+    /// The same for a client. The table of zones is megabytes, and only for elders.
+    pub fn client_lacks(&self) -> Vec<Hash> {
+        let lists = self.lists().filter(|list| **list != self.steward().zones);
+        lists.filter_map(|list| self.first_missing(list)).collect()
     }
 
     /// The items of `list` in order, as far as its pieces are at hand.
@@ -297,9 +341,25 @@ impl Notices {
         self.pieces_of(list).find_map(|piece| piece.prove(item))
     }
 
-    fn named(&self) -> impl Iterator<Item = Hash> {
-        let lists = [self.root().lists(), self.steward().lists(), self.service().lists()];
-        lists.into_iter().flatten().flat_map(|list| list.pieces()).copied()
+    fn lists(&self) -> impl Iterator<Item = &List> {
+        [self.root().lists(), self.steward().lists(), self.service().lists()].into_iter().flatten()
+    }
+
+    /// The pieces that are worth keeping.
+    fn wanted(&self, adopted: &Self) -> BTreeSet<Hash> {
+        let Whole { withdrawn, purged, kept, revoked } = &self.whole;
+        let earlier = [withdrawn, purged, kept, revoked].into_iter().chain(adopted.revocations());
+        self.lists().chain(earlier).flat_map(List::pieces).copied().collect()
+    }
+
+    /// The newest list of what is withdrawn.
+    fn withdrawn(&self) -> &List {
+        let has_signed = self.steward.version != Version::default();
+        if has_signed { &self.steward().withdrawn } else { &self.root().withdrawn }
+    }
+
+    fn first_missing(&self, list: &List) -> Option<Hash> {
+        list.pieces().iter().copied().find(|hash| self.piece(hash).is_none())
     }
 
     fn pieces_of(&self, list: &List) -> impl Iterator<Item = &Piece> {

@@ -53,8 +53,12 @@ impl Notices {
 
     /// Whether every piece that revocations rest on is at hand.
     pub fn has_revocations(&self) -> bool {
-        let pieces = [&self.root().kept, &self.steward().revoked].map(List::pieces).concat();
-        pieces.iter().all(|hash| self.piece(hash).is_some())
+        self.revocations().iter().all(|list| self.first_missing(list).is_none())
+    }
+
+    /// The lists that credentials are judged by.
+    pub(super) fn revocations(&self) -> [&List; 2] {
+        [&self.root().kept, &self.steward().revoked]
     }
 
     fn epoch(&self) -> Epoch {

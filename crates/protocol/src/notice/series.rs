@@ -48,6 +48,9 @@ pub struct RootNotice {
     pub cleared: Vec<Hash>,
     /// Programs of an older protocol ask to be upgraded, and sections stop waiting for them.
     pub least_protocol: u32,
+    /// What is withdrawn until the steward's key above has signed a notice. Otherwise whoever passed this
+    /// notice on without that one would lift every withdrawal. Its pieces come with that one.
+    pub withdrawn: List,
 }
 
 impl RootNotice {

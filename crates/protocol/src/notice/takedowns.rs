@@ -4,7 +4,7 @@
 //! They go on repairing it, so that can be undone. The root *purges* one, and nodes then delete it and
 //! never take it again. Both name each address in full, and neither has anything to do with stamps.
 
-use super::{Epoch, List, Notices, Piece};
+use super::{List, Notices, Piece};
 use crate::Address;
 
 /// What has become of a chunk.
@@ -18,11 +18,10 @@ pub enum Takedown {
 /// The last lists that were at hand whole.
 ///
 /// A notice comes some seconds before its list. If nothing counted meanwhile, each new withdrawal would
-/// lay all the earlier ones open. If everything did, it would stop all reads.
+/// lay all the earlier ones open. If everything did, it would stop all reads. A replaced key's list is no
+/// exception: a thief's withdrawals end when the new key's list is there, and the true ones never lapse.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Takedowns {
-    /// Of the key that has signed `withdrawn`.
-    epoch: Epoch,
     withdrawn: Vec<Piece>,
     purged: Vec<Piece>,
 }
@@ -30,18 +29,12 @@ pub struct Takedowns {
 impl Takedowns {
     /// Takes up the lists of verified `notices`, and says whether anything has changed.
     pub fn follow(&mut self, notices: &Notices) -> bool {
-        let whole = |list: &List| -> Option<Vec<Piece>> {
-            list.pieces().iter().map(|hash| notices.piece(hash).cloned()).collect()
-        };
-        // What a thief has withdrawn ends with its key, whether or not the next list has come.
-        let epoch = notices.root().steward.map_or(0, |key| key.epoch);
-        let last = if epoch == self.epoch { self.withdrawn.clone() } else { Vec::new() };
-        let withdrawn = whole(&notices.steward().withdrawn).unwrap_or(last);
-        let purged = whole(&notices.root().purged).unwrap_or_else(|| self.purged.clone());
+        let pieces = |list: &List| Vec::from_iter(notices.pieces_of(list).cloned());
+        let (withdrawn, purged) = (pieces(&notices.whole.withdrawn), pieces(&notices.whole.purged));
         let differs =
             |a: &[Piece], b: &[Piece]| a.iter().map(Piece::hash).ne(b.iter().map(Piece::hash));
         let has_changed = differs(&withdrawn, &self.withdrawn) || differs(&purged, &self.purged);
-        *self = Self { epoch, withdrawn, purged };
+        *self = Self { withdrawn, purged };
         has_changed
     }
 
@@ -73,11 +66,11 @@ impl Takedowns {
 mod tests {
     use super::*;
     use crate::Params;
-    use crate::notice::RoleKey;
+    use crate::notice::{RoleKey, RootNotice};
     use crate::testing::{Cast, key};
 
     #[test]
-    fn the_last_whole_list_counts_until_the_next_is_here_or_its_key_is_replaced() {
+    fn the_last_whole_list_counts_until_the_next_is_here_also_if_its_key_is_replaced() {
         let (cast, [one, other]) = (Cast::new(Params::default()), [[1; 32], [2; 32]].map(Address));
         let (mut notices, mut takedowns) = (Notices::default(), Takedowns::default());
         let withdraw = |notices: &mut Notices, key, chunk: Address| {
@@ -99,9 +92,17 @@ mod tests {
         notices.add_pieces(&pieces);
         assert_eq!(refused(&notices), [false, true]);
 
-        let steward = Some(RoleKey { epoch: 1, key: new.public() });
-        notices.amend_root(&cast.network, cast.root(), |root| root.steward = steward).unwrap();
-        withdraw(&mut notices, new, one);
-        assert_eq!(refused(&notices), [false, false]);
+        // The root's notice comes first and alone, and `other` is the thief's.
+        let (steward, withdrawn) =
+            (Some(RoleKey { epoch: 1, key: new.public() }), List::new([one.0]).0);
+        let replace = |root: &mut RootNotice| (root.steward, root.withdrawn) = (steward, withdrawn);
+        notices.amend_root(&cast.network, cast.root(), replace).unwrap();
+        assert_eq!(refused(&notices), [false, true]);
+        let pieces = withdraw(&mut notices, new, one);
+        assert_eq!(refused(&notices), [false, true]);
+        // Nobody has signed what counts meanwhile, so it is not taken from another party.
+        assert_eq!(refused(&Notices::newest(&cast.network, [&notices])), [false, false]);
+        notices.add_pieces(&pieces);
+        assert_eq!(refused(&notices), [true, false]);
     }
 }

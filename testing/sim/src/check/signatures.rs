@@ -288,8 +288,8 @@ impl Signatures<'_> {
     /// The root's and the steward's notice, read from their bytes.
     fn notices(&self, notices: &Notices) -> Verdict {
         type Signed = Option<(u32, u64, Vec<u8>, Signature)>;
-        let parts = codec::decode::<(Signed, Signed, Signed, u8)>(&codec::encode(notices));
-        let Ok((root, steward, None, 0)) = parts else {
+        let parts = codec::decode::<(Signed, Signed, Signed, [u8; 5])>(&codec::encode(notices));
+        let Ok((root, steward, None, [0, 0, 0, 0, 0])) = parts else {
             return Err(Violation::Forged("notice"));
         };
         let genesis = self.network.genesis();

@@ -85,6 +85,39 @@ fn s48_what_a_thief_withdraws_is_repaired_through_churn_and_a_split_and_the_root
     assert!(chunks.iter().all(|chunk| world.read(client, *chunk).is_ok()));
 }
 
+/// A notice comes some seconds before its list, and so does a new key's first.
+#[test]
+fn a_node_serves_nothing_withdrawn_while_it_waits_for_a_list_even_if_it_restarts() {
+    for replaces_key in [false, true] {
+        let mut world = World::grown(Setup::new(52).one_section(4), 8);
+        let client = world.add_client();
+        let (chunks, network) = (world.save(client, 2), world.network().clone());
+        world.settle();
+        let (mut notices, node) =
+            (withdrawing(&world, Notices::default(), &chunks), world.nodes()[0]);
+        world.hand_notices(node, &notices);
+
+        let (mut signer, (list, pieces)) =
+            (world.cast().steward().secret.clone(), List::new([chunks[0].0]));
+        if replaces_key {
+            signer = key("steward", 7);
+            let steward = Some(RoleKey { epoch: 1, key: signer.public() });
+            notices.amend_root(&network, world.cast().root(), |n| n.steward = steward).unwrap();
+        }
+        notices.amend_steward(&network, &signer, |notice| notice.withdrawn = list).unwrap();
+        world.hand_notices(node, &notices.brief());
+        assert_eq!(ways_to_read(&mut world, node, chunks[0]), 0);
+        world.run_for(secs(1));
+        world.kill(node);
+        world.restart(node);
+        assert_eq!(ways_to_read(&mut world, node, chunks[0]), 0);
+
+        notices.add_pieces(&pieces);
+        world.hand_notices(node, &notices);
+        assert_eq!([0, 1].map(|at| ways_to_read(&mut world, node, chunks[at])), [0, 4]);
+    }
+}
+
 #[test]
 fn purged_chunks_go_and_hold_nobody_up_although_some_nodes_hear_of_it_late() {
     let mut world = World::grown(Setup::new(49).one_section(7), 12);
