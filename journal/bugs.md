@@ -553,6 +553,8 @@ publishers blocked writes for ever, and refused writes filled the disks.** [writ
 
 **Nodes aborted inside the QUIC library** once we asked peers for fewer acknowledgments (`lab run --seed 15106` at e4a449a). See [packets.md](packets.md).
 
+**A restarted gateway served a denied folder's files by their own links,** until it had read the folder again. It now saves what each line covers. Test: `a_restarted_gateway_refuses`.
+
 ## Under attack
 
 [hostile-input.md](hostile-input.md) has the details. All but the first two were found by reading.

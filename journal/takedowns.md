@@ -58,7 +58,7 @@ A real gateway must also fetch the manifests, about 75 bytes for each file. That
 
 ## Limits
 
-- The gateway keeps nothing on disk. After a restart it knows a line's chunks only once it has read them again.
+- The gateway saves each line's chunks beside its map, for its next start. On another machine, or with the list at another path, it knows them only once it has read them again.
 - Each change of the list reads all of the collection's manifests again.
 - The temporary file has no limit but the disk. A page that is listed by many different indexes is walked for each, so a hostile folder can take several
   hundred times its own size there.

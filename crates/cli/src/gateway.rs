@@ -1,13 +1,13 @@
 //! The operator's command.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use sectionstore_client::{Client, Error, Root};
+use sectionstore_client::{Client, Error, Link, Root};
 use sectionstore_gateway::{Config, DenyList, TrustedProxy, Uploads};
-use sectionstore_protocol::{Grant, Network};
+use sectionstore_protocol::{Grant, Hash, Network};
 
 use crate::access::Access;
 use crate::console::{Console, note};
@@ -75,8 +75,8 @@ impl Args {
             ),
             _ => None,
         };
-        let open = |file| DenyList::open(file, link);
-        let deny = self.deny_list.clone().map(open).transpose()?.unwrap_or_default();
+        let open = |file| self.open_deny_list(file, link);
+        let deny = self.deny_list.as_deref().map(open).transpose()?.unwrap_or_default();
         let usual_cache_dir = || Some(self.access.map_dir()?.join("gateway-cache"));
         let config = Config {
             cache_mib: self.cache_mib,
@@ -103,6 +103,14 @@ impl Args {
             Ok(sectionstore_gateway::serve(listener, client.clone(), config).await?)
         };
         self.access.run_until_interrupted(serve).await.map(drop)
+    }
+
+    fn open_deny_list(&self, file: &Path, collection: Option<Link>) -> Result<DenyList> {
+        let list = DenyList::open(file.into(), collection)?;
+        let Some(dir) = self.access.map_dir() else { return Ok(list) };
+        // Gateways with other lists may share the folder.
+        let id = Hash::of("deny list", std::path::absolute(file)?.as_os_str().as_encoded_bytes());
+        Ok(list.saved_in(dir.join(format!("{id}.denied"))))
     }
 
     fn uploads(&self) -> Result<Option<Uploads>> {

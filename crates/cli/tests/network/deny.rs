@@ -74,3 +74,33 @@ fn nothing_denied_is_served_and_nothing_spared_refused_while_the_list_changes_an
         ended
     })
 }
+
+#[test]
+fn a_restarted_gateway_refuses_a_denied_folders_files_although_it_cannot_read_the_folder()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script("mkdir box; echo private > box/letter")?;
+    let (folder, letter) = (shell.run("put box")?, shell.run("put box/letter")?);
+    shell.write("denied", &folder);
+    let line = "gateway --listen 127.0.0.1:0 --cache-mib 0 --map-dir map --deny-list denied";
+    let status = |url: &str| {
+        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{letter}"))
+    };
+    let gateway = shell.spawn(line, "first.log");
+    let url = gateway.says("http://")?;
+    wait_until("the refusal", || Ok(status(&url)? == "451"))?;
+    wait_until("the record of that", || Ok(shell.script("ls map/*.denied").is_ok()))?;
+    drop(gateway);
+
+    let manifest = folder.parse::<sectionstore_client::Link>()?.top()[0];
+    let dir = network.dir().display();
+    assert_ne!(shell.script(&format!("find {dir}/ -name {manifest} -print -delete"))?, "");
+    let gateway = shell.spawn(line, "second.log");
+    let url = gateway.says("http://")?;
+    assert_eq!(status(&url)?, "451");
+    gateway.says("a part cannot be read yet")?;
+    assert_eq!(status(&url)?, "451");
+    shell.write("denied", "");
+    wait_until("the letter", || Ok(status(&url)? == "200"))
+}

@@ -14,11 +14,12 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use sectionstore_client::cover::{self, LineOutcome, TakedownLine, Target};
 use sectionstore_client::{Error, Reader, Reference, Root};
+use sectionstore_protocol::Address;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info};
 
-use super::DenyList;
 use super::named::{Expansion, NamedLine};
+use super::{DenyList, saved};
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::place::Location;
@@ -197,11 +198,19 @@ impl<'a> DenyFollower<'a> {
             must_retry |= outcome.unread.is_some();
             line.known = outcome.covered;
         }
-        let mut chunks = Vec::from_iter(self.lines.iter().flat_map(|line| &line.known).copied());
-        chunks.sort_unstable();
-        let mut denied = list.denied_mut();
-        (denied.chunks, denied.undecided) = (chunks, HashSet::new());
+        let chunks = covered(&self.lines);
+        {
+            let mut denied = list.denied_mut();
+            (denied.chunks, denied.undecided) = (chunks, HashSet::new());
+        }
         list.covered_anew.notify_one();
+        if let Some(file) = &list.saved_in
+            && let Err(cause) = saved::save(file.clone(), &self.lines).await
+        {
+            error!(
+                "cannot write {file:?}, so a restart forgets what the deny list covers: {cause}"
+            );
+        }
         Ok((mistakes, must_retry))
     }
 
@@ -256,7 +265,14 @@ fn report(name: &str, outcome: &LineOutcome) -> bool {
     false
 }
 
-fn place(line: &TakedownLine) -> Location {
+/// The chunks that `lines` are known to cover, sorted.
+pub(super) fn covered(lines: &[TakedownLine]) -> Vec<Address> {
+    let mut chunks = Vec::from_iter(lines.iter().flat_map(|line| &line.known).copied());
+    chunks.sort_unstable();
+    chunks
+}
+
+pub(super) fn place(line: &TakedownLine) -> Location {
     Location { root: line.root.clone(), path: line.path.clone() }
 }
 

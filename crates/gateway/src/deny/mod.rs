@@ -10,6 +10,7 @@
 
 mod follow;
 mod named;
+mod saved;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -41,6 +42,8 @@ const PURGE_EVERY: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct DenyList {
     file: Option<PathBuf>,
+    /// Where the chunks that its lines cover are [`saved`].
+    saved_in: Option<PathBuf>,
     denied: RwLock<Denied>,
     /// Tells [`Self::keep_purging`] that other chunks are covered.
     covered_anew: Notify,
@@ -50,7 +53,7 @@ pub struct DenyList {
 struct Denied {
     /// The link that is spared. It changes with each version of a collection that has a name.
     collection: Option<Link>,
-    /// Those in force, without their chunks.
+    /// Those in force. They have their chunks only until the follower has taken them over.
     lines: Vec<TakedownLine>,
     /// Those in force that start with a name. One that has not been followed yet holds in every version.
     named: Vec<NamedLine>,
@@ -104,6 +107,20 @@ impl DenyList {
         let mut denied = Denied { collection, lines, named, ..Denied::default() };
         denied.find_paths();
         Ok(Self { file: Some(file), denied: denied.into(), ..Self::default() })
+    }
+
+    /// Keeps what the lines cover in `file`, and begins with what an earlier run has left there. Lines that
+    /// have been taken out since are lifted as they would have been in that run.
+    #[must_use]
+    pub fn saved_in(self, file: PathBuf) -> Self {
+        let (earlier, mut denied) = (saved::load(&file), self.denied_mut());
+        let places: HashSet<_> = earlier.iter().map(follow::place).collect();
+        denied.lines.retain(|line| !places.contains(&follow::place(line)));
+        denied.lines.extend(earlier);
+        denied.chunks = follow::covered(&denied.lines);
+        denied.find_paths();
+        drop(denied);
+        Self { saved_in: Some(file), ..self }
     }
 
     /// The collection has a new version. The lines' paths hold in it at once.

@@ -1,0 +1,41 @@
+//! The chunks that each line covers, kept on disk for the next run.
+//!
+//! Finding them again takes a walk of all manifests, and some may be unavailable by then. Meanwhile
+//! a denied folder's files would be served by their own links.
+
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use sectionstore_client::Link;
+use sectionstore_client::cover::Line;
+use sectionstore_protocol::{Address, codec};
+use tracing::error;
+
+type Saved = Vec<(Link, String, Vec<Address>)>;
+
+/// Gives no lines if the file cannot be used.
+pub fn load(file: &Path) -> Vec<Line> {
+    let decode = |bytes: Vec<u8>| codec::decode::<Saved>(&bytes).map_err(io::Error::other);
+    let saved = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
+        if cause.kind() != ErrorKind::NotFound {
+            error!("cannot read what the deny list has covered from {file:?}: {cause}");
+        }
+        Saved::new()
+    });
+    saved.into_iter().map(|(root, path, known)| Line { known, ..Line::new(root, path) }).collect()
+}
+
+pub async fn save(file: PathBuf, lines: &[Line]) -> io::Result<()> {
+    let lines = Vec::from_iter(lines.iter().map(|line| (&line.root, &line.path, &line.known)));
+    let bytes = codec::encode(&lines);
+    let replace = move || {
+        let dir = file.parent().unwrap_or(Path::new("."));
+        std::fs::create_dir_all(dir)?;
+        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+        draft.write_all(&bytes)?;
+        draft.as_file().sync_data()?;
+        draft.persist(&file)?;
+        sectionstore_os::sync_parent(&file)
+    };
+    tokio::task::spawn_blocking(replace).await.expect("writing does not panic")
+}
