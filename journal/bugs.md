@@ -555,6 +555,9 @@ publishers blocked writes for ever, and refused writes filled the disks.** [writ
 
 **A restarted gateway served a denied folder's files by their own links,** until it had read the folder again. It now saves what each line covers. Test: `a_restarted_gateway_refuses`.
 
+**A withdrawal hid shared files if a collection could not be read,** and `--json` dropped the warning. **`replace-key service` said "not delivered"** while a thief's steward's notice was in the network.
+Tests: `a_withdrawal_is_refused_while`, `the_services_key_is_replaced_while`.
+
 ## Under attack
 
 [hostile-input.md](hostile-input.md) has the details. All but the first two were found by reading.

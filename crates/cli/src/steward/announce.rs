@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_client::Client;
+use sectionstore_protocol::notice::Version;
 use sectionstore_protocol::{Notices, Ticket};
 use serde_json::json;
 
@@ -54,7 +55,7 @@ impl Announcement {
         }
         steward.ensure_current()?;
         sign(&mut steward)?;
-        self.finish(steward).await
+        self.finish(steward, Notices::clone).await
     }
 
     /// With a ticket, what `look` finds once a client has swapped notices with a few nodes.
@@ -74,8 +75,12 @@ impl Announcement {
         access.run(swap).await.map(Some)
     }
 
-    /// Stores the steward's notices, and hands them over if there is a ticket.
-    pub async fn finish(&self, mut steward: Steward) -> Result<StoredNotice> {
+    /// Stores the steward's notices, and hands over the part that `given` picks, if there is a ticket.
+    pub async fn finish(
+        &self,
+        mut steward: Steward,
+        given: fn(&Notices) -> Notices,
+    ) -> Result<StoredNotice> {
         steward.save_ticket(&self.dir)?;
         let (program, file) = (program(), quoted(&self.dir.join(NOTICE_FILE)));
         let command = format!("{program} steward announce {file} --ticket TICKET");
@@ -86,7 +91,7 @@ impl Announcement {
             ));
             return Ok(StoredNotice { steward, nodes: 0 });
         };
-        let nodes = hand_over(&access, steward.notices.clone()).await;
+        let nodes = hand_over(&access, given(&steward.notices)).await;
         let nodes = nodes
             .with_context(|| format!("the notice is signed but not delivered (run `{command}`)"))?;
         Ok(StoredNotice { steward, nodes })
@@ -134,13 +139,14 @@ fn checked(file: &Path, network: &sectionstore_protocol::Network) -> Result<Noti
     fault.map_or(Ok(notices), |fault| Err(anyhow!("{fault}: check the file and the ticket")))
 }
 
-/// Fails unless the network's newest notices are then these.
+/// Fails unless the network's newest notices are then these. The root's may come alone.
 async fn hand_over(access: &Access, notices: Notices) -> Result<usize> {
     let work = async |client: &Client| {
         let nodes = client.announce(notices.clone()).await;
         let (theirs, own) = (client.notices().await?.versions(), notices.versions());
+        let is_alone = own.steward == Version::default();
         ensure!(
-            theirs.root <= own.root && theirs.steward <= own.steward,
+            theirs.root <= own.root && (is_alone || theirs.steward <= own.steward),
             "the network has a later notice: use the steward's newest folder, or if there is none, run \
              `steward replace-key steward`"
         );

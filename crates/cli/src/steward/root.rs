@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_protocol::notice::{List, RoleKey, StewardKey};
-use sectionstore_protocol::{SecretKey, codec};
+use sectionstore_protocol::{Notices, SecretKey, codec};
 
 use super::announce::Announcement;
 use super::folder::{
@@ -91,21 +91,27 @@ impl ReplaceKey {
         let before = steward.notices.steward().clone();
         let pieces = steward.notices.clone();
         steward.take_roots(&theirs);
-        let what = match self.whose {
+        let (what, given): (_, fn(&Notices) -> Notices) = match self.whose {
             KeyRole::Steward => {
                 self.replace_stewards(&mut steward, &root, &members, before.withdrawn.clone())?;
                 let Steward { notices, network, key, .. } = &mut steward;
                 notices.amend_steward(network, &key.secret, |notice| *notice = before)?;
                 notices.merge(network, &pieces);
                 sign_revocations(&mut steward)?;
-                "replaced the steward's key"
+                ("replaced the steward's key", Notices::clone)
             }
             KeyRole::Service => {
                 self.replace_services(&mut steward, &root)?;
-                "replaced the service's key"
+                if theirs.versions().steward > steward.notices.versions().steward {
+                    note(
+                        "warning: the network has a steward's notice that was not signed in this \
+                         folder: if that key is stolen too, run `steward replace-key steward`",
+                    );
+                }
+                ("replaced the service's key", Notices::root_alone)
             }
         };
-        self.announcement.finish(steward).await?.report(console, what)
+        self.announcement.finish(steward, given).await?.report(console, what)
     }
 
     fn replace_stewards(

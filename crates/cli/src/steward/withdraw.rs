@@ -32,6 +32,9 @@ pub struct Withdraw {
     /// Sign even if the network has a later notice than this folder. What that withdraws stays so
     #[arg(long)]
     overrule: bool,
+    /// Go on although a collection cannot be read. The files that it shares with these are then hidden too
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     common: SharedFlags,
 }
@@ -119,6 +122,13 @@ impl Withdraw {
         let new = self.asked_for(client).await?;
         let new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
         let cover = client.cover(&withdrawals.lines(), &withdrawals.spare()).await?;
+        // Any publisher can make a collection that cannot be read, and must not stop a takedown so.
+        if let Some(cause) = cover.unread.as_ref().filter(|_| !self.force) {
+            bail!(
+                "nothing is signed, as it is not known what the collections share with this ({cause}): \
+                 try again, or add --force to hide that too"
+            );
+        }
         withdrawals.take(&cover, &undone.clone().unwrap_or_default().withdrawn);
 
         // A folder that has come from an old backup must not bring records back.
@@ -146,12 +156,17 @@ impl Withdraw {
                 undone.purged.len()
             )
         }));
-        text.extend(cover.unread.iter().map(|cause| {
-            format!("Careful: less may be spared than should be, as a collection is not all known: {cause}")
-        }));
         text.push(format!("In all, {} will be withdrawn.", count(after.len(), "chunk")));
         let shown = new.iter().map(|at| describe(&withdrawals.all[*at], cover.lines[*at].spared));
-        let json = json!({ "withdrawals": Vec::from_iter(shown), "withdrawn_chunks": after.len() });
+        let warnings = new.iter().flat_map(|at| warnings(&withdrawals.all[*at], &cover.lines[*at]));
+        let unread = cover.unread.iter().map(|cause| {
+            format!("less may be spared than should be, as a collection is not all known: {cause}")
+        });
+        let warnings = Vec::from_iter(warnings.chain(unread));
+        text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
+        let json = json!({
+            "withdrawals": Vec::from_iter(shown), "withdrawn_chunks": after.len(), "warnings": warnings,
+        });
         console.report(&json, text.join("\n"))?;
         console::confirm(self.common.yes, "readers will notice this at once").await?;
 
@@ -354,17 +369,22 @@ fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {
             outcome.spared_by.iter().map(|path| format!(", as at {:?}", format!("/{path}"))),
         );
     }
-    text.push('.');
-    if withdrawn.is_empty() && outcome.spared > 0 {
-        text +=
-            "\nCareful: all of it stays readable. Name those paths too, or the record's own link.";
-    } else if outcome.has_namesake {
-        text += "\nCareful: a collection has something else at this path, which stays readable.";
-    }
-    text.extend(
-        outcome.unread.iter().map(|cause| format!("\nCareful: it may have more chunks: {cause}")),
-    );
-    text
+    text + "."
+}
+
+fn warnings(withdrawal: &Withdrawal, outcome: &Outcome) -> Vec<String> {
+    let what = &withdrawal.what;
+    let readable = if withdrawal.withdrawn.is_empty() && outcome.spared > 0 {
+        Some(format!(
+            "all of {what} stays readable. Name those paths too, or the record's own link."
+        ))
+    } else {
+        let other =
+            format!("a collection has something else at the path of {what}, which stays readable.");
+        outcome.has_namesake.then_some(other)
+    };
+    let unread = outcome.unread.iter().map(|cause| format!("{what} may have more chunks: {cause}"));
+    readable.into_iter().chain(unread).collect()
 }
 
 fn describe(withdrawal: &Withdrawal, spared: impl serde::Serialize) -> serde_json::Value {

@@ -272,6 +272,48 @@ fn nodes_that_join_while_a_list_is_nowhere_take_writes_and_refuse_what_was_revok
 }
 
 #[test]
+fn the_services_key_is_replaced_while_a_thief_has_the_stewards() -> Result<()> {
+    let network = start("--nodes 1 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script(&format!(
+        "ln -s {}/steward steward; cp -rL steward loot",
+        network.dir().display()
+    ))?;
+    shell.write("theirs", shell.run("steward grant --dir loot")?);
+    // The thief's list is nowhere, as its notice comes in by a ticket.
+    shell
+        .script("env -u SECTIONSTORE_TICKET sectionstore steward revoke theirs --dir loot --yes")?;
+    wait_until("the thief's notice", || {
+        shell.run("status --ticket loot/ticket")?;
+        let ticket: Ticket = shell.run("status --fresh-ticket --map-dir other")?.parse()?;
+        Ok(ticket.notices.versions().steward.number > 0)
+    })?;
+    let said = shell.script("sectionstore steward replace-key service --yes 2>&1")?;
+    assert!(said.contains("is with 1 node") && said.contains("stolen too"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_withdrawal_is_refused_while_a_collection_cannot_be_read_unless_it_is_forced() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().display());
+    shell.script(&format!("ln -s {dir}/steward steward; mkdir a b"))?;
+    shell.script("echo shared | tee a/bagit.txt > b/bagit.txt; echo private > a/scan")?;
+    let (bad, good) = (shell.run("put a")?, shell.run("put b")?);
+    let manifest = good.parse::<sectionstore_client::Link>()?.top()[0];
+    assert_ne!(shell.script(&format!("find {dir}/ -name {manifest} -print -delete"))?, "");
+    let withdraw = format!("steward withdraw {bad} --spare {good} --yes");
+    shell.refuses(&withdraw, "add --force");
+    assert_eq!(shell.run("steward withdraw --list")?, "Nothing is withdrawn.");
+    let done = shell.json(&format!("{withdraw} --force"))?;
+    assert!(
+        done["warnings"][0].as_str().is_some_and(|w| w.contains("less may be spared")),
+        "{done}"
+    );
+    Ok(())
+}
+
+#[test]
 fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
     let (shell, other) = (Shell::new(), Shell::new());
     let init = format!("steward init --address 127.0.0.1:{}", free_port());

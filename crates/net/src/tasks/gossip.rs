@@ -47,7 +47,7 @@ pub fn begin(shared: &Arc<Shared>, key: PublicKey) {
     shared.scope.spawn(shared.notes.track_future(swapped));
 }
 
-/// Brings both parties to the newest notices, and says whether `peer` then has ours and all lists.
+/// Brings both parties to the newest notices, and says whether `peer` then has all that we have.
 pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
     let ours = || shared.relays.latest();
     let mut theirs = call(&shared, &peer, ours().swap(None)).await?;
@@ -66,7 +66,8 @@ pub async fn swap(shared: Arc<Shared>, peer: Peer) -> Option<bool> {
         }
         theirs = call(&shared, &peer, offer).await?;
     }
-    Some(!ours().versions().is_ahead_of(theirs.has) && theirs.lacks.is_empty())
+    // What it lacks beside those may be a thief's list, which nobody has.
+    Some(ours().swap(Some(&theirs)).gives == Notices::default())
 }
 
 /// Asks the stable contacts and `peers` for the newest checkpoint, and gives the first contact's answer.
