@@ -535,3 +535,5 @@ The test now picks an invite that loses, with the same assertions and limit. A s
 
 `the_last_whole_list_counts…` ended by demanding that nothing is withdrawn between the replacement of the steward's key and the new key's list. That was the bug which `upkeep.py` found. It now demands that the old
 list holds until then, and that only the new one does afterwards. The simulator's check of an entry's notices reads four more empty lists at their end. Nobody else has checked these two yet.
+
+`a_flag_wins_over_a_variable…` writes its capacity of 1,000 bytes as `1kB`, since a small number without a unit is now refused. It demands the same.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct LimitFlags {
     /// The most disk for chunks, such as 500GB or 2TiB [default: the last one given, or else 100GB
     /// or half of what is free]
-    #[arg(long, value_name = "SIZE", value_parser = size)]
+    #[arg(long, value_name = "SIZE", value_parser = capacity)]
     pub capacity: Option<u64>,
     /// The most to send and receive in a month, such as 500GB [default: the last one given, or else
     /// unlimited]
@@ -56,7 +56,10 @@ impl LimitFlags {
             ("refound-after", self.refound_after),
             ("keep-entries", self.keep_entries.map(u64::from)),
         ];
-        named.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?)))
+        let unit = |name| if name == "capacity" { "B" } else { "" };
+        named
+            .into_iter()
+            .filter_map(move |(name, limit)| Some(format!("--{name}={}{}", limit?, unit(name))))
     }
 }
 
@@ -70,8 +73,8 @@ pub fn example(limit: Limit) -> &'static str {
     }
 }
 
-/// The value of `limit`, as a volunteer types it. In a flag a bare number is bytes. Here it is someone
-/// who has forgotten "GB", and whose node would give all of its chunks away.
+/// The value of `limit`, as a volunteer types it. A bare number is someone who has forgotten "GB",
+/// and whose node would give all of its chunks away.
 pub fn parse(limit: Limit, text: &str) -> Result<u64> {
     let example = example(limit);
     ensure!(text.ends_with(char::is_alphabetic), "give a unit too, as in {example}");
@@ -92,6 +95,11 @@ pub fn argument(limit: Limit, text: &str) -> Result<u64> {
         Ok(bytes @ 100_000u64..) => parse(limit, &format!("{bytes}B")),
         _ => parse(limit, text),
     }
+}
+
+/// The same for a flag or a setting.
+fn capacity(text: &str) -> Result<u64> {
+    size(text).and_then(|_| argument(Limit::Capacity, text))
 }
 
 #[derive(Debug)]

@@ -42,6 +42,7 @@ fn mistyped_words_are_named_and_secrets_are_not_repeated() -> Result<()> {
     shell.refuses("node --dir n --invite invites", "just one invite");
     shell.refuses("node --dir n", "--invite");
     shell.refuses("node --dir n --capacity lots", "--capacity");
+    shell.refuses("node --dir n --capacity 200", "give a unit too");
     assert!(!shell.path("n").exists() && !shell.path("copy").exists());
     Ok(())
 }

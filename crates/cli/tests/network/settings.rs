@@ -11,7 +11,7 @@ use crate::shell::{Shell, free_port};
 fn a_flag_wins_over_a_variable_and_that_over_the_file() -> Result<()> {
     let shell = Shell::new();
     shell.run(&format!("steward init --address 127.0.0.1:{}", free_port()))?;
-    shell.write("s.toml", "[node]\ndir = 'founder'\ncapacity = 1000\nmap-port = false");
+    shell.write("s.toml", "[node]\ndir = 'founder'\ncapacity = '1kB'\nmap-port = false");
     let file = "SECTIONSTORE_CONFIG=s.toml";
     let variable = format!("{file} SECTIONSTORE_NODE_CAPACITY=2kB");
     for (before, after, capacity) in
