@@ -3,7 +3,7 @@
 //! A link follows from hashes alone, so chunks are written in any order and no manifest waits for
 //! its children. The link is given out only once all of them are saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -31,6 +31,9 @@ use crate::{Error, Link, TransferProgress, Wait};
 const WINDOW_BYTES: usize = 32 << 20;
 /// What may wait outside the window, for sections that cannot take it now.
 const WAITING_BYTES: usize = 64 << 20;
+/// The saved chunks that a pass remembers, so as not to save them again for another file: 4 MiB. Then
+/// it begins anew, which costs a chunk that many files share one more write.
+const REMEMBERED: usize = 100_000;
 /// How often a patient publisher looks at what a slow write is waiting for.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// The pause after a write that failed.
@@ -219,6 +222,8 @@ impl<'a> Upload<'a> {
         saved: impl Fn(u64),
     ) -> Result<BTreeSet<Address>, Error> {
         let (left, saved) = (Mutex::new(BTreeSet::new()), &saved);
+        let done = Mutex::new(HashSet::new());
+        let done = || done.lock().expect("nothing panics under this lock");
         let admitted = chunks.then(|(address, chunk)| async move {
             let bytes = chunk.len() as u64;
             let memory = self.memory.acquire_many(self.window.cost(bytes)).await;
@@ -227,15 +232,20 @@ impl<'a> Upload<'a> {
             Ok((memory.expect("it is never closed"), room, address, chunk))
         });
         let each = |(memory, room, address, chunk): (_, _, _, Bytes)| {
-            let left = &left;
+            let (left, done) = (&left, &done);
             async move {
                 let (_memory, bytes) = (memory, chunk.len() as u64);
                 if self.publisher.takedowns.of(&address).is_some() {
                     return Err(Error::TakenDown(address));
                 }
-                if self.publisher.skipped.contains(&address)
-                    || self.save(room, address, chunk).await?
-                {
+                let is_saved =
+                    self.publisher.skipped.contains(&address) || done().contains(&address);
+                if is_saved || self.save(room, address, chunk).await? {
+                    let mut done = done();
+                    if done.len() >= REMEMBERED {
+                        done.clear();
+                    }
+                    done.insert(address);
                     saved(bytes);
                 } else {
                     left.lock().expect("nothing panics under this lock").insert(address);

@@ -38,6 +38,8 @@ pub struct State {
     pub reads: usize,
     /// The bytes that they gave.
     pub read_bytes: usize,
+    /// The writes that were begun.
+    pub writes: usize,
     /// The bytes that writers had to send.
     pub sent_bytes: usize,
 }
@@ -151,6 +153,7 @@ impl Sink for Memory {
         options: WriteOptions,
     ) -> BoxFuture<'_, Result<(), Error>> {
         assert!(bytes.len() <= self.chunk_bytes && address == Address::of_chunk(&bytes));
+        self.state().writes += 1;
         Box::pin(async move {
             self.round_trip().await;
             let deadline = Instant::now() + Duration::from_secs(60);

@@ -199,3 +199,12 @@ async fn what_is_taken_down_is_left_out_and_named_and_all_else_is_fetched() {
     ["007", "107"].iter().for_each(|name| fs::remove_file(from.path().join(name)).unwrap());
     assert!(contents(to.path()) == contents(from.path()));
 }
+
+#[tokio::test]
+async fn a_chunk_that_many_files_have_is_saved_once() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(KIB));
+    (0..100).for_each(|number| fs::write(dir.path().join(number.to_string()), "same").unwrap());
+    memory.publisher().put(dir.path(), |_| {}).await.unwrap();
+    let state = memory.state();
+    assert_eq!(state.writes, state.chunks.len());
+}
