@@ -531,9 +531,11 @@ Two adults have one seat, and it goes to the one whose address ranks first. An a
 parameters tossed a coin. If the joiner won, it rightly became the elder, and the test waited in vain for the standing `Adult`. The system was right.
 The test now picks an invite that loses, with the same assertions and limit. A second test runs the same steps with one that wins, and demands `Elder`.
 
-## A replaced key's withdrawals
+## Withdrawals, a capacity and rubbish
 
 `the_last_whole_list_counts…` ended by demanding that nothing is withdrawn between the replacement of the steward's key and the new key's list. That was the bug which `upkeep.py` found. It now demands that the old
 list holds until then, and that only the new one does afterwards. The simulator's check of an entry's notices reads four more empty lists at their end. Nobody else has checked these two yet.
 
 `a_flag_wins_over_a_variable…` writes its capacity of 1,000 bytes as `1kB`, since a small number without a unit is now refused. It demands the same.
+
+`two_sources_that_send_rubbish…` recorded a weakness, and is now `eight_sources…`: it demands that one, two and seven such sources leave readers something. A hundred take 50 hours, and not 49, to make a node step aside.

@@ -29,8 +29,8 @@ With a planted bug that lets a node fetch a purged chunk again, four of the test
 
 Only the first is tried by a test. The rest is by reading.
 
-- **Two addresses can use up an hour's budget for readers,** by sending rubbish. They so hide a record all of whose keepers have a monthly allowance. With 500 GB, eight make the node step
-  aside after 584 hours, and a hundred after 49 (`two_sources_that_send_rubbish…`). That is a leave, and costs no chunk. A limit for each source that shrinks with what remains would only make it three.
+- **Eight addresses (then two) can use up an hour's budget for readers,** by sending rubbish. They so hide a record all of whose keepers have a monthly allowance. With 500 GB, eight make the node step
+  aside after 584 hours, and a hundred after 50 (`eight_sources_that_send_rubbish…`). That is a leave, and costs no chunk.
 - **A thief can still get his stamp on a copy that is missing,** by writing it before repair does. He must win that race at all five holders.
 - **One lying elder can propose a version whose record is purged.** Validity cannot depend on purges, as a section does not adopt them.
 - **A purge spares only what it can see:** not a name that a re-founding has lost or set back, a version that comes while the command waits for "yes", or a collection in a later release's format. A publisher who moves

@@ -63,6 +63,7 @@ pub struct Allowance {
 struct Hour {
     /// The month's hours from this one on.
     left: u32,
+    /// What does not count against this hour: the earlier ones' bytes, and those beyond a source's share.
     used_before: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
@@ -112,10 +113,14 @@ impl Allowance {
 
     /// Counts bytes that have moved, to or from a member or else a `stranger`.
     pub fn count(&mut self, stranger: Option<Source>, bytes: u64) {
+        let remains = self.remains();
         self.used = self.used.saturating_add(bytes);
         if let Some(source) = stranger.filter(|_| self.limit.is_some()) {
             let account = self.hour.accounts.entry(self.hour.name(source)).or_default();
             let kept = account.promised.min(bytes);
+            // What it could not have been given is taken from all hours, and not from this one's readers.
+            let fair = remains.saturating_sub(account.moved + account.promised) / 2;
+            self.hour.used_before += (bytes - kept).saturating_sub(fair);
             (account.moved, account.promised) = (account.moved + bytes, account.promised - kept);
             self.hour.promised -= kept;
         }
@@ -129,8 +134,7 @@ impl Allowance {
         if self.limit.is_none() {
             return true;
         }
-        let taken = self.used - self.hour.used_before + self.hour.promised;
-        let remains = self.budget().saturating_sub(taken + bytes);
+        let remains = self.remains().saturating_sub(bytes);
         let account = self.hour.accounts.entry(self.hour.name(source)).or_default();
         let is_fair = account.moved + account.promised + bytes <= remains;
         if is_fair {
@@ -146,6 +150,12 @@ impl Allowance {
         let most = (self.budget() / 4 * 3).max(self.usable() / LEAST_FOR_A_SOURCE);
         let account = self.hour.accounts.get(&self.hour.name(source));
         self.limit.is_some() && account.is_some_and(|account| account.moved > most)
+    }
+
+    /// Of this hour's budget.
+    fn remains(&self) -> u64 {
+        let taken = self.used.saturating_sub(self.hour.used_before) + self.hour.promised;
+        self.budget().saturating_sub(taken)
     }
 
     fn budget(&self) -> u64 {
@@ -264,7 +274,7 @@ mod tests {
 
     /// Bytes that come in count, whoever sends them. `SECURITY.md` names this limit.
     #[test]
-    fn two_sources_that_send_rubbish_leave_readers_nothing_and_many_use_up_the_month() {
+    fn eight_sources_that_send_rubbish_leave_readers_nothing_and_many_use_up_the_month() {
         let flood = |allowance: &mut Allowance, sources: u32| {
             for source in (0..sources).map(source) {
                 while !allowance.shuts_out(source) {
@@ -273,9 +283,12 @@ mod tests {
             }
         };
         let fresh = || Allowance::new(Some(500 * GB), 0, HOURS);
-        let mut allowance = fresh();
-        flood(&mut allowance, 2);
-        assert_eq!(drain(&mut allowance, source(99)), 0);
+        let left_by = |sources| {
+            let mut allowance = fresh();
+            flood(&mut allowance, sources);
+            drain(&mut allowance, source(99)) / CHUNK
+        };
+        assert_eq!([1, 2, 7, 8].map(left_by), [122, 61, 1, 0]);
 
         let hours_to_step_aside = |sources| {
             let mut allowance = fresh();
@@ -285,7 +298,7 @@ mod tests {
                 allowance.level() >= Level::SteppingAside
             })
         };
-        assert_eq!([2, 8, 100].map(hours_to_step_aside), [None, Some(584), Some(49)]);
+        assert_eq!([2, 8, 100].map(hours_to_step_aside), [None, Some(584), Some(50)]);
     }
 
     #[test]
