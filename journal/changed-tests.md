@@ -539,3 +539,6 @@ list holds until then, and that only the new one does afterwards. The simulator'
 `a_flag_wins_over_a_variable…` writes its capacity of 1,000 bytes as `1kB`, since a small number without a unit is now refused. It demands the same.
 
 `two_sources_that_send_rubbish…` recorded a weakness, and is now `eight_sources…`: it demands that one, two and seven such sources leave readers something. A hundred take 50 hours, and not 49, to make a node step aside.
+
+`the_thief_of_the_stewards_key_can_destroy…` shows that an attack works. Its thief gave up on a disk of 60 chunks after 60 writes, and needed 57 or 58 for most. So it failed on three of four other seeds, and on its own
+once messages had grown by some bytes. He now goes on until the copy has gone, for up to 240. The seed and the demand that no honest copy is left are the same. Nobody else has checked this yet.

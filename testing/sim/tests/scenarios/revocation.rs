@@ -236,8 +236,9 @@ fn the_thief_of_the_stewards_key_can_destroy_a_record_by_also_filling_honest_dis
     let client = world.add_client();
     let honest_copies = |w: &World| w.keepers(&record).into_iter().filter(|n| honest.contains(n));
     for node in Vec::from_iter(honest_copies(&world)) {
-        // A full node deletes what is farthest from it, so the junk is made to lie nearer.
-        for _ in 0..60 {
+        // A full node deletes what is farthest from it, so the junk is made to lie nearer. It takes about
+        // as many as the disk holds, and more if the node shrinks its radius and passes some on.
+        for _ in 0..240 {
             if world.disk(node).has(&record) {
                 let near = Prefix::of(&world.address(node), 8);
                 let junk = chunk_under(&mut world, near);
