@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_client::Client;
-use sectionstore_protocol::notice::Version;
+use sectionstore_protocol::notice::Serial;
 use sectionstore_protocol::{Notices, Ticket};
 use serde_json::json;
 
@@ -144,7 +144,7 @@ async fn hand_over(access: &Access, notices: Notices) -> Result<usize> {
     let work = async |client: &Client| {
         let nodes = client.announce(notices.clone()).await;
         let (theirs, own) = (client.notices().await?.versions(), notices.versions());
-        let is_alone = own.steward == Version::default();
+        let is_alone = own.steward == Serial::default();
         ensure!(
             theirs.root <= own.root && (is_alone || theirs.steward <= own.steward),
             "the network has a later notice: use the steward's newest folder, or if there is none, run \

@@ -372,7 +372,7 @@ fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {
     text + "."
 }
 
-fn warnings(withdrawal: &Withdrawal, outcome: &Outcome) -> Vec<String> {
+fn warnings(withdrawal: &Withdrawal, outcome: &LineOutcome) -> Vec<String> {
     let what = &withdrawal.what;
     let readable = if withdrawal.withdrawn.is_empty() && outcome.spared > 0 {
         Some(format!(

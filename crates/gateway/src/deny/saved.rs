@@ -7,14 +7,14 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use sectionstore_client::Link;
-use sectionstore_client::cover::Line;
+use sectionstore_client::cover::TakedownLine;
 use sectionstore_protocol::{Address, codec};
 use tracing::error;
 
 type Saved = Vec<(Link, String, Vec<Address>)>;
 
 /// Gives no lines if the file cannot be used.
-pub fn load(file: &Path) -> Vec<Line> {
+pub fn load(file: &Path) -> Vec<TakedownLine> {
     let decode = |bytes: Vec<u8>| codec::decode::<Saved>(&bytes).map_err(io::Error::other);
     let saved = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
         if cause.kind() != ErrorKind::NotFound {
@@ -22,10 +22,13 @@ pub fn load(file: &Path) -> Vec<Line> {
         }
         Saved::new()
     });
-    saved.into_iter().map(|(root, path, known)| Line { known, ..Line::new(root, path) }).collect()
+    saved
+        .into_iter()
+        .map(|(root, path, known)| TakedownLine { known, ..TakedownLine::new(root, path) })
+        .collect()
 }
 
-pub async fn save(file: PathBuf, lines: &[Line]) -> io::Result<()> {
+pub async fn save(file: PathBuf, lines: &[TakedownLine]) -> io::Result<()> {
     let lines = Vec::from_iter(lines.iter().map(|line| (&line.root, &line.path, &line.known)));
     let bytes = codec::encode(&lines);
     let replace = move || {

@@ -354,7 +354,7 @@ impl Notices {
 
     /// The newest list of what is withdrawn.
     fn withdrawn(&self) -> &List {
-        let has_signed = self.steward.version != Version::default();
+        let has_signed = self.steward.version != Serial::default();
         if has_signed { &self.steward().withdrawn } else { &self.root().withdrawn }
     }
 
