@@ -1,6 +1,6 @@
 //! The figures of a fleet's run, for each phase and for every ten seconds. They judge nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result};
 use sectionstore_protocol::history::{Change, Entry, Observation};
@@ -10,6 +10,7 @@ use super::chains::{Chains, kind, parents};
 use super::facts::Facts;
 use super::outages::Outages;
 use super::repair;
+use crate::content::SCANS;
 use crate::record::{Acknowledgment, Answer, Event, Millis, Read, Span, Usage, Written};
 
 const STEP_MS: Millis = 10_000;
@@ -23,21 +24,28 @@ struct Run<'a> {
     /// Each list is in the order of its times.
     entries: Vec<(Millis, &'a Entry)>,
     records: Vec<(Millis, &'a Read)>,
+    /// Each gateway's first read of each record, which no cache can have answered.
+    first_reads: Vec<(Millis, &'a Read)>,
     writes: Vec<(Millis, &'a Written)>,
     usage: Vec<(Millis, &'a Usage)>,
 }
 
-/// The figures of the run that made `events`.
+/// The figures of the run that made `events`, which are those of one share after the other.
 pub fn measure(events: &[Event]) -> Result<Value> {
     let facts = Facts::gather(events, 0)?;
     let chains = Chains::replay(&facts);
     let (mut records, mut writes, mut usage) = (vec![], vec![], vec![]);
+    let (mut first_reads, mut seen) = (vec![], HashSet::new());
     // Every share names them.
     let mut phases = BTreeMap::new();
     for event in events {
         match event {
             Event::Phase(name, span) => drop(phases.insert(span.start, (name, *span))),
-            Event::Read(read) if !read.rest.is_empty() => records.push((read.span.start, read)),
+            Event::Shares(_) => seen.clear(),
+            Event::Read(read) if is_of_a_record(read) => {
+                records.push((read.span.start, read));
+                first_reads.extend(seen.insert(read.seed).then_some((read.span.start, read)));
+            }
             Event::Write(Written { outcome: Ok(Acknowledgment::Planted), .. }) => {}
             Event::Write(write) => writes.push((write.span.start, write)),
             Event::Usage(used) => usage.push((used.span.start.midpoint(used.span.end), used)),
@@ -50,6 +58,7 @@ pub fn measure(events: &[Event]) -> Result<Value> {
         outages: Outages::gather(&facts),
         entries: sorted(entries),
         records: sorted(records),
+        first_reads: sorted(first_reads),
         writes: sorted(writes),
         usage: sorted(usage),
         facts: &facts,
@@ -71,6 +80,8 @@ pub fn measure(events: &[Event]) -> Result<Value> {
         "phases": Vec::from_iter(phases.iter().map(|(name, span)| row(name, *span))),
         "steps": Vec::from_iter(steps.map(|start| row("", Span { start, end: start + STEP_MS }))),
         "without_quorum": run.without_quorum(Span { start: first.start, end: last.end }),
+        "healthy_removed": run.healthy_removed(first.start),
+        "failed_reads": failed_reads(&facts, first.start),
         "chunks_on_each_node": Vec::from_iter(facts.censuses.values().map(|census| {
             spread(census.disks.values().map(|disk| Some(disk.sound.len() as u64)))
         })),
@@ -82,12 +93,14 @@ impl Run<'_> {
         let sections = self.chains.at(span.end);
         let adults = sections.iter().flat_map(|s| s.members.values()).filter(|m| m.is_adult);
         let took = |span: Span| span.end - span.start;
-        let records = within(&self.records, span).iter().map(|(_, read)| *read);
-        let (saved, unsaved): (Vec<_>, Vec<_>) =
-            records.partition(|read| is_of_a_saved_record(self.facts, read));
-        let reads = saved.into_iter().map(|read| {
-            matches!(read.answer, Answer::Bytes { cut: false, .. }).then(|| took(read.span))
-        });
+        let times = |reads: &[(Millis, &Read)]| {
+            let saved = reads.iter().filter(|(_, read)| is_of_a_saved_record(self.facts, read));
+            Vec::from_iter(saved.map(|(_, read)| {
+                matches!(read.answer, Answer::Bytes { cut: false, .. }).then(|| took(read.span))
+            }))
+        };
+        let reads = times(within(&self.records, span));
+        let unsaved = within(&self.records, span).len() - reads.len();
         let writes = within(&self.writes, span).iter();
         json!({
             "name": name,
@@ -96,8 +109,9 @@ impl Run<'_> {
             "adults": adults.count(),
             "sections": sections.len(),
             "history": self.history(span),
-            "read_ms": spread(reads),
-            "reads_of_unsaved": unsaved.len(),
+            "read_ms": spread(reads.into_iter()),
+            "first_read_ms": spread(times(within(&self.first_reads, span)).into_iter()),
+            "reads_of_unsaved": unsaved,
             "write_ms": spread(writes.map(|(_, w)| w.outcome.is_ok().then(|| took(w.span)))),
             "usage": self.usage(span),
         })
@@ -137,6 +151,23 @@ impl Run<'_> {
         json!({ "entries": counts, "removal_ms": spread(removals.into_iter()) })
     }
 
+    /// Who was removed although no fault had touched it, and when, for a look at its log.
+    fn healthy_removed(&self, start: Millis) -> Value {
+        let mut removed = Vec::new();
+        for &(time, entry) in &self.entries {
+            let Change::Batch(batch) = &*entry.change else { continue };
+            for observation in &batch.observations {
+                if let Observation::Unreachable(node) = observation
+                    && self.outages.since(node, time).is_none()
+                {
+                    let at_s = time.saturating_sub(start) / 1000;
+                    removed.push(json!({ "node": node.to_string(), "at_s": at_s }));
+                }
+            }
+        }
+        removed.into()
+    }
+
     /// The mean for one process of each kind.
     fn usage(&self, span: Span) -> Value {
         let mut totals = BTreeMap::<&str, (usize, BTreeMap<&str, f64>)>::new();
@@ -165,6 +196,30 @@ impl Run<'_> {
         let show = |(prefix, (first, total)): (String, (Millis, Millis))| json!({ "section": prefix, "from": self.facts.clock(first), "ms": total });
         lost.into_iter().map(show).collect()
     }
+}
+
+/// Every read of something saved that was not answered in full, by a gateway or by the library.
+fn failed_reads(facts: &Facts, start: Millis) -> Value {
+    let reads = facts.events.iter().filter_map(|event| match event {
+        Event::Read(Read { answer: Answer::Bytes { cut: false, .. }, .. }) => None,
+        Event::Read(read) => Some(read).filter(|read| is_of_a_saved_record(facts, read)),
+        _ => None,
+    });
+    let show = |read: &Read| {
+        json!({
+            "chunk": facts.saved[&read.seed].1.to_string(),
+            "at_s": read.span.start.saturating_sub(start) / 1000,
+            "ms": read.span.end - read.span.start,
+            "by_gateway": read.by_gateway,
+            "answer": format!("{:?}", read.answer),
+        })
+    };
+    reads.map(show).collect()
+}
+
+/// Those are the timed reads: of a file of several chunks, or of a page.
+fn is_of_a_record(read: &Read) -> bool {
+    !read.rest.is_empty() || read.seed < SCANS.start
 }
 
 /// Reads go by the clock, so after a slow fill some are of records that are yet to be saved.

@@ -99,15 +99,19 @@ impl Host<'_> {
         let pages = share.plan.pages(share.kit.network.params().copies());
         for ((phase, span), round) in share.phases().zip(1..) {
             match phase.kind {
-                Doing::Fill => self.fill(0..pages, false)?,
+                Doing::Fill => {
+                    let writes = self.fill(0..pages, false)?;
+                    self.work.push(writes);
+                }
                 Doing::Plant => self.prepare_scans(),
                 Doing::Census => {
                     self.census(round);
-                    self.collect_history((phase, span))?;
+                    self.collect_history((phase, span), None)?;
                 }
                 Doing::Finish => {
-                    self.fill(pages..pages + share.plan.nodes() / NODES_PER_PROBE, true)?;
-                    self.collect_history((phase, span))?;
+                    let probes = pages..pages + share.plan.nodes() / NODES_PER_PROBE;
+                    let writes = self.fill(probes, true)?;
+                    self.collect_history((phase, span), Some(writes))?;
                 }
                 _ => {}
             }
@@ -124,12 +128,19 @@ impl Host<'_> {
                 self.plant(span)?;
             }
             if phase.kind == Doing::Cut {
-                let zone = self.fleet.running().filter(|(index, _)| index % ZONES == LAST_ZONE);
+                // The dead too, as some may have been killed only after they were cut off.
+                let zone = self.fleet.nodes.iter().filter(|(index, _)| *index % ZONES == LAST_ZONE);
                 let nodes = zone.map(|(_, node)| node.address).collect();
                 share.recorder.passed(Kind::Outside, nodes, span.start);
             }
         }
-        self.finish_work()
+        self.finish_work()?;
+        if share.plan.leave_running {
+            self.fleet.reap()?;
+            // Dropping a node kills its process.
+            std::mem::forget(std::mem::take(&mut self.fleet.nodes));
+        }
+        Ok(())
     }
 
     fn finish_work(&mut self) -> Result<()> {
@@ -139,7 +150,7 @@ impl Host<'_> {
     fn prepare_scans(&mut self) {
         let Share { plan, kit, number, .. } = self.share;
         let (nodes, scans) = (plan.nodes(), plan.scans(kit.network.params().copies()));
-        for index in (*number..nodes).step_by(plan.hosts) {
+        for (index, _) in (0..nodes).zip(plan.deal()).filter(|(_, host)| host == number) {
             let (kit, disk) = (kit.clone(), self.fleet.site.data.join(index.to_string()));
             self.work.push(Handle::current().spawn_blocking(move || {
                 let start = now();
@@ -303,7 +314,7 @@ impl Host<'_> {
     }
 
     /// Saves those of `pages` that are this host's. If they are `due`, a failure is a violation.
-    fn fill(&mut self, pages: Range<usize>, due: bool) -> Result<()> {
+    fn fill(&mut self, pages: Range<usize>, due: bool) -> Result<JoinHandle<Result<()>>> {
         let (client, &Share { plan, number, .. }) = (self.connect()?, self.share);
         let (grant, recorder) = (self.share.kit.grant.clone(), self.share.recorder.clone());
         let ours = pages.filter(|page| page % plan.hosts == number);
@@ -327,13 +338,12 @@ impl Host<'_> {
                 }
             }
         };
-        self.work.push(tokio::spawn(async move {
+        Ok(tokio::spawn(async move {
             let start = now();
             stream::iter(pages).for_each_concurrent(WRITES, |(nth, seed)| save(nth, seed())).await;
             eprintln!("the pages are saved, in {} s", (now() - start) / 1000);
             Ok(())
-        }));
-        Ok(())
+        }))
     }
 
     /// All disks make one event, so that a record which breaks off has all of them or none.
@@ -356,16 +366,21 @@ impl Host<'_> {
     }
 
     /// Fetches the history of this host's slice and the next one's.
-    fn collect_history(&mut self, phase: (Phase, Span)) -> Result<()> {
+    fn collect_history(
+        &mut self,
+        phase: (Phase, Span),
+        writes: Option<JoinHandle<Result<()>>>,
+    ) -> Result<()> {
         let Share { plan, number, .. } = *self.share;
         if plan.has_homes() {
+            self.work.extend(writes);
             return Ok(());
         }
         let slices = [number, (number + 1) % plan.hosts].map(|host| plan.slice(host));
         let recorder = self.share.recorder.clone();
         let new = Observer::new(self.scout()?, self.fleet.ticket.clone(), recorder);
         let observer = self.observer.get_or_insert(new).clone();
-        self.work.push(self.share.collect_history(observer, slices.into(), phase));
+        self.work.push(self.share.collect_history(observer, slices.into(), phase, writes));
         Ok(())
     }
 

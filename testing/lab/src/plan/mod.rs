@@ -28,7 +28,7 @@ use tokio::task::JoinHandle;
 
 use self::script::Kind;
 pub use self::script::Phase;
-use crate::kit::Kit;
+use crate::kit::{Kit, ZONES};
 use crate::machine::{Paths, Place};
 use crate::observer::Observer;
 use crate::recorder::Recorder;
@@ -49,6 +49,9 @@ pub struct Plan {
     /// Machines that run nodes. With a multiple of five, host H is all in zone H % 5
     #[arg(long, default_value_t = 1, value_parser = at_least_one)]
     hosts: usize,
+    /// How fast each host is, in any unit. The nodes of a zone are shared out in proportion
+    #[arg(long, value_delimiter = ',', value_parser = at_least_one)]
+    speeds: Vec<usize>,
     /// Machines that run a gateway and its load
     #[arg(long, default_value_t = 1, value_parser = at_least_one)]
     gateways: usize,
@@ -64,12 +67,18 @@ pub struct Plan {
     /// Other operations each second, beside each gateway. Three in ten are writes
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// The gateways' cache
+    #[arg(long, default_value_t = 0)]
+    cache_mib: u32,
     /// A host starts no node while this many of its own have yet to become adults
     #[arg(long, default_value_t = 48, value_parser = at_least_one)]
     joining: usize,
     /// Leave every section a quorum. It counts only a host's own nodes, so it is for one host
     #[arg(long)]
     keep_quorums: bool,
+    /// A host leaves its nodes running at its end, as a slower machine may still need them
+    #[arg(long, requires = "share")]
+    leave_running: bool,
 }
 
 fn at_least_one(text: &str) -> Result<usize> {
@@ -92,13 +101,14 @@ impl Plan {
     pub fn play(&self) -> Result<()> {
         let kit = Arc::new(Kit::open(&self.paths.kit)?);
         let plants = Vec::from_iter(self.phases.iter().map(|phase| phase.kind == Kind::Plant));
-        let bytes = if plants.contains(&true) { SCAN_BYTES } else { PAGE_BYTES };
-        let is_fit = kit.network.params().chunk_bytes() == bytes;
+        let fits = if plants.contains(&true) { SCAN_BYTES..=SCAN_BYTES } else { PAGE_BYTES..=!0 };
         ensure!(
-            is_fit,
+            fits.contains(&kit.network.params().chunk_bytes()),
             "found the network with `--chunk-kib {}` among its parameters",
-            bytes >> 10
+            fits.start() >> 10
         );
+        let has_zones = self.speeds.len() == self.hosts && self.hosts.is_multiple_of(ZONES);
+        ensure!(self.speeds.is_empty() || has_zones, "give a speed for each of 5, 10, … hosts");
         ensure!(plants.iter().enumerate().all(|(nth, is)| !is || nth == 1), "plant comes second");
         kit.scans(self.scans(kit.network.params().copies()))?;
         let joins = self.joins();
@@ -166,17 +176,22 @@ impl Share<'_> {
     }
 
     /// Starts to fetch the history of `slices`: so far in a `census`, or to its end in `finish`.
+    /// It waits for `writes`, as their proofs may name the newest entries.
     fn collect_history(
         &self,
         observer: Observer,
         slices: Vec<RangeInclusive<Address>>,
         (phase, span): (Phase, Span),
+        writes: Option<JoinHandle<Result<()>>>,
     ) -> JoinHandle<Result<()>> {
         let (recorder, is_last) = (self.recorder.clone(), phase.kind == Kind::Finish);
         // Late, for the entries that the last writes name.
         let at = if is_last { span.end - phase.millis / 4 } else { span.start };
         tokio::spawn(async move {
             tokio::time::sleep(until(at)).await;
+            if let Some(writes) = writes {
+                writes.await??;
+            }
             let start = now();
             for slice in slices {
                 observer.collect(slice).await;
@@ -192,8 +207,8 @@ impl Share<'_> {
     fn announce(&self) {
         let Plan { hosts, gateways, .. } = *self.plan;
         let mut nodes = vec![BTreeSet::new(); hosts + gateways];
-        for index in 0..self.plan.joins() {
-            nodes[index % hosts].insert(self.kit.address(index));
+        for (index, host) in (0..self.plan.joins()).zip(self.plan.deal()) {
+            nodes[host].insert(self.kit.address(index));
         }
         self.recorder.add(Event::Shares(nodes));
         let genesis = self.kit.ticket.genesis.clone();

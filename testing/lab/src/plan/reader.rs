@@ -1,15 +1,16 @@
 //! A gateway's share: reads of records, and the usual [`RecordedLoad`] beside them.
 //!
-//! A record is [`PAGES`] pages or two scans in a row, so its link follows from its number. Reads arrive at
-//! random whether or not earlier ones are answered, and are timed from when they were due. Most are
-//! of popular records, and a crawler reads any. The gateway has no cache.
+//! A record is [`PAGES`] pages or two scans in a row, so its link follows from its number. Only
+//! full chunks make a file that way, so where chunks are longer than pages, each page is a record.
+//! Reads arrive at random whether or not earlier ones are answered, and are timed from when they
+//! were due. Most are of popular records, and a crawler reads any.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use sectionstore_checker::content::{self, SCANS};
+use sectionstore_checker::content::{self, PAGE_BYTES, SCANS};
 use sectionstore_checker::record::{
     Acknowledgment, Answer, Event, Millis, Read, Span, Written, now,
 };
@@ -71,7 +72,7 @@ pub fn play(share: &Share) -> Result<()> {
         for ((phase, span), nth) in phases {
             if share.plan.has_homes() && matches!(phase.kind, Kind::Census | Kind::Finish) {
                 let all = vec![Address([0; 32])..=Address([u8::MAX; 32])];
-                histories.push(share.collect_history(observer.clone(), all, (phase, span)));
+                histories.push(share.collect_history(observer.clone(), all, (phase, span), None));
             }
             let wants_load = !matches!(
                 phase.kind,
@@ -89,7 +90,8 @@ pub fn play(share: &Share) -> Result<()> {
             }
             match phase.kind {
                 Kind::Fill => {
-                    reader.records = share.plan.pages(kit.network.params().copies()) / PAGES
+                    reader.records =
+                        share.plan.pages(kit.network.params().copies()) / share.pages_each()
                 }
                 Kind::Plant => reader.note_scans(span),
                 Kind::Survey => share.scan_network().await?,
@@ -114,13 +116,18 @@ impl Share<'_> {
         Ok(())
     }
 
+    fn pages_each(&self) -> usize {
+        if self.kit.network.params().chunk_bytes() == PAGE_BYTES { PAGES } else { 1 }
+    }
+
     fn gateway(&self, map: &str) -> Result<GatewayProcess> {
-        GatewayProcess::start(
+        GatewayProcess::with_cache(
             &self.plan.paths.binary,
             &self.out,
             map,
             &self.kit.ticket,
             &self.kit.grant,
+            self.plan.cache_mib,
         )
     }
 }
@@ -179,13 +186,14 @@ impl Reader<'_> {
 
     fn read(&self, record: usize, start: Millis) -> impl Future<Output = ()> + use<> {
         let plan: &Plan = self.share.plan;
-        let pages: [_; PAGES] = std::array::from_fn(|nth| plan.page(record * PAGES + nth));
+        let each = self.share.pages_each();
+        let pages = Vec::from_iter((0..each).map(|nth| plan.page(record * each + nth)));
         let (gateway, recorder) = (self.load.gateway(), self.share.recorder.clone());
         let permit = self.under_way.clone().try_acquire_owned();
         let scans = self.is_planted.then(|| SCANS.skip(record * SCANS_EACH).take(SCANS_EACH));
         async move {
-            let seeds: Vec<_> =
-                scans.map_or_else(|| pages.map(|page| page()).into(), Vec::from_iter);
+            let seeds: Vec<_> = scans
+                .map_or_else(|| pages.into_iter().map(|page| page()).collect(), Vec::from_iter);
             let answer = match &permit {
                 Ok(_) => gateway.read(&content::file(seeds.iter().copied()), None).await,
                 Err(_) => Ok(Answer::Error("too many reads under way".into())),
@@ -220,6 +228,7 @@ async fn measure(load: Arc<RecordedLoad>, recorder: Recorder, start: Millis) {
         let total = |name| number_after(&metrics, &format!("sectionstore_{name}_total "));
         let count = |name| (name, total(name).unwrap_or(0.0));
         look.counters.extend(["messages", "corrections", "hedges", "fetched_bytes"].map(count));
+        look.counters.extend(["cache_hits", "disk_cache_hits", "cache_misses"].map(count));
         let line = meter.record(vec![look, Look::at_machine("Reader")], &recorder);
         eprintln!("{} s:{line}", now().saturating_sub(start) / 1000);
     }

@@ -25,13 +25,15 @@ The phases, each as KIND[=NUMBER[+JOINS]]:SECONDS. A killed node is gone for goo
   off=N    N nodes are switched off at once, and come back with their disks at the end
   wipe=N   N nodes start again with empty disks; with wipe=N+J, J nodes join meanwhile
   loss=N   N nodes of the last zone are killed at once
-  cut      the time in which you cut the last zone off, and bring it back
+  cut      the time in which you cut the last zone off, and bring it back; with cut=N,
+           N nodes are killed meanwhile, and as many join
   census   the disks are counted, and the history is fetched. One must follow the last
            fault, and each must be over within 180 s of the fault before it
   rush=N   N gateways read records as fast as they can, and the others rest
   cold     a rush of all gateways, which have just started without a map
   survey   a map is made for `stale`, without load
-  stale    the gateways start again with that map, or one from after the first phase
+  stale    the gateways start again with that map, or one from after the first phase;
+           stale=N adds churn in the same way
   finish   all that the load saved is read back, and each section takes writes. It must
            come last";
 
@@ -77,7 +79,7 @@ impl FromStr for Phase {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        use Kind::{Churn, Fill, Grow, Loss, Off, Plant, Rush, Storm, Wipe};
+        use Kind::{Churn, Cut, Fill, Grow, Loss, Off, Plant, Rush, Stale, Storm, Wipe};
         let (what, seconds) =
             text.split_once(':').context("write KIND[=NUMBER[+JOINS]]:SECONDS")?;
         let (kind, number) = what.split_once('=').unwrap_or((what, "0"));
@@ -87,7 +89,8 @@ impl FromStr for Phase {
             (Kind::from_str(kind, false).map_err(anyhow::Error::msg)?, number.parse()?);
         let is_counted =
             matches!(kind, Grow | Fill | Plant | Churn | Storm | Off | Wipe | Loss | Rush);
-        ensure!(is_counted == (number > 0), "see --help for the phases that take a number");
+        let is_fit = is_counted == (number > 0) || matches!(kind, Cut | Stale);
+        ensure!(is_fit, "see --help for the phases that take a number");
         ensure!(joins == 0 || matches!(kind, Storm | Wipe), "only storm and wipe take joins");
         Ok(Self { kind, number, joins, millis: u64::from(seconds.parse::<u32>()?) * 1000 })
     }
@@ -125,6 +128,7 @@ impl Plan {
         // The nodes on each host that a fault can count on, as a host may have only one. Those
         // that join beside a storm or a wipe may be fetching their shares for long.
         let mut able = vec![0_usize; self.hosts];
+        let mut deal = self.deal();
         for &Phase { kind, number, joins, millis } in &self.phases {
             let (joins, hits) = match kind {
                 Kind::Grow => {
@@ -134,13 +138,14 @@ impl Plan {
                         if nodes < NODES_BEFORE_KILLS { 0 } else { growth / JOINS_PER_KILL };
                     (growth + kills, kills)
                 }
-                Kind::Churn => (number, number),
+                Kind::Churn | Kind::Cut | Kind::Stale => (number, number),
                 Kind::Storm | Kind::Loss | Kind::Off | Kind::Wipe => (joins, number),
                 _ => (0, 0),
             };
             let time = |nth: usize, of: usize| start + millis * nth as u64 / of as u64;
-            for (nth, index) in (joined..joined + joins).enumerate() {
-                moves.push((time(nth, joins), index % self.hosts, Step::Join(index)));
+            let joiners = Vec::from_iter((joined..joined + joins).zip(&mut deal));
+            for (nth, &(index, host)) in joiners.iter().enumerate() {
+                moves.push((time(nth, joins), host, Step::Join(index)));
             }
             let mut left = able.clone();
             for nth in 0..hits {
@@ -168,9 +173,9 @@ impl Plan {
             if kind != Kind::Off {
                 able = left;
             }
-            if matches!(kind, Kind::Grow | Kind::Churn) {
+            if !matches!(kind, Kind::Storm | Kind::Wipe) {
                 // The founder is spared.
-                (joined.max(1)..joined + joins).for_each(|index| able[index % self.hosts] += 1);
+                joiners.iter().filter(|(index, _)| *index > 0).for_each(|(_, h)| able[*h] += 1);
             }
             (start, joined) = (start + millis, joined + joins);
             let kills = if matches!(kind, Kind::Off | Kind::Wipe) { 0 } else { hits };
@@ -180,7 +185,19 @@ impl Plan {
         moves.into_iter()
     }
 
-    /// How many nodes ever join. Node N is on host N % hosts.
+    /// The host of node 0, of node 1, and so on for ever.
+    pub(super) fn deal(&self) -> impl Iterator<Item = usize> {
+        let mut nodes = vec![0; self.hosts];
+        (0..).map(move |index| {
+            let zone = (index % ZONES..self.speeds.len()).step_by(ZONES);
+            let load = |host: &usize| (nodes[*host] << 16) / self.speeds[*host];
+            let host = zone.min_by_key(load).unwrap_or(index % self.hosts);
+            nodes[host] += 1;
+            host
+        })
+    }
+
+    /// How many nodes ever join.
     pub(super) fn joins(&self) -> usize {
         self.moves().filter(|(_, _, step)| matches!(step, Step::Join(_))).count()
     }
@@ -230,5 +247,20 @@ mod tests {
             assert_eq!((lasting.len(), away.len(), plan.joins()), (10, 15, 29));
             assert!(lasting.union(&away).all(|host| (1..20).contains(host)));
         }
+    }
+
+    #[test]
+    fn a_host_that_is_three_times_as_fast_gets_three_times_the_nodes_of_its_zone() {
+        let line = "fleet --kit k --out o --data d --hosts 10 --speeds 1,3,2,2,2,3,1,2,2,2 \
+                    --phases grow=100:9,cut=60:60,stale=40:40";
+        let (plan, mut nodes) = (Plan::parse_from(line.split(' ')), [0; 10]);
+        for (_, host, step) in plan.moves() {
+            if let Step::Join(index) = step {
+                assert_eq!(host % ZONES, index % ZONES);
+                assert!(index > 0 || host == 0, "the founder is on the first host");
+                nodes[host] += 1;
+            }
+        }
+        assert_eq!(nodes, [10, 30, 20, 20, 20, 30, 10, 20, 20, 20]);
     }
 }
