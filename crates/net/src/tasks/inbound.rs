@@ -122,7 +122,8 @@ impl Caller {
             let sent = async {
                 let is_near = self.conn.rtt() < NEAR;
                 let pacer = if is_near { &self.shared.upload } else { &self.shared.uplink };
-                let is_far_reader = self.conn.is_far_reader(header.priority);
+                let is_far_reader = self.conn.is_far_reader(header.priority)
+                    && !self.shared.peers.is_member(&self.session.key);
                 let loss =
                     if is_far_reader { self.conn.loss(self.shared.estimator.loss()) } else { 0.0 };
                 let reply = Encoder::new(&frame, loss);

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use super::dial;
+use crate::config::PartyRole;
 use crate::fault::Fault;
 use crate::frame::{Frame, SMALL_BYTES};
 use crate::peers::conn::Conn;
@@ -104,7 +105,8 @@ async fn converse(
     let frame = &Frame::new(conn.protocol, call.request.priority(), call);
     let (to, from) = conn.connection.open_bi().await.map_err(|_| Fault::Lost)?;
     let (priority, us) = (frame.header.priority, Initiator::Member(shared.key));
-    let is_far_reader = conn.is_far_reader(priority);
+    // Nobody waits for a node's own reads and lookups, so they get no extra packets against loss.
+    let is_far_reader = shared.config.role == PartyRole::Client && conn.is_far_reader(priority);
     let watch = watch.filter(|_| is_far_reader).inspect(|watch| watch.start());
     let (mut to, mut from) = (Sender::new(to), ReplyReceiver::new(from, watch));
     if !is_far_reader {
