@@ -70,8 +70,9 @@ impl LocalHealth {
         if is_recent { self.lag } else { Duration::ZERO }
     }
 
-    /// The pause before a silent member is probed again.
-    pub fn retry(&self, now: Time) -> Duration {
-        (2 * self.lag(now)).clamp(RETRY * (1 + self.multiplier), RETRY * (1 + MAX_MULTIPLIER))
+    /// The pause before a silent member is probed again, whose own answers have taken `its_lag`.
+    pub fn retry(&self, now: Time, its_lag: Duration) -> Duration {
+        (2 * self.lag(now).max(its_lag))
+            .clamp(RETRY * (1 + self.multiplier), RETRY * (1 + MAX_MULTIPLIER))
     }
 }

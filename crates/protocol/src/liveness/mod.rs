@@ -8,6 +8,8 @@
 //! Silence is counted in probes sent, not in seconds, and any answer however late clears it. An
 //! observer that is paused or starved therefore accuses nobody for it. It spaces its probes out
 //! further while its *local health* is poor: its timers run late, answers come late, or none come.
+//! It does the same for one member whose own answers have come late, as that member's machine may be
+//! full, and the handshakes of all the elders would only add to it.
 //! An adult that hears nobody tells no elder. Nor does an elder count while it cannot reach a quorum:
 //! then the fault is as likely its own, and when a partition heals its verdicts would be wrong.
 //!
@@ -38,6 +40,9 @@ const MEMBER_PERIOD: Duration = Duration::from_secs(4);
 const ELDER_PERIOD: Duration = Duration::from_secs(2);
 /// A probe stays open this long, so that a slow answer still counts.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+/// For this long a late answer slows the probes of its sender. So if that then dies, its removal is
+/// put off by less than this.
+const SLOW_FOR: Duration = Duration::from_secs(30);
 
 /// Unanswered probes after which a member is suspected. One may just be a lost packet.
 const SUSPECT_AFTER: u32 = 2;
@@ -95,13 +100,28 @@ impl Watch {
     }
 }
 
+/// A member's latest answer.
+#[derive(Debug)]
+struct Answer {
+    at: Time,
+    /// How long it took, or half of the lag before it if that is more.
+    lag: Duration,
+}
+
+impl Answer {
+    /// The lag, unless it is too old to say anything.
+    fn lag(&self, now: Time) -> Duration {
+        if now - self.at < SLOW_FOR { self.lag } else { Duration::ZERO }
+    }
+}
+
 /// One node's view of who answers.
 #[derive(Debug, Default)]
 pub struct Liveness {
     watches: BTreeMap<PublicKey, Watch>,
     probes: BTreeMap<CallId, (PublicKey, Time)>,
     /// Those that answered within [`Self::RECENT`], and perhaps some earlier ones.
-    answered: BTreeMap<PublicKey, Time>,
+    answered: BTreeMap<PublicKey, Answer>,
     elders_told: usize,
     health: LocalHealth,
     due: Option<Time>,
@@ -159,7 +179,7 @@ impl Liveness {
 
     /// Whether `key` has answered a probe just now.
     pub fn answers(&self, now: Time, key: &PublicKey) -> bool {
-        self.answered.get(key).is_some_and(|at| now - *at < Self::RECENT)
+        self.answered.get(key).is_some_and(|answer| now - answer.at < Self::RECENT)
     }
 
     /// Whether every watched member has answered its last probe.
@@ -230,7 +250,8 @@ impl Liveness {
         let (key, sent) = self.probes.remove(&id).filter(|_| replied)?;
         self.health.handle_answer(sent);
         let watch = self.watches.get_mut(&key)?;
-        self.answered.insert(key, cx.now);
+        let before = self.answered.get(&key).map_or(Duration::ZERO, |answer| answer.lag(cx.now));
+        self.answered.insert(key, Answer { at: cx.now, lag: (cx.now - sent).max(before / 2) });
         let was_suspect = watch.is_suspect();
         match watch.period {
             Some(period) => {
@@ -257,7 +278,6 @@ impl Liveness {
     pub fn handle_timeout(&mut self, cx: &mut Context) {
         let (now, hears_nobody) = (cx.now, self.health.hears_nobody(cx.now));
         self.health.handle_wake(now, self.due, hears_nobody && self.suspects().count() > WATCHED);
-        let retry = self.health.retry(now);
         let is_elder = cx.section.authority.has(&cx.key.public());
         let (mut missed_any, mut to_report) = (false, Vec::new());
         for (key, watch) in self.watches.iter_mut().filter(|(_, w)| w.next_probe <= now) {
@@ -273,6 +293,8 @@ impl Liveness {
                     to_report.push(watch.address);
                 }
             }
+            let lag = self.answered.get(key).map_or(Duration::ZERO, |answer| answer.lag(now));
+            let retry = self.health.retry(now, lag);
             let hurry = watch.missed < GIVE_UP_HURRY_AFTER;
             watch.next_probe = now + if hurry { retry } else { retry.max(MEMBER_PERIOD) };
             watch.waiting = true;

@@ -140,3 +140,21 @@ fn adults_that_answer_late_do_not_keep_a_dead_elder_in_its_seat() {
     world.kill(dead);
     assert!(await_removal(&mut world, &[dead]) < secs(12));
 }
+
+/// As on a machine that is full, where a node that has been slow is next silent for a while.
+#[test]
+fn a_member_whose_answers_come_late_is_given_more_time_but_not_for_ever() {
+    let mut world = one_section(0, 13, 30);
+    let (start, slow) = (world.now(), adults(&world)[0]);
+    world.filter(move |e| if e.from == slow { Fate::Delay(secs(3)) } else { Fate::Deliver });
+    for _ in 0..4 {
+        world.run_for(secs(41));
+        world.pause(slow);
+        world.run_for(secs(15));
+        world.resume(slow);
+    }
+    world.run_for(secs(20));
+    assert!(entries(&world, start, is_removal).is_empty());
+    world.kill(slow);
+    assert!(await_removal(&mut world, &[slow]) < secs(45));
+}
