@@ -212,7 +212,7 @@ impl Client {
     /// Fetches every section afresh, and makes do with those that can be reached. Each comes from
     /// one node, which may be behind, so all are unconfirmed.
     pub async fn scan_network(&self) -> Result<NetworkScan, Error> {
-        self.survey_rest(&mut BTreeSet::new(), BTreeMap::new()).await
+        self.scan_rest(&mut BTreeSet::new(), BTreeMap::new()).await
     }
 
     /// A scan in which each section's elders are asked to confirm it, as for a write. A section
@@ -224,7 +224,7 @@ impl Client {
         let (mut asked, mut confirmed) = (BTreeSet::new(), BTreeSet::new());
         // Elders may tell of splits and merges, and then there are more sections to fetch.
         for _ in 0..=Prefix::MAX_DEPTH {
-            let mut scanned = self.survey_rest(&mut fresh, failed).await?;
+            let mut scanned = self.scan_rest(&mut fresh, failed).await?;
             scanned.unconfirmed.retain(|prefix| !confirmed.contains(prefix));
             let new = Vec::from_iter(scanned.unconfirmed.difference(&asked).copied());
             if new.is_empty() {
@@ -253,7 +253,7 @@ impl Client {
     }
 
     /// Fetches the sections that are neither `fresh` nor have `failed`.
-    async fn survey_rest(
+    async fn scan_rest(
         &self,
         fresh: &mut BTreeSet<Prefix>,
         mut failed: BTreeMap<Prefix, Error>,

@@ -26,8 +26,8 @@ use crate::waits::{WaitPolicy, Waits};
 use crate::window::{Permit, Window};
 use crate::{Error, Link, TransferProgress, Wait};
 
-/// A chunk waits for its fourth fastest holder, which on mixed homes takes up to two seconds. This much is
-/// then a terabyte a day, and some to spare.
+/// A write waits for its fourth fastest holder, which on mixed home links takes up to two seconds.
+/// With this much under way, that still comes to over a terabyte a day.
 const WINDOW_BYTES: usize = 32 << 20;
 /// What may wait outside the window, for sections that cannot take it now.
 const WAITING_BYTES: usize = 64 << 20;
@@ -105,8 +105,8 @@ impl Publisher {
         Self { patience: Some(WaitPolicy { limit, tell: Arc::new(tell) }), ..self }
     }
 
-    /// Takes `chunks` to be saved. They must have been, and [`crate::Client::held`] says which of
-    /// an earlier link's are still there.
+    /// Skips `chunks`, which must have been saved already. [`crate::Client::held`] says which
+    /// chunks of an earlier link are still there.
     #[must_use]
     pub fn skipping(self, chunks: BTreeSet<Address>) -> Self {
         Self { skipped: Arc::new(chunks), ..self }

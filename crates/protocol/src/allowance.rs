@@ -74,7 +74,8 @@ struct Hour {
 #[derive(Clone, Copy, Debug, Default)]
 struct Account {
     moved: u64,
-    /// Given, and not yet seen to move. Or a hundred reads at once would each find the budget whole.
+    /// Bytes that have been allowed and not yet counted as sent. Without this, a hundred reads at
+    /// once would each find the whole budget free.
     promised: u64,
 }
 

@@ -41,7 +41,8 @@ impl Share {
         let mut others = Vec::from_iter(others.into_iter().filter(|(other, _)| *other != owner));
         let mut prefix = section;
         while prefix.depth() < Prefix::MAX_DEPTH {
-            // The owner is no keeper in the other half if enough adults there cover all addresses.
+            // Narrows the prefix. The owner is a keeper of nothing in the other half if that has
+            // `copies` adults whose radii span the section.
             let half = Prefix::of(&owner, prefix.depth() + 1);
             let across = others.iter().filter(|(a, r)| !half.covers(a) && r.spans(section));
             if across.count() < copies {

@@ -1,10 +1,10 @@
 //! What the operator has taken down. `docs/http.md` describes the list, and
 //! [`sectionstore_client::cover`] says what a line covers.
 //!
-//! This part judges requests. A covered path is refused. A path in the collection that is not covered
-//! is served without a look at its chunks, since it spares them all: so no state of the network, and
-//! no line for a stranger's folder, takes the collection down. Any other request is given a reader
-//! that refuses covered chunks. [`follow`] finds those.
+//! This file judges requests. A covered path is refused. Any other path in the collection is served
+//! without a look at its chunks, as a chunk that such a path reaches is never covered. So neither a
+//! failure of the network nor a line for a stranger's folder can take the collection down. All
+//! other requests get a reader that refuses covered chunks, which [`follow`] finds.
 //!
 //! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
 

@@ -11,16 +11,16 @@ use sectionstore_client::cover::TakedownLine;
 use sectionstore_protocol::{Address, codec};
 use tracing::error;
 
-type Saved = Vec<(Link, String, Vec<Address>)>;
+type SavedLines = Vec<(Link, String, Vec<Address>)>;
 
 /// Gives no lines if the file cannot be used.
 pub fn load(file: &Path) -> Vec<TakedownLine> {
-    let decode = |bytes: Vec<u8>| codec::decode::<Saved>(&bytes).map_err(io::Error::other);
+    let decode = |bytes: Vec<u8>| codec::decode::<SavedLines>(&bytes).map_err(io::Error::other);
     let saved = std::fs::read(file).and_then(decode).unwrap_or_else(|cause| {
         if cause.kind() != ErrorKind::NotFound {
             error!("cannot read what the deny list has covered from {file:?}: {cause}");
         }
-        Saved::new()
+        SavedLines::new()
     });
     saved
         .into_iter()

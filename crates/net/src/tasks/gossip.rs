@@ -30,7 +30,8 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_
 
 /// A party without a map waits no longer than this for a checkpoint.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
-/// Nor longer than this after the first peer that had none, or for the stable contacts after the peers.
+/// Nor does it wait longer than this once one peer has had no checkpoint, or for the stable
+/// contacts once the peers have answered.
 const GRACE: Duration = Duration::from_secs(1);
 /// So many peers without a checkpoint show that the network has none.
 const ENOUGH: usize = 3;

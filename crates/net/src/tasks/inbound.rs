@@ -200,8 +200,9 @@ impl Caller {
         ))
     }
 
-    /// Queues what `wrap` makes for the machine. Only one message of a source waits for the queue
-    /// at a time, and only one of a key for that turn, so a flood holds others up by one message.
+    /// Queues the message that `wrap` makes for the state machine. Each source has only one message
+    /// waiting for the queue at a time, and each key only one waiting for that place. So a flood
+    /// delays others by one message.
     async fn deliver<T>(
         &self,
         room: Option<Claim>,

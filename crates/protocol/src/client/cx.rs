@@ -292,7 +292,9 @@ impl Cx<'_> {
         rounds.request(&mut rcx, self.id, self.op.address, digest);
     }
 
-    /// Believes no tip beyond "later than the map", so an inflated one costs a few questions.
+    /// Starts a lookup. If a node has claimed a later tip, the lookup asks only for some generation
+    /// later than the map's. So a made-up tip costs a few questions, and cannot make it wait for a
+    /// generation that does not exist.
     fn look_up(&mut self) {
         let Shared { now, out, resolver, .. } = &mut *self.shared;
         let (address, known) = (self.op.address, resolver.map().tip(&self.op.address));

@@ -1,11 +1,11 @@
 //! **The rule for extra copies.** A node that has a chunk which its holders lack hands it to them,
 //! in whichever section, and whether or not it is still a member.
 //!
-//! Holders pull from each other and from their spares. They never ask the nodes that have *extra*
-//! copies: those that newer adults have displaced, newcomers, and nodes that are no members. So each
-//! of these asks the holders, in bulk, whether they have its extra chunks. It asks when it starts,
-//! and about a chunk again once so many of its holders have changed that none that said yes may be
-//! left. A slow round over all chunks catches whatever that misses.
+//! Holders pull only from their neighbours. They never ask the nodes that have *extra* copies:
+//! adults that newer ones have displaced, newcomers, and nodes that are no members. So each of
+//! those asks the holders, in bulk, whether they have its extra chunks. It does so when it starts.
+//! It asks about a chunk again once so many holders have changed that all who said yes may be gone.
+//! A slow round over all chunks catches whatever that misses.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +22,9 @@ use crate::network::{HOLDERS, RECEIPTS};
 use crate::wire::custody::{PAGE, Request, Response};
 use crate::{Address, Prefix, PublicKey, Share, Time, wire};
 
-/// A chunk is left alone if this many say that they have it. Fewer could all be liars, and with
-/// more, an ordinary storm would make every extra copy race the holders' own fetches.
+/// A chunk is not handed over if this many holders say that they have it. Fewer could all be liars.
+/// If more were needed, then after an ordinary outage every extra copy would be pushed to holders
+/// that are fetching it anyway.
 const ENOUGH: usize = 3;
 /// So many more are asked, so that two who deny having a chunk hold nothing up.
 const ASKED_BESIDES: usize = HOLDERS - ENOUGH;
@@ -91,8 +92,9 @@ impl Handoff {
         }
     }
 
-    /// The node is leaving. Nobody will ask later, so it asks about every chunk again, and wants four
-    /// to say yes: three may lie within the first promise, and its copy may be the only true one.
+    /// The node is leaving, so this is its last chance. It asks about every chunk again, and needs
+    /// four to say yes: promise 1 allows three holders to lie, and its own copy may be the only
+    /// true one.
     pub fn leave(&mut self, now: Time, storage: &mut Storage) {
         self.is_leaving = true;
         self.batch.values_mut().for_each(|answers| answers.needed = RECEIPTS as u8);
@@ -130,7 +132,7 @@ impl Handoff {
                     continue;
                 }
                 self.is_finished = false;
-                // One is enough, as it offers the chunk to the others.
+                // Sending it to one holder is enough, as that one offers it to the others.
                 let lacking = answers.lacking.into_iter();
                 let willing = Vec::from_iter(lacking.filter(|to| !peers.is_avoided(cx.now, &to.0)));
                 if let Some(to) = nonces.rng().choice(willing)

@@ -89,7 +89,8 @@ pub struct Custody {
     handoff: Handoff,
     /// Once its owner wants it to leave. This outlasts its membership.
     leave: Option<Box<Leave>>,
-    /// Whether it has caught up since its start. Before that it relies on nobody.
+    /// Whether it has caught up since its start. Until then it deletes nothing and hands nothing
+    /// over.
     has_section: bool,
     totals: Stats,
     wake: Option<Time>,
@@ -182,8 +183,9 @@ impl Custody {
             {
                 return cx.out.reply(id, wire::Response::Refused(Refusal::NotResponsible));
             }
-            // A leaver would rely on this copy, while the leaver's own proof, given before it began to
-            // leave, may be on its way here. Both copies would then go.
+            // We are about to delete this copy, perhaps on a proof that the asker gave before it
+            // began to leave. If we proved ours now, the asker could leave on that, and both copies
+            // would be gone.
             wire::Request::Custody(Request::Prove { address, .. })
                 if self.evictor.is_deleting(&address) =>
             {
@@ -231,7 +233,8 @@ impl Custody {
         self.repair.iter_mut().for_each(|repair| repair.heard_from(&from));
         match request {
             Request::List { prefix, after } => return Ok(catalog.list(prefix, after, |_| true)),
-            // A share takes a pass over the catalog. One who has only just been admitted asks again.
+            // These cost a pass over the catalog, so they are for members only. A member whose
+            // admission we have not heard of yet will ask again.
             Request::ListShare { .. } | Request::Compare { .. } if !cx.section.knows(&from) => {
                 return Err(Refusal::Busy);
             }
@@ -361,7 +364,8 @@ impl Custody {
                 self.handoff.loaded(cx, &self.peers, job.address, Some(chunk));
             }
             (Purpose::HandOver, _) => self.handoff.loaded(cx, &self.peers, job.address, None),
-            // It comes from `keep`, and no reader finds it until its holders have it.
+            // This chunk came from `keep`. No reader will find it here, so it goes to its holders
+            // at once.
             (Purpose::Nobody, Ok(_)) if matches!(job.work, Work::Store(_)) => {
                 self.handoff.hurry(cx.now);
             }
@@ -477,7 +481,8 @@ impl Custody {
                 repair.ask_around(cx.now, None);
                 self.handoff.hurry(cx.now);
             }
-            // A leaver fetches only while it is somebody's holder, and may be one for long.
+            // Leaving can take long. Meanwhile the node is still a holder, so it goes on fetching
+            // until it stops taking writes.
             let fetches = self.leave.is_none() || repair.neighbours.is_adult() && is_open;
             repair_at = repair.drive(cx, storage, fetches);
         }

@@ -16,12 +16,13 @@ use crate::{Address, Peer, Prefix, PublicKey, Radius, Time};
 pub const SUSPICION_LASTS: Duration = Duration::from_secs(90);
 /// The most neighbours. The rest of the table's 128 places are for those that others suspect.
 const MAX_CLOSE: usize = 112;
-/// How long a leaver that is out of view is taken to be leaving still. A restart makes it stay.
+/// How long an adult counts as leaving after it has been dropped from the table. It may have been
+/// restarted since, which cancels its leaving.
 const LEAVE_LASTS: Duration = Duration::from_secs(600);
 /// The most suspicions in one message.
 pub const MAX_SUSPICIONS: usize = 16;
 
-/// An adult that this node keeps in view.
+/// An adult whose chunks and health this node tracks.
 #[derive(Clone, Debug)]
 pub struct Neighbour {
     peer: Peer,
@@ -40,7 +41,7 @@ pub struct Neighbour {
     pub penalised_until: Time,
     /// A claim that it has not proved when asked, while it keeps it up.
     pub unproved: Option<Address>,
-    /// Its own word, as is `leaving`.
+    /// Whether it says that its disk is full. `leaving` is also only its own word.
     pub full: bool,
     pub leaving: bool,
     /// When it last passed a challenge, or came into view.
@@ -74,8 +75,9 @@ pub struct Neighbours {
     own: Address,
     copies: usize,
     table: BTreeMap<Address, Neighbour>,
-    /// Leavers that have made way in the table, and when. If they counted as usable again, then more
-    /// of them than fit would hide those who stay from each other, and none could ever leave.
+    /// The leaving adults that were dropped from the table for lack of space, and when. They must
+    /// not count as usable again. Otherwise, if more leave than fit the table, they would push out
+    /// the adults that stay, and none of them could ever finish leaving.
     unseen_leavers: BTreeMap<Address, Time>,
     /// The generation that gave this node its radius as an adult, if it is one.
     adult_since: Option<Generation>,
@@ -83,9 +85,10 @@ pub struct Neighbours {
     radius: Radius,
     /// The radius that suits its disk.
     aim: Radius,
-    /// Its share by the signed state alone.
+    /// The addresses for which the signed state makes this node a keeper.
     assigned_share: Share,
-    /// Its share among the adults that take copies, in the larger of its radius and its aim.
+    /// The addresses for which it is a keeper if only the usable adults are counted, within the
+    /// larger of `radius` and `aim`. This is wider while it stands in for others.
     share: Share,
     leaving: bool,
     /// Whether a neighbour's state has changed since the last refresh.
@@ -170,7 +173,8 @@ impl Neighbours {
         self.leaving
     }
 
-    /// What to tell the others, who may have to stand in.
+    /// The adults that this node finds unusable, itself included if it is leaving. Its neighbours
+    /// are told, as they may have to stand in for them.
     pub fn suspicions(&self) -> Vec<Suspicion> {
         let unusable = self.iter().filter(|(_, neighbour)| !neighbour.takes_copies());
         let own = self.leaving.then_some(Suspicion { member: self.own, chunk: None });
@@ -239,7 +243,8 @@ impl Neighbours {
         }
     }
 
-    /// A newcomer or a leaver goes by the signed state alone: it stands in for nobody.
+    /// Whether this node fetches chunks in the place of unusable adults. A newcomer or a leaving
+    /// node does not: it goes by the signed state alone.
     pub fn stands_in(&self) -> bool {
         self.is_adult() && !self.leaving
     }
@@ -289,7 +294,8 @@ impl Neighbours {
         let share = Share::new((self.own, self.radius.max(self.aim)), prefix, usable, self.copies);
         self.assigned_share = Share::new((self.own, self.radius), prefix, places(), self.copies);
         let before = std::mem::replace(&mut self.share, share);
-        // Nobody has offered it what was written while it fetched for its promotion or its growth.
+        // After a promotion or a change of radius it asks everyone again. Chunks that were written
+        // while it was fetching have not been offered to it, as it was not yet their keeper.
         has_changed || self.share.may_exceed(&before)
     }
 

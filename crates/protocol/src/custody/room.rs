@@ -12,16 +12,19 @@ pub enum Watermark {
     /// The radius grows if the needed copies take less. A night on which a third of the adults are
     /// off adds half to them, and must not make it shrink again.
     GrowBelow = 50,
-    /// The same in a section that has no adult to spare, where unused room refuses publishers.
+    /// The same in a section that has no adult to spare. There, publishers are refused for lack of
+    /// the room that this node leaves unused.
     TightGrowBelow = 72,
     /// The radius shrinks until the needed copies take no more.
     ShrinkTo = 80,
-    /// It begins to if they take more. The gap lets each entry give up a fair amount.
+    /// The radius begins to shrink if they take more. The gap to `ShrinkTo` makes each change worth
+    /// an entry.
     ShrinkAbove = 85,
     /// Publishers are refused once the needed copies take this much, and spares are not fetched once
     /// the wanted ones do. The gap below is for what is written while the radius shrinks.
     Refuse = 90,
-    /// Deleting goes on down to here, which spares alone never reach: they would be fetched again.
+    /// Deleting stops here. Spares are fetched only up to `Refuse`, so this never deletes copies
+    /// that would be fetched again.
     EvictTo = 92,
     /// It begins above this. What is left takes in a storm's repair until the proofs have come.
     EvictAbove = 95,

@@ -31,7 +31,8 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct Server {
     members: Promises,
-    /// Kept apart, as a stranger can plead any need, and need not take what it is promised.
+    /// Strangers have their own backlog, as one can claim any urgency and need not take the copy
+    /// that it has asked for.
     strangers: Promises,
 }
 
@@ -77,8 +78,9 @@ impl Server {
         let writes = matches!(asks, RequestKind::Receipt { .. } | RequestKind::Keep(..));
         match storage.catalog.takedowns.of(address) {
             Some(Takedown::Purged) if writes => return Err(Refusal::Purged),
-            // Proofs and fetches give bytes too. Members need all three, to challenge and to repair.
-            // The reader hears only "not here", as it could not take one node's word for the reason.
+            // A withdrawn chunk is refused for proofs and fetches too, as those also give away its
+            // bytes. Members still get all three, to challenge and to repair. A reader hears only
+            // "not here": it could not take one node's word for the reason.
             Some(_) if !writes && !may_read_withdrawn(cx, from) => return Ok(None),
             _ => {}
         }
@@ -94,7 +96,8 @@ impl Server {
         }
         let expected = storage.expects(address);
         if !writes && !expected {
-            // A reader must look one place farther for each node that others stand in for.
+            // If this node takes no copies, the next in the order stands in for it. This refusal
+            // tells the reader to look one place further.
             let is_replaced = storage.is_full() || place.is_some_and(Neighbours::is_leaving);
             ensure(!is_replaced || !matches!(asks, RequestKind::Read(_)), Refusal::TakesNoCopies)?;
             return Ok(None);
@@ -115,7 +118,8 @@ impl Server {
             RequestKind::Receipt { chunk: Some(chunk), .. } => {
                 chunk.verify(cx.network, *address).map_err(Refusal::Chunk)?;
                 cx.check_grant(&chunk.stamp)?;
-                // A sound copy keeps its stamp, as all that bears a stolen grant's may be purged.
+                // A good copy keeps the stamp that it has. If a thief could stamp it anew with a
+                // stolen grant, it might be purged along with all else under that grant.
                 if storage.catalog.holds(address) {
                     return Ok(Some(Work::Check));
                 } else if !storage.has_file(address) {
@@ -157,8 +161,9 @@ impl Server {
 }
 
 impl Promises {
-    /// Whether to send a copy now. Pullers do not know of each other, so it is here that a last
-    /// copy gets ahead of another puller's fifth: that is sent only if the link would be idle.
+    /// Whether to send a copy now. The nodes that fetch do not know of each other, so the sender
+    /// ranks them. While someone has lately asked for a chunk with fewer copies, this one is sent
+    /// only if the uplink would otherwise be idle.
     fn promise(&mut self, now: Time, len: u32, need: Need) -> bool {
         let Some(upload) = self.upload else { return true };
         let sending = Duration::from_micros(u64::from(len) * 1_000_000 / upload.max(1));
@@ -216,8 +221,9 @@ fn absent(cx: &Context, storage: &Storage, asks: &RequestKind) -> Response {
     }
 }
 
-/// Invites only what would be stored at once. If the node invited a chunk and then turned it away,
-/// the other holders would have stored it already, and repair would bring it here all the same.
+/// The answer to a publisher who asks before sending. It offers only the room that there is right
+/// now. If this node said yes and then refused the chunk, the other holders would have stored it
+/// already, and repair would bring it here all the same.
 fn lacks(cx: &Context, storage: &Storage, disk_free: u64) -> Response {
     let (room, params) = (storage.room(), cx.network.params());
     let now = room.for_publishers_now();
@@ -228,8 +234,9 @@ fn lacks(cx: &Context, storage: &Storage, disk_free: u64) -> Response {
     }
 }
 
-/// Where all are short of room, too few others may have the copies that should go. The sign of that
-/// is a disk that deleting has not kept below the room for a holder's copies.
+/// Whether deleting can be expected to free room soon. If the whole section is short of room, too
+/// few others may have the copies that this node would delete. The sign of that is a disk that has
+/// stayed nearly full.
 fn can_make_room(cx: &Context, storage: &Storage) -> bool {
     let is_behind = storage.is_full() || storage.used() > storage.room().at(Watermark::HoldersOnly);
     !(is_behind && cx.section.is_tight(cx.network.params()))

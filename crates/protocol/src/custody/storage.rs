@@ -1,8 +1,8 @@
 //! The chunks on disk: the work on them, and the room for them.
 //!
-//! The disk ends work in any order. So a store or a deletion has its address to itself, and work
-//! on one address starts in the order in which it was asked for. A receipt therefore always
-//! speaks of a file that no earlier deletion can still remove.
+//! The disk may finish work in any order. So while a chunk is being stored or deleted, no other
+//! work on it runs, and work on one chunk starts in the order in which it was asked for. Otherwise
+//! a node could sign a receipt for a file that an earlier deletion then removes.
 //!
 //! A copy that fails a read, for whatever reason, is no longer served or claimed, so that repair
 //! replaces it. But it may be the last one, and the error may pass. So its file is *set aside*, and

@@ -40,7 +40,7 @@ use crate::map::Map;
 use crate::wire::{Note, NoteBody, Refusal, Request, Response};
 use crate::{Address, Contact, PublicKey, Time, Zone};
 
-/// How often an elder reviews what it finds, and says it again.
+/// How often an elder updates its observations, and sends its report again.
 const TICK: Duration = Duration::from_secs(1);
 
 /// What the node's other parts have observed.
@@ -92,7 +92,8 @@ pub struct Elder {
     revocations: Revocations,
     throttles: Throttles,
     inactivity: Inactivity,
-    /// Statements for the next slot from members that got there first: one of each kind.
+    /// Reports and "ready" from members that are one entry ahead of us, kept until we get there.
+    /// There is at most one of each from each member.
     early: BTreeMap<(PublicKey, bool), Note>,
     /// What this elder has reported in this slot.
     observations: BTreeSet<Observation>,
@@ -123,7 +124,8 @@ impl Elder {
         }
     }
 
-    /// The seat has ended. Evidence against liars goes to the new elders.
+    /// This node is no longer an elder. It passes any evidence of double votes on to the new
+    /// elders.
     pub fn retire(mut self, cx: &mut Context) {
         self.pending_changes.handle_section(cx.network, cx.section);
         while let Some(event) = self.voter.poll_event() {
@@ -217,7 +219,8 @@ impl Elder {
         join: Join,
         contact: Contact,
     ) -> Result<(), Refusal> {
-        // One who asks again before it has seen its admission is no second user of the invite.
+        // An applicant may ask again before it has heard of its admission. It must not be told that
+        // another node is using its invite.
         if cx.section.is_member(&join.invitation.address(cx.network), &join.key) {
             return Err(Refusal::Invalid(Invalid::Stale));
         }
@@ -424,8 +427,10 @@ impl Elder {
         added.expect("an elder's own report is sound");
     }
 
-    /// A succession goes first. While its evidence is on the way, all else waits for a tick: that
-    /// is good for one slot only, so steady churn could otherwise outrun it.
+    /// The change to propose next. A handover or split comes first. While one is due and its
+    /// "ready" signatures are still coming, all other changes wait for the slot's first tick. The
+    /// signatures are good for one slot only, so under steady churn the slot would otherwise always
+    /// be filled before they are all in.
     fn next_change(&self, cx: &Context, inputs: &Inputs) -> Option<Change> {
         let (network, section, map) = (cx.network, cx.section, inputs.map);
         let may_split = self.leavers.allow_split(cx);
@@ -442,7 +447,8 @@ impl Elder {
     }
 }
 
-/// A version with such a `record` would cut its name off from all earlier versions, and from the next.
+/// Whether the root has purged `record`. A version with that address could never be read, so nobody
+/// could find the name's earlier versions, or build the next.
 fn is_purged(cx: &Context, record: &Address) -> bool {
     cx.notices.contains(&cx.notices.root().purged, &record.0) == Some(true)
 }

@@ -17,7 +17,8 @@ use crate::{Address, Contact, Network, Prefix, PublicKey, Radius, Signature};
 /// Applicants beyond this are told to come back, which bounds memory in a rush.
 const MAX_JOINS: usize = 4 * Batch::MAX_CHANGES;
 
-/// Everything in it has been verified, and still applies to the section.
+/// The requests that wait to go into an entry. All have been verified, and still apply to the
+/// section.
 #[derive(Debug)]
 pub struct PendingChanges {
     joins: BTreeMap<Address, (Join, Contact)>,
@@ -58,7 +59,8 @@ impl Evidence {
         self.split.iter().flatten().chain(&self.handover).flatten()
     }
 
-    /// What each of `seats` has said, if a quorum of them is ready and no other is `awaited`.
+    /// The "ready" signature of each of `seats`, or its lack. None until a quorum of them has
+    /// signed, and all that are still `awaited`.
     fn readiness(
         &self,
         seats: &[Seat],
@@ -246,9 +248,10 @@ impl PendingChanges {
         self.evidence.candidates().next().is_some()
     }
 
-    /// The split or handover, if its evidence is in. It waits for each successor that does not sit
-    /// yet, so that one who is dead or unwilling can be passed over. One who sits already is not
-    /// waited for: if it is dead, it is no worse in the new set than in the old.
+    /// The split or handover that is due, once enough future elders are ready. It waits for each
+    /// one that has no seat yet, so that one who is dead or unwilling can be replaced first. It
+    /// does not wait for one who sits already: if that one is dead, the new set is no worse off
+    /// than the old.
     pub fn succession(
         &self,
         section: &Section,
@@ -336,7 +339,8 @@ impl PendingChanges {
             }
         };
         batch.member_requests = self.member_requests.values().filter(granted).copied().collect();
-        // Last of those that cost an adult, as the floor holds for the batch as a whole.
+        // Demotions come after removals and departures, as the least number of adults that must
+        // remain applies to the batch as a whole.
         let floor = section.demotion_floor(network.params());
         batch.observations.extend(agreed.iter().filter(|observation| match **observation {
             Observation::Refuses(address) => {
@@ -414,7 +418,7 @@ struct BatchBudget<'a> {
 }
 
 impl BatchBudget<'_> {
-    /// Makes room for a change to `address`, if there is any.
+    /// Adds a change to `address`, and says whether it fits. Each address may have only one.
     fn name(&mut self, address: Address) -> bool {
         !self.is_full() && self.named.insert(address)
     }
@@ -430,7 +434,8 @@ impl BatchBudget<'_> {
         self.named.len() + self.unnamed >= Batch::MAX_CHANGES
     }
 
-    /// The same for a change after which it is no adult, if `floor` others remain.
+    /// The same for a change after which `address` is no adult. It fits only if at least `floor`
+    /// adults remain.
     fn take(&mut self, address: Address, floor: usize) -> bool {
         let left = self.adults - usize::from(self.section.is_adult(&address));
         let fits = left >= floor && self.name(address);

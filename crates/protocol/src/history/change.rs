@@ -18,16 +18,20 @@ use crate::{Address, Hash, Invite, Network, PublicKey, Radius, SecretKey, Signat
 pub enum Change {
     /// Members come, go and change role, and names move on.
     Batch(Batch),
-    /// Installs the preferred elders, a quorum of whom are [`Ready`].
+    /// Installs the elders that the state [calls for](State::preferred). A quorum of them must be
+    /// [`Ready`].
     Handover { ready: BTreeMap<Address, Option<Signature>> },
     /// Creates both children, each with a quorum of its preferred elders [`Ready`].
     Split { ready: BTreeMap<Address, Option<Signature>> },
-    /// Binds the section to merge until its prefix is `depth` bits long. It needs no reports
-    /// if the section is too small itself and `depth` is its parent's.
+    /// The first phase of a merge. The section promises not to split, and to go on merging until
+    /// its prefix is `depth` bits long. It needs no reports if the section is too small itself and
+    /// `depth` is its parent's.
     PrepareMerge { depth: u8, reports: BTreeMap<SeatIndex, Report> },
-    /// The 1-child's last entry.
+    /// The last entry of the sibling whose prefix ends in 1, once both have prepared. It takes no
+    /// writes afterwards.
     Seal { reports: BTreeMap<SeatIndex, Report> },
-    /// The 0-child takes over its sealed sibling.
+    /// Ends a merge: the sibling whose prefix ends in 0 takes over the members and addresses of the
+    /// `sealed` one.
     CommitMerge { sealed: Section, reports: BTreeMap<SeatIndex, Report> },
     /// Starts the section afresh in this state, by a [`RefoundingApproval`](super::RefoundingApproval) and never by a vote.
     Refound(Arc<State>),
@@ -62,7 +66,8 @@ pub struct Batch {
     pub versions: Vec<StampedVersion>,
     /// Later notices of the root or the steward, which count from the next entry on.
     pub notices: Option<Box<Notices>>,
-    /// Show that the invites and grants in it are not revoked, and that those found revoked are.
+    /// Merkle proofs against the revocation lists: that the batch's invites and grants are not
+    /// revoked, and that the members which it removes as revoked are.
     pub proofs: Vec<ListProof>,
 }
 
@@ -226,7 +231,7 @@ pub enum Observation {
     Unreachable(Address),
     /// The adult answers but will not store: make it a newcomer again, and rank it last.
     Refuses(Address),
-    /// The adult answers but does not vote, or holds a succession up: rank it last.
+    /// The adult answers probes, but does not vote, or does not get ready for a seat: rank it last.
     Inactive(Address),
     /// A section from the same split has prepared to merge up to this depth.
     MergeAsked(u8),
@@ -240,10 +245,10 @@ pub enum Observation {
     Upgraded(u32),
 }
 
-/// All that one elder finds, said for one slot and worthless in any other.
+/// One elder's signed observations. The signature covers a slot, so the report counts in no other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// What it finds.
+    /// What the elder has observed.
     pub observations: BTreeSet<Observation>,
     /// The elder's.
     pub signature: Signature,

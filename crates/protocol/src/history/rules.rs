@@ -241,7 +241,8 @@ impl Section {
                 ensure(sealed.prefix().is_one_child() && self.is_sibling(sealed), Invalid::Stale)?;
                 let parent = self.prefix().parent().ok_or(Invalid::NotDue)?;
                 next.absorb(sealed, parent)?;
-                // The later in each series, or a merge could revive a stolen key.
+                // Keeps the later of the two sides' notices, or a merge could bring a stolen key
+                // back into use.
                 next.notices.merge(network, &sealed.notices);
                 self.install(&mut next, parent, self.authority.seats.clone());
             }
@@ -298,9 +299,11 @@ impl State {
         address.ok_or(Invalid::NoSuchMember)
     }
 
-    /// How many adults must remain after a demotion. The last one brings a merge, and with it room
-    /// for more, or two refusers could block a small section's writes for good. The root cannot
-    /// merge, so there it is enough to take writes.
+    /// How many adults must remain after a demotion: one fewer than the merge size. Going below
+    /// that size sets off a merge, after which there is room for further demotions. If the floor
+    /// were the merge size itself, two adults that refuse to store could block a small section's
+    /// writes for good. The root section cannot merge, so it keeps just enough adults to take
+    /// writes.
     pub fn demotion_floor(&self, params: &Params) -> usize {
         if self.prefix() == Prefix::ROOT { HOLDERS } else { usize::from(params.merge_at) - 1 }
     }
@@ -350,7 +353,8 @@ impl State {
             self.banned.insert(address);
         }
         for version in batch.versions.iter().map(|stamped| &stamped.version) {
-            // The first refuses a version that follows another in this batch, and the second its competitor.
+            // The first check refuses a version that builds on another in this same batch. The
+            // second refuses two versions with the same predecessor.
             parent.check_version(network, version)?;
             self.check_version(network, version)?;
             self.names.insert(version.name.clone(), version.head());

@@ -39,7 +39,7 @@ pub struct Member {
     pub since: Generation,
     /// Its zone, as recorded at admission.
     pub zone: Zone,
-    /// That of the steward's key that invited it.
+    /// The epoch of the steward's key that invited it.
     pub epoch: Epoch,
 }
 
@@ -50,7 +50,8 @@ impl Member {
     }
 }
 
-/// A recent end of an admission. It stops replays, and lets a ban catch up with the key.
+/// A member that has recently gone. It is remembered so that its old join cannot be replayed, and
+/// so that it can still be banned for its votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Departure {
     /// When.
@@ -102,9 +103,10 @@ pub struct State {
     pub names: BTreeMap<Name, Head>,
     /// The root's and the steward's, as last adopted. They alone say who is revoked here.
     pub notices: Notices,
-    /// The depth that the section has prepared to merge up to. Until then it does not split.
+    /// If the section has prepared to merge: the length of the prefix at which the merging ends.
+    /// Until then it does not split.
     pub prepared_merge: Option<u8>,
-    /// Whether its chain has ended, to be absorbed by its sibling.
+    /// Whether its history has ended, and it waits for its sibling to take it over.
     pub sealed: bool,
     /// The latest re-foundings behind it.
     pub refoundings: BTreeSet<Refounding>,
@@ -215,8 +217,9 @@ impl State {
         params.copies().min(self.adults().count() / 2).max(HOLDERS)
     }
 
-    /// Whether some address has no adult to spare. An adult that is short of room may then be unable
-    /// to shrink its radius, and so has a right to refuse publishers.
+    /// Whether some address is covered by no more adults than its chunks need. An adult that is
+    /// short of room may then be unable to shrink its radius, so it is not at fault if it refuses
+    /// publishers.
     pub fn is_tight(&self, params: &Params) -> bool {
         self.least_coverage(self.prefix()) <= self.planned_copies(params)
     }
@@ -226,17 +229,19 @@ impl State {
         self.closest(chunk, HOLDERS)
     }
 
-    /// Whether this program can have a write saved in this generation. It knows who holds a chunk
-    /// under the next protocol's rules, which may not change that, but not under later ones.
+    /// Whether a client that runs this release can save a chunk in this generation. The rules of
+    /// the next protocol may not change who holds a chunk, so it can under those too. It cannot
+    /// under later ones.
     pub fn takes_writes(&self) -> bool {
         !self.sealed && self.protocol <= PROTOCOL + 1 && self.adults().nth(HOLDERS - 1).is_some()
     }
 
     /// The elders that the adults under `prefix` should have, in the order of their addresses.
     ///
-    /// Adults rank by a hash of their address, which nobody can improve by waiting. Beyond its
-    /// first f, each further adult of a zone ranks behind all who are less crowded, and those
-    /// found inactive rank behind everyone, the latest last.
+    /// Adults rank by a hash of their address, which nobody can improve by waiting. To spread the
+    /// seats, an adult is moved back by how many adults of its zone are ahead of it beyond the
+    /// first f. Those who have been found inactive come behind everyone else, and the most recent
+    /// of them last.
     pub fn preferred(&self, params: &Params, prefix: Prefix) -> Vec<Seat> {
         let mut ranked: Vec<_> = self
             .adults()
@@ -294,8 +299,9 @@ impl State {
         Some(self.prefix().parent()?.depth()).filter(|_| small && self.prepared_merge.is_none())
     }
 
-    /// Whether both sections came out of the same split at `depth`, and not merely out of a split
-    /// of the same prefix. Without this, a seal from a prefix's earlier life forks the history.
+    /// Whether both sections came out of the same split at `depth`. A prefix can split, merge and
+    /// split again. Without this check, a seal from before that merge could be used again, which
+    /// would fork the history.
     pub fn shares_split(&self, other: &Self, depth: u8) -> bool {
         let split = self.splits.get(usize::from(depth));
         self.prefix().truncate(depth) == other.prefix().truncate(depth)

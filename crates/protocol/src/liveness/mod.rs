@@ -1,4 +1,5 @@
-//! Failure detection that does not feed on load.
+//! The failure detector. It is built so that an overload, which makes nodes look dead, does not
+//! cause more load.
 //!
 //! Each member probes the next two on the ring of addresses, and each elder the next two elders,
 //! more often. A watcher that gets no answer tells two elders. They probe for themselves, and then
@@ -160,7 +161,8 @@ impl Liveness {
         }
     }
 
-    /// The same for an elder that an adult has told of it, and who tells the others if it is true.
+    /// The same, in an elder that has heard the suspicion from an adult. If its own probe fails
+    /// too, it tells the other elders.
     pub fn take_up(&mut self, cx: &Context, address: Address) {
         let Some(key) = cx.section.key_of(&address) else { return };
         let is_news = !self.watches.contains_key(&key);
@@ -168,8 +170,9 @@ impl Liveness {
         self.watches.entry(key).and_modify(|watch| watch.is_news |= is_news);
     }
 
-    /// Judges a member that is being checked as fast as an elder, because a split waits for it. A
-    /// split needs so many that under steady deaths the next would die before this one is removed.
+    /// Gives a suspect as few probes as an elder gets, because a split waits for it. A split needs
+    /// so many nodes to be ready that, under steady churn, the next of them would otherwise die
+    /// before this one is removed.
     pub fn hasten(&mut self, cx: &Context, address: Address) {
         if let Some(watch) = cx.section.key_of(&address).and_then(|key| self.watches.get_mut(&key))
         {
@@ -225,7 +228,7 @@ impl Liveness {
         self.watches.iter().filter(|(_, w)| w.is_suspect()).map(|(key, w)| (w.address, *key))
     }
 
-    /// The members that this node would testify against.
+    /// The members that have missed enough probes for this node to report them unreachable.
     pub fn unreachable(&self) -> impl Iterator<Item = (Address, PublicKey)> {
         self.watches.iter().filter(|(_, w)| w.unreachable).map(|(key, w)| (w.address, *key))
     }
@@ -286,7 +289,7 @@ impl Liveness {
                 watch.missed = watch.missed.saturating_add(1);
                 watch.counted = watch.counted.saturating_add(1);
                 self.changed |= watch.missed == SUSPECT_AFTER;
-                // Again and again, as notices get lost and elders change.
+                // It is reported again and again, as messages get lost and elders change.
                 let repeats = watch.period.is_some() && watch.missed % 3 == SUSPECT_AFTER;
                 let is_news = !hears_nobody && std::mem::take(&mut watch.is_news);
                 if is_news || repeats && (is_elder || !hears_nobody) {
@@ -356,7 +359,8 @@ impl Liveness {
         let own = cx.key.public();
         let members = cx.section.members.iter().map(|(address, member)| (*address, member.key));
         let seats = cx.section.authority.seats.iter().map(|seat| (seat.address, seat.key));
-        // Elders that have left are on it too: their silence may be a last member's only warning.
+        // Elders that have left are on this ring too. If all other members have gone, their silence
+        // is the only sign that this node has of being left behind.
         let everyone: BTreeSet<_> = members.chain(seats.clone()).collect();
         let rings = [
             (Vec::from_iter(everyone), MEMBER_PERIOD, MOST_WATCHED),

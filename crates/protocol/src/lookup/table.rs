@@ -12,8 +12,8 @@
 //! None is dropped for its silence, or a partition would leave nobody to call afterwards.
 //!
 //! Unlike Kademlia's, the table learns only from nodes that it has asked, and each route only from
-//! its own questions. So a stranger cannot plant a node, and a liar can pass on only its own route
-//! or an empty one.
+//! its own questions. So a stranger cannot plant a node, and a liar can choose the next node only
+//! for its own route or for an empty one.
 //!
 //! Routes are refreshed in turn, at one rate however many there are, and sooner when the node's
 //! own section shows that members come and go fast, though never all at once.
@@ -40,8 +40,9 @@ const REPLACEMENTS: usize = 6;
 const REFRESH_EVERY: Duration = Duration::from_secs(15);
 /// Under heavy churn, each route is refreshed at least this often in a node's lifetime.
 const REFRESHES_PER_LIFETIME: u32 = 8;
-/// But the live ones take turns. When a zone goes, they are all due at once in every node, and so
-/// many handshakes would starve the machines just as they must repair.
+/// The least time between two refreshes of live routes. When a whole zone goes, they all become due
+/// at once in every node, and so many handshakes would starve the machines just when they must
+/// repair.
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 /// Between any two refreshes. That is a moment, unless the network is starved.
 const ROUND_TRIPS_APART: u32 = 4;
@@ -236,7 +237,9 @@ impl RoutingTable {
             return Some(node);
         }
         let known = node.clone();
-        // Mostly a member. But they may all have lost the bucket, or it may have come back.
+        // Usually it asks a member of its own section for a node in the bucket. But they may all
+        // have lost the bucket too, or the old node may have come back, so after some failures it
+        // also tries outsiders.
         let outsider = match self.rng.u8(..4) {
             _ if *failures < 2 => None,
             0 => known.clone(),

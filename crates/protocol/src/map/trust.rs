@@ -1,9 +1,10 @@
 //! Which authorities to trust, and for which addresses.
 //!
-//! Terms form a tree that grows from the genesis: a handover or a merge commit gives a term one
-//! successor, a split two, and a seal none. A map is a cut through that tree, and its anchors
-//! always tile the address space. It moves only forwards, and only by a step that a trusted term
-//! certified. Because a vote names its term, a proof cannot leave a step out.
+//! The authorities of a network form a tree that grows from the genesis. A handover or a merge
+//! commit gives an authority one successor, a split two, and a seal none. A map is a cut through
+//! that tree: one trusted authority for each part of the address space. It moves only forwards, and
+//! only by a step that a trusted authority has certified. Each vote names its authority, so a proof
+//! cannot leave a step out.
 //!
 //! A re-founding is the one step that no trusted term certifies. It replaces every anchor under its
 //! prefix if its generation is above them all, and no later word of their elders counts.
@@ -24,7 +25,8 @@ use crate::{Address, Contact, Hash, Network, Prefix};
 /// handovers in 400 sections. A conflicting entry from before them is refused, but raises no alarm.
 const MAX_ENDED: usize = 32 * 1024;
 
-/// A node's section, with only the part of its proof that the asker lacks.
+/// The answer to a lookup: a section's state, with the steps that the asker lacks in order to
+/// verify it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Correction {
     /// The entries that changed authority, oldest first.
@@ -77,10 +79,11 @@ pub enum Rejected {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Map {
     pub(super) anchors: BTreeMap<Prefix, Anchor>,
-    /// By the anchor's prefix as well as the term's id. A header can give its outcomes any ids, so a
-    /// captured section could otherwise put another section's term on one of its own halves, and end it.
+    /// The terms that have ended, by prefix as well as id. A header can claim any id for the
+    /// authority that it installs. If the key were the id alone, a captured section could claim
+    /// another section's id for one of its own halves, and then end that term.
     pub(super) ended: BTreeMap<(Prefix, Hash), TermEnd>,
-    /// The first for each prefix.
+    /// The first fork that has been seen for each prefix.
     pub(super) forks: BTreeMap<Prefix, Fork>,
     /// The same for those that are no alarm.
     #[serde(skip)]
@@ -200,8 +203,8 @@ impl Map {
         self.accept_section(section, certified, || Ok(()))
     }
 
-    /// Raises the alarm if a trusted term has certified an entry, with its `state` or without, that
-    /// parts from what is known at a generation which only an ancestry shows.
+    /// Raises the alarm if `certified`, which trusted elders have signed, is on another branch than
+    /// the map. This finds the forks that only the states' lists of ancestors show.
     fn compare(
         &mut self,
         network: &Network,
@@ -343,7 +346,8 @@ impl Map {
         Ok(())
     }
 
-    /// Whether an anchor stands at this very step. A checkpoint can name one without its signers.
+    /// Whether an anchor already stands at this very step. That happens if it came from a
+    /// checkpoint, and the map then knows nothing of the step's signers.
     fn is_installer(&self, header: &Header, hash: Hash) -> bool {
         header.outcomes.iter().filter_map(|o| self.anchors.get(&o.prefix)).any(|a| a.head == hash)
     }

@@ -5,8 +5,9 @@
 //! that each parent of a stored entry is stored, a known gap, or older than the last
 //! [`KEEP_ENTRIES`]. Those are deleted, whatever any notice says.
 //!
-//! After a merge, only the absorbed side has its entries, and its members may all be leaving. So
-//! they are asked first, and an elder lets nobody go while it [is filling](Archive::is_filling).
+//! After a merge, only the members of the sealed side have its entries, and they may all be
+//! leaving. So they are asked first, and an elder lets nobody leave while it [still lacks
+//! entries](Archive::is_filling).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -208,9 +209,10 @@ impl Archive {
         }
     }
 
-    /// An elder, to whom there may be a connection already. After a few failures anyone, as the
-    /// entries before a split are in other sections too. An absorbed side gets every other try,
-    /// and every fourth goes to elders that have left, as they may alone have what they decided.
+    /// Whom to ask for missing entries. First an elder, as there may be a connection already. After
+    /// a few failures anyone, as other sections also have the entries from before a split. After a
+    /// merge, every second try goes to the sealed side. Every fourth goes to elders that have left,
+    /// as they may be the only ones who have what they decided.
     fn source(&self, cx: &Context, routes: &RoutingTable, rng: &mut fastrand::Rng) -> Option<Peer> {
         let keys = cx.section.keys();
         let (absorbed, parted) = (&self.absorbed & &keys, &self.deciders - &keys);

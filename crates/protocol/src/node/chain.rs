@@ -174,7 +174,8 @@ impl Chain {
 
     /// Shows the map the newest notices.
     pub fn follow_notices(&mut self) {
-        // The founder's map is no blank at the genesis: it is that section.
+        // A map at the genesis counts as blank, and would jump to the checkpoint. The founder's
+        // must not, as the genesis really is its section.
         if !self.is_member() || self.section.generation > 0 {
             self.resolver.map_mut().handle_notices(&self.notices);
         }
@@ -234,15 +235,17 @@ impl Chain {
     ) {
         let Self { section, resolver, out, .. } = self;
         let mut ask_first = Vec::from_iter(claimant.map(|key| resolver.book().peer(key)));
-        // News that no member claims to have is best sought from outside.
+        // If the node expects news and no member claims to have any, the members may all be as
+        // stale. So it asks other sections first.
         let outside = section.prefix().sibling().filter(|_| at_least > 0 && claimant.is_none());
         let abroad = Some(address).filter(|address| !section.prefix().covers(address));
         if let Some(towards) = abroad.or(outside.map(|sibling| sibling.first())) {
             let nodes = routes.closest(section, resolver.book(), &towards);
             ask_first.extend(nodes.into_iter().map(|node| node.peer));
         }
-        // The root has no outside. A lookup would begin in the node's own half, and could end there
-        // every time, at nodes that were away with it.
+        // The root section has no other to ask. A lookup would begin among the nodes closest to
+        // this one, which may have been away with it, and could end there every time. So it begins
+        // in the other half.
         if at_least > 0 && ask_first.is_empty() {
             ask_first = resolver.starting_points(&address.flip(section.prefix().depth()));
             ask_first.truncate(OTHER_HALF);
@@ -278,9 +281,10 @@ impl Chain {
         news.map(|contact| book.learn(&self.network, contact)).fold(false, |any, new| any | new)
     }
 
-    /// Sends `entry`, which has been applied but not yet advanced to, to this elder's share of
-    /// those whom it concerns. Each hears from the closest elder that decided it, which keeps
-    /// connections few and lasting. Whoever is missed hears from the tips on its next probes.
+    /// Pushes `entry`, which has been applied but not yet advanced to, to some of the members. The
+    /// elders divide them up: each member hears from the closest elder that decided the entry,
+    /// which keeps connections few and lasting. A member that is missed sees a later tip in the
+    /// answers to its next probes.
     pub fn announce(&mut self, entry: &Entry, contacts: &[Contact]) {
         let Self { section: before, resolver, out, .. } = self;
         let outcomes = entry.header().outcomes.iter();

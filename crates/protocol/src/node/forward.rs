@@ -7,8 +7,8 @@
 //!
 //! - A request goes only to a holder of the chunk or to an elder. A chunk must bear a stamp, and is sent
 //!   only once the holder has told this node that it lacks it.
-//! - A source's requests are rationed, unless they get chunks stored. The holder takes them for a
-//!   member's, so they could otherwise use up its [allowance](crate::allowance).
+//! - Each source has a quota of requests, apart from those that get chunks stored. The holder takes
+//!   them for a member's, so they could otherwise use up its [allowance](crate::allowance).
 //! - What waits here is limited, and one source gets a quarter of it.
 //! - A holder is sent one write at a time. It keeps room for that and for one request of this
 //!   node's own, so strangers cannot make it look to this node as if it refused.

@@ -8,9 +8,10 @@ use crate::io::Context;
 use crate::wire::NoteBody;
 use crate::{Hash, Time};
 
-/// Notices get lost, so each is repeated while it matters.
+/// Messages get lost, so each statement is repeated for as long as it matters.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
-/// Then the section is probably without a quorum, and repeating often helps nobody.
+/// The pause grows up to this. By then the section probably has no quorum, and repeating often
+/// helps nobody.
 const REPEAT_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]

@@ -61,8 +61,9 @@ use crate::lookup::{RoutingTable, StableContacts};
 use crate::wire::{Note, Reply, Response, custody};
 use crate::{Contact, PublicKey, Reach, Time, Zone};
 
-/// A node that has lost track of its sibling would take the checkpoint's word for it. A thief of the
-/// service's key could then have a false sibling absorbed. Probes wake a node often enough for this.
+/// How often a node looks up its sibling section. If it lost track, it would have to trust the
+/// checkpoint for the sibling, and a thief of the service's key could have it merge with a false
+/// one. This needs no timer of its own, as probes wake a node often enough.
 const FOLLOW_SIBLING_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 /// A node. After any `handle_*`, drain every `poll_*`.

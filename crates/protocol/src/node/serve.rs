@@ -41,7 +41,8 @@ impl Node {
             }
             Request::Map { ref address, .. } => closest(address),
             Request::FindNode(ref address) => {
-                // Routing tables that took it for live would never look for the real members.
+                // A node that has long been cut off refuses. If it answered, others would keep it
+                // in their routing tables, and never look for the section's real members.
                 let is_stale = self.liveness.has_long_been_cut_off();
                 let response =
                     if is_stale { Response::Refused(Refusal::Starting) } else { closest(address) };

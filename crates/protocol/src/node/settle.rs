@@ -145,8 +145,9 @@ impl Node {
         self.take_notices(now, &self.chain.section.notices.clone());
     }
 
-    /// The step after `before`, if a proof has brought its header and this node was voting on it.
-    /// Whoever decided it may have been the only one, and be gone, but a quorum has the draft.
+    /// Rebuilds the whole entry after `before`, if a proof has brought only its header and this
+    /// node was voting on it. The one elder that saw it decided may be gone, but a quorum has the
+    /// draft.
     fn salvage_step(&self, before: &Section) -> Option<Entry> {
         let certified = self.chain.step_in(before.slot())?.clone();
         let is_decided = |draft: &&Draft| draft.header == certified.header;
@@ -213,8 +214,9 @@ impl Node {
         }
     }
 
-    /// Gives up the section if it has still not passed through the new key's checkpoint. Forwards,
-    /// that is like any catching up. No part can move backwards, so that takes a fresh start.
+    /// Drops the node's section if it still does not descend from the checkpoint of the service's
+    /// new key. If the checkpoint is later, that is like any catching up. If it is earlier, the
+    /// node must restart, as no part can move backwards.
     fn recheck_section(&mut self) {
         self.chain.recheck(true);
         if self.chain.resolver.map().anchor(&self.chain.address).1.section().is_none()

@@ -21,8 +21,8 @@ use crate::{Address, Prefix, Radius, Time};
 
 /// A challenge is a kilobyte. One that takes longer is of no use to a reader.
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The last chance is longer by this many times what the list took, since a link or a machine
-/// that is merely overloaded is slow for both.
+/// The second read gets extra time: this many times what the listing took. A neighbour that is
+/// merely overloaded is slow for both.
 const SLACK: u32 = 8;
 /// How long one that has sent wrong bytes stays failing, whatever it proves. Otherwise one that lies
 /// only now and then would be cleared by its next answer, before anyone has stood in for it.

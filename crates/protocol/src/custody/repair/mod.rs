@@ -1,8 +1,9 @@
 //! How a member comes to have its share. This file decides when each part runs.
 //!
-//! It is one loop. A *refresh* works out the node's share and neighbours. Reconciliations find out what those
-//! have. A *plan* fits the radius to the disk and sorts what is wanted and missing, which is then
-//! fetched. Events only make a step come sooner: whatever has been missed, the next anti-entropy round finds.
+//! It is one loop with four stages. `refresh` works out the node's share and its neighbours.
+//! Reconciliation finds out what those have. `plan` fits the radius to the disk, and sorts the
+//! chunks that are wanted and missing. Then they are fetched. Events only make a stage come sooner:
+//! the next round of anti-entropy finds whatever has been missed.
 //!
 //! | to find out | | to act | |
 //! |---|---|---|---|
@@ -51,12 +52,14 @@ const PLAN_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::
 const REFRESH_REST: Duration = Duration::from_secs(4);
 /// How long a newcomer waits for a neighbour that has not begun to answer.
 const RECONCILIATION_PATIENCE: Duration = Duration::from_secs(3);
-/// Nodes that return together are promoted one by one, and each that is leaves less for the others to
-/// keep. So for this long after its start or its promotion, one that has returned counts the other
-/// newcomers as adults, and fetches no spares.
+/// Nodes that return together are promoted one by one, and each promotion shrinks the others'
+/// shares. A node should not fetch what it is about to stop needing. So for this long after its
+/// start or its promotion, a node that has returned with chunks counts the other newcomers as
+/// adults, and fetches no spares.
 const REJOIN_GRACE: Duration = Duration::from_secs(20);
-/// When many go at once, as at bedtime, more are about to, and the spares that those fetch are wasted.
-/// So each adult that goes puts off the others' spares by this much, and by the second time at most.
+/// When many adults go at once, as at bedtime, more are about to, and whatever those fetch as
+/// spares is wasted. So each adult that goes delays the fetching of spares by the first value, up
+/// to the second in all.
 const SPARE_DELAY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(20));
 
 /// What the owner of a [`Repair`] may have to act on.
@@ -362,7 +365,8 @@ impl Repair {
                 callee,
                 result,
             );
-            // What one neighbour alone has brought to light, the others have a word on too.
+            // The routine round has found chunks that this node had never heard of. The other
+            // neighbours may have them too, or more that it has missed.
             if progress == (ReplyEffect::Ended { news: true })
                 && self.anti_entropy.last == Some(callee)
             {
@@ -418,7 +422,8 @@ impl Repair {
         self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
         self.offers.send_due(cx, &storage.catalog, &self.neighbours);
-        // Those that have returned with it may be admitted a moment later.
+        // A node that has just returned waits a moment before it fetches, as others that returned
+        // with it may be admitted next.
         let waits = self.rejoin_grace.and(self.patience).is_some() && !self.neighbours.is_adult();
         let fetches = fetches && !waits;
         if fetches {

@@ -11,8 +11,9 @@
 //!   more than f elders, who ask for an empty one now and then to check [`missed_votes`].
 //! - **It believes nothing unchecked**, and what it keeps for a peer is bounded ([`inbox`]).
 //!
-//! Catching up is not its job. An elder that has decided falls silent on that slot; the rest keep
-//! resending, and the node answers their old tips.
+//! Catching up is the node's job, and not the voter's. An elder that has decided sends nothing more
+//! for that slot. Those who have not keep resending, with their old tips, and the node tells them
+//! that they are behind.
 
 mod ballots;
 mod confirm;
@@ -306,7 +307,8 @@ impl Voter {
             vote_recovery.advance(cx, &self.absent);
         }
         if self.may_sign() {
-            // First, so that requests held through one height are not held through the next too.
+            // Confirmations are signed before the height moves on. Otherwise those that have waited
+            // through one height might wait through the next too.
             if self.height.is_open() {
                 self.confirmations.sign(cx, self.height.slot());
             }
