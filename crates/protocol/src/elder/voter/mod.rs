@@ -43,7 +43,7 @@ use crate::elder::Stall;
 use crate::history::{Change, Draft, Entry, Equivocation, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
-use crate::{Address, PublicKey, Time};
+use crate::{Address, Network, PublicKey, Time};
 
 /// All that an elder sends in a first round: work or a proposal, and two votes, with one to spare.
 const EARLY_PER_ELDER: usize = 4;
@@ -146,7 +146,9 @@ impl Voter {
         request: Request,
     ) {
         match request {
-            Request::OwnVotes => cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(from))),
+            Request::OwnVotes => {
+                cx.out.reply(id, Response::OwnVotes(self.latest_votes_of(cx.network, from)));
+            }
             Request::Confirm { nonce } => self.confirmations.hold(cx, id, nonce),
             _ => cx.out.reply(id, Response::Refused(Refusal::Nonsense)),
         }
@@ -293,13 +295,18 @@ impl Voter {
         None
     }
 
-    /// A log that has an elder's last vote has all before it. If we are behind, that came early.
-    fn latest_votes_of(&mut self, elder: PublicKey) -> Vec<Message> {
+    /// A log that has an elder's last vote has all before it. If we are behind, that came early, and
+    /// has not been checked yet.
+    fn latest_votes_of(&mut self, network: &Network, elder: PublicKey) -> Vec<Message> {
         let cast = self.height.ballots().iter().filter(|signed| signed.voter == elder);
         let last = cast.max_by_key(|signed| (signed.vote.round, signed.vote.kind));
-        let early = self.early.get(&elder).into_iter().flatten();
-        let early = early.filter(|message| matches!(message, Message::Votes(_))).cloned();
-        last.map(|vote| Message::Votes(vec![*vote])).into_iter().chain(early).collect()
+        let early = self.early.get(&elder).into_iter().flatten().filter_map(|message| {
+            let Message::Votes(votes) = message else { return None };
+            let own = votes.iter().filter(|signed| signed.voter == elder);
+            own.max_by_key(|signed| (signed.vote.round, signed.vote.kind))
+                .filter(|signed| signed.verify(network))
+        });
+        last.into_iter().chain(early).map(|vote| Message::Votes(vec![*vote])).collect()
     }
 
     fn advance(&mut self, cx: &mut Context) {

@@ -501,6 +501,20 @@ fn a_vote_recovery_is_told_the_askers_last_vote_and_those_that_came_early() {
 }
 
 #[test]
+fn a_vote_recovery_is_told_no_early_vote_that_the_asker_has_not_signed() {
+    let mut solo = Solo::new();
+    let slot = Slot { parent: Hash([1; 32]), ..solo.section.slot() };
+    let vote = Vote { slot, round: 0, kind: Prevote, value: None };
+    let [own, other] = [1, 2].map(|i| SignedVote::new(&solo.cast.network, solo.key(i), vote));
+    let forged = SignedVote { signature: other.signature, ..own };
+    for votes in [vec![forged], vec![other], vec![own, other]] {
+        solo.deliver(1, ahead(&solo), Message::Votes(votes));
+    }
+    solo.ask(1, Request::OwnVotes);
+    assert_eq!(solo.answers, [Response::OwnVotes(vec![Message::Votes(vec![own])])]);
+}
+
+#[test]
 fn a_late_vote_is_evidence_only_if_it_is_genuine_and_the_certificate_counts_as_votes() {
     let mut solo = Solo::new();
     let draft = solo.draft(0);
