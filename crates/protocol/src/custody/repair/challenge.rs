@@ -27,6 +27,9 @@ const SLACK: u32 = 8;
 /// How long one that has sent wrong bytes stays failing, whatever it proves. Otherwise one that lies
 /// only now and then would be cleared by its next answer, before anyone has stood in for it.
 const PENALTY: Duration = Duration::from_secs(180);
+/// Each adult that would stand in must catch a liar for itself, and gets only a few looks in the time to
+/// repair. With these, one that lies in every other answer passes a look once in 500 times.
+const EXTRA_SAMPLES: usize = 8;
 
 #[derive(Clone, Debug)]
 enum ChallengeStage {
@@ -34,6 +37,8 @@ enum ChallengeStage {
     /// Since when.
     List(Time),
     LastChance(Range<u32>, Duration),
+    /// Only wrong bytes count here, or a lossy link would make many more look failing.
+    Extra(Range<u32>),
 }
 
 #[derive(Clone, Debug)]
@@ -43,7 +48,7 @@ struct Challenge {
     stage: ChallengeStage,
 }
 
-/// At most one for each neighbour.
+/// At most one for each neighbour, apart from its extra samples.
 #[derive(Clone, Debug, Default)]
 pub struct Challenges(BTreeMap<CallId, Challenge>);
 
@@ -99,15 +104,35 @@ impl Challenges {
         self.ask(cx, all, Challenge { neighbour, chunk, stage: ChallengeStage::List(cx.now) });
     }
 
+    /// The same for a chunk that another member has named. The neighbour may lie only now and then.
+    pub fn follow_up(
+        &mut self,
+        cx: &mut Context,
+        catalog: &Catalog,
+        neighbours: &Neighbours,
+        nonces: &mut Nonces,
+        (neighbour, chunk): (Address, Address),
+    ) {
+        let len = catalog.copy(&chunk).map_or(0, |known| known.len);
+        for _ in 0..EXTRA_SAMPLES {
+            let stage = ChallengeStage::Extra(sample(nonces, len));
+            self.ask(cx, neighbours, Challenge { neighbour, chunk, stage });
+        }
+        self.suspect(cx, neighbours, neighbour, chunk);
+    }
+
     fn ask(&mut self, cx: &mut Context, neighbours: &Neighbours, challenge: Challenge) {
-        let under_way = self.0.values().any(|other| other.neighbour == challenge.neighbour);
+        let mut open = self.0.values().filter(|it| !matches!(it.stage, ChallengeStage::Extra(_)));
+        let under_way = open.any(|other| other.neighbour == challenge.neighbour);
         let Some(neighbour) = neighbours.get(&challenge.neighbour).filter(|_| !under_way) else {
             return;
         };
         let address = challenge.chunk;
         let read = |range| wire::Request::Read { address, range: Some(range) };
         let (request, slack) = match challenge.stage.clone() {
-            ChallengeStage::Read(range) => (read(range), Duration::ZERO),
+            ChallengeStage::Read(range) | ChallengeStage::Extra(range) => {
+                (read(range), Duration::ZERO)
+            }
             ChallengeStage::List(_) => {
                 let prefix = Prefix::of(&address, Prefix::MAX_DEPTH);
                 let share = Share::new((address, Radius::UNLIMITED), prefix, [], 1);
@@ -135,14 +160,20 @@ impl Challenges {
         let Some(flag) = neighbours.get(&neighbour).map(|neighbour| neighbour.flag) else { return };
         let stage = match (stage, said(result)) {
             (
-                ChallengeStage::Read(range) | ChallengeStage::LastChance(range, _),
+                ChallengeStage::Read(range)
+                | ChallengeStage::LastChance(range, _)
+                | ChallengeStage::Extra(range),
                 Ok(Slice(slice)),
-            ) => {
+            ) if slice.verify(chunk, &range).is_err() => {
                 return neighbours.note(&neighbour, |n| {
-                    if slice.verify(chunk, &range).is_err() {
-                        (n.fails_challenges, n.unproved) = (true, Some(chunk));
-                        n.penalised_until = cx.now + PENALTY;
-                    } else if n.penalised_until <= cx.now {
+                    (n.fails_challenges, n.unproved) = (true, Some(chunk));
+                    n.penalised_until = cx.now + PENALTY;
+                });
+            }
+            (ChallengeStage::Extra(_), _) => return,
+            (ChallengeStage::Read(_) | ChallengeStage::LastChance(..), Ok(Slice(_))) => {
+                return neighbours.note(&neighbour, |n| {
+                    if n.penalised_until <= cx.now {
                         (n.fails_challenges, n.unproved, n.proved_at) = (false, None, cx.now);
                     }
                 });

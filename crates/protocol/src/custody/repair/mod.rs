@@ -36,6 +36,7 @@ use resize::Resizer;
 use scrub::Scrubber;
 use suspicions::Suspicions;
 
+use super::catalog::Catalog;
 use super::neighbours::{MAX_SUSPICIONS, Neighbours};
 use super::storage::{Job, Purpose, Storage, Work};
 use crate::crypto::Nonces;
@@ -249,13 +250,16 @@ impl Repair {
             .for_each(|suspicion| self.suspicions.hear(cx, from, suspicion));
     }
 
-    fn look_into_suspicions(&mut self, cx: &mut Context) {
+    fn look_into_suspicions(&mut self, cx: &mut Context, catalog: &Catalog) {
         let suspicions =
             self.suspicions.take_due(cx, &mut self.neighbours, self.probes.false_alarms);
         for Suspicion { member, chunk } in suspicions {
             self.probes.request(cx.now, member);
             self.reconciliations.request(cx.now, member);
-            chunk.inspect(|chunk| self.challenges.suspect(cx, &self.neighbours, member, *chunk));
+            if let Some(chunk) = chunk {
+                let Self { challenges, neighbours, nonces, .. } = self;
+                challenges.follow_up(cx, catalog, neighbours, nonces, (member, chunk));
+            }
         }
     }
 
@@ -418,7 +422,7 @@ impl Repair {
         } else if now.reached(self.plan_at()) {
             self.plan(cx, storage);
         }
-        self.look_into_suspicions(cx);
+        self.look_into_suspicions(cx, &storage.catalog);
         self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
         self.probes.send_due(cx, &self.neighbours);
         self.offers.send_due(cx, &storage.catalog, &self.neighbours);
