@@ -19,6 +19,7 @@ use crate::crypto::Nonces;
 use crate::history::{Join, Section, Tip};
 use crate::io::{CallId, CallResult, Context, back_off, said};
 use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire::Refusal;
 use crate::wire::custody::{PAGE, Request, Response};
 use crate::{Address, Prefix, PublicKey, Share, Time, wire};
 
@@ -181,15 +182,12 @@ impl Handoff {
         let mut questions = BTreeMap::<PublicKey, (Tip, Vec<Address>)>::new();
         let enough = if self.is_leaving { RECEIPTS } else { ENOUGH };
         for chunk in chunks {
-            let (tip, ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
+            let (tip, mut ahead) = peers.ahead(cx, &chunk, MOST_ASKED).unwrap_or_default();
             let needed = ahead.len().clamp(1, enough) as u8;
             self.batch.insert(chunk, HolderAnswers { needed, ..HolderAnswers::default() });
-            // In the place of a holder that is dead or full, it asks the one that stands in.
-            for key in ahead
-                .iter()
-                .filter(|key| !peers.is_avoided(cx.now, key))
-                .take(enough + ASKED_BESIDES)
-            {
+            // In the place of a holder that is dead or full, it asks the one that stands in, if there is one.
+            ahead.sort_by_key(|key| peers.is_avoided(cx.now, key));
+            for key in ahead.iter().take(enough + ASKED_BESIDES) {
                 questions.entry(*key).or_insert((tip, Vec::new())).1.push(chunk);
             }
         }
@@ -222,7 +220,13 @@ impl Handoff {
         result: CallResult,
     ) {
         if let Some(to) = self.sending.remove(&id) {
-            return peers.note(cx, to, &result);
+            // That is about one chunk. If the adult were passed over for the others, they would go to
+            // more adults that are not their keepers, and so on for ever.
+            let refusal = wire::Response::Refused(Refusal::NotResponsible);
+            if !result.as_ref().is_ok_and(|reply| reply.tip == to.1 && reply.response == refusal) {
+                peers.note(cx, to, &result);
+            }
+            return;
         }
         let Some((asked, chunks)) = self.calls.remove(&id) else { return };
         peers.note(cx, asked, &result);

@@ -170,9 +170,9 @@ fn attempt(
     let needed = if is_root { staying.len().clamp(1, RECEIPTS) } else { RECEIPTS };
     staying.retain(|(adult, _)| !is(adult, |n| n.fails_challenges));
     staying.truncate(MOST_ASKED);
-    // The reconciliations have shown who is worth asking.
+    // The reconciliations have shown who is worth asking, unless the neighbours are too many to keep in view.
     let claims = |(adult, _): &(Address, PublicKey)| {
-        is(adult, Neighbour::answers) && known.claims & neighbours.flag(adult) != 0
+        neighbours.get(adult).is_none_or(|n| n.answers() && known.claims & n.flag != 0)
     };
     let next_holders = HOLDERS.min(staying.len());
     staying[..next_holders].sort_by_key(|adult| !claims(adult));
