@@ -39,6 +39,9 @@ const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
 const FAILURES_AMONG_ELDERS: u32 = 2;
 /// And after this many, which take some 15 s or more, nobody is kept from leaving.
 const FAILURES_TO_GIVE_UP: u32 = 12;
+/// Nor this long after the node has skipped entries or absorbed a side. No promise depends on them, but
+/// one that is waiting to be let go is a holder that takes no chunk, and repair has three minutes.
+const HOPE_LASTS: Duration = Duration::from_secs(40);
 
 /// A new archive starts here, which leaves room for all that it will fetch from before.
 const FIRST_POSITION: Position = 1 << 40;
@@ -66,12 +69,13 @@ pub struct Archive {
     task: Task,
     page_bytes: u32,
     failures: u32,
+    hope_until: Time,
     serving: BTreeMap<DiskId, RequestId>,
 }
 
 impl Archive {
     /// `stored` is the highest position of an entry on disk.
-    pub fn new(gaps: BTreeMap<Hash, Position>, stored: Option<Position>) -> Self {
+    pub fn new(now: Time, gaps: BTreeMap<Hash, Position>, stored: Option<Position>) -> Self {
         let position = gaps.values().copied().chain(stored).max().unwrap_or(FIRST_POSITION);
         let task = Task::Waiting(Time::default());
         let (absorbed, deciders, serving) = Default::default();
@@ -84,19 +88,21 @@ impl Archive {
             task,
             page_bytes: FIRST_PAGE_BYTES,
             failures: 0,
+            hope_until: now + HOPE_LASTS,
             serving,
         }
     }
 
     /// Whether entries are missing that there is still hope of.
-    pub fn is_filling(&self) -> bool {
-        !self.gaps.is_empty() && self.failures < FAILURES_TO_GIVE_UP
+    pub fn is_filling(&self, now: Time) -> bool {
+        !self.gaps.is_empty() && self.failures < FAILURES_TO_GIVE_UP && now < self.hope_until
     }
 
     /// The records that go with a new head, which came after `before` with its `entry` or without.
     /// `salvaged` is the entry that followed `before`.
     pub fn extend(
         &mut self,
+        now: Time,
         [before, head]: [&Section; 2],
         entry: Option<&Entry>,
         salvaged: Option<Entry>,
@@ -115,6 +121,9 @@ impl Archive {
         let entry = entry.cloned().or(salvaged);
         if let Some(sealed) = entry.as_ref().and_then(absorbed) {
             self.open_side(sealed, next - 1);
+        }
+        if self.gaps.len() > gaps.len() {
+            self.hope_until = now + HOPE_LASTS;
         }
         self.close_old_gaps();
         // An eighth more is kept than is fetched, as no two nodes count quite alike.

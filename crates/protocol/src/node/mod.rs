@@ -104,7 +104,7 @@ impl Node {
             phase: Phase::starting(now, journal.votes),
             elder: None,
             follower: Follower::default(),
-            archive: Archive::new(journal.gaps, journal.position),
+            archive: Archive::new(now, journal.gaps, journal.position),
             directory: Directory::new(
                 &chain.network,
                 &chain.identity.key,

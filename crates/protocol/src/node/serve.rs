@@ -31,7 +31,7 @@ impl Node {
         Some(match request {
             Request::Ping => Response::Pong {
                 contacts: self.directory.digest(),
-                filling: self.archive.is_filling(),
+                filling: self.archive.is_filling(now),
             },
             Request::Map { .. } if chain.section.generation == 0 && !chain.is_member() => {
                 Response::Refused(Refusal::Starting)
@@ -110,7 +110,7 @@ impl Node {
             NoteBody::Decided { entry, contacts } => self.take_entry(now, from, &entry, contacts),
             // The leaver may have the last copy of what is missing here. It will ask again.
             NoteBody::MemberRequest(MemberRequest { intent: Intent::Leave, .. })
-                if self.archive.is_filling() => {}
+                if self.archive.is_filling(now) => {}
             NoteBody::Moved(contact) => self.learn(now, vec![contact]),
             _ => {
                 // An elder that has decided says no more, so one that is stuck must be told.

@@ -2,6 +2,7 @@
 //! until there is none. The chief news is a later section: that is stored, and every part moves on.
 
 use super::Node;
+use super::directory::contacts_of;
 use super::outside::Event;
 use super::phase::Phase;
 use crate::consensus::Logged;
@@ -94,6 +95,10 @@ impl Node {
                 let own = admitted.iter().filter_map(|address| elder.applicant(address)).cloned();
                 let own: Vec<_> = own.filter(|contact| !contacts.contains(contact)).collect();
                 contacts.extend(own);
+                // Only the elders have looked the other side up, and any member may be asked the way.
+                if let Change::CommitMerge { sealed, .. } = &*entry.change {
+                    contacts.extend(contacts_of(sealed, self.chain.resolver.book()));
+                }
                 self.chain.announce(entry, &contacts);
                 // An honest publisher has saved the record. But one who has not would cut its name off
                 // from all earlier versions, and leave nothing for the next version to follow.
@@ -121,7 +126,12 @@ impl Node {
             let head = self.chain.section.head();
             let entry = entry.filter(|e| e.header().hash() == head);
             let salvaged = entry.is_none().then(|| self.salvage_step(before)).flatten();
-            records.extend(self.archive.extend([before, &self.chain.section], entry, salvaged));
+            records.extend(self.archive.extend(
+                now,
+                [before, &self.chain.section],
+                entry,
+                salvaged,
+            ));
             records.push(Record::Head(self.chain.section.clone()));
         }
         if !records.is_empty() {
