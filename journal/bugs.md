@@ -103,6 +103,34 @@ Test: `a_node_serves_nothing_withdrawn_while_it_waits_for_a_list`.
 
 **A notice whose revocations were never announced stopped writes,** as new nodes asked only for the newest lists. Test: `nodes_that_join_while_a_list_is_nowhere`.
 
+## In the sweep before 0.3.0
+
+At d038f33, 47 of 87,730 seeds failed ([the runs](simulator.md#before-030)). None lost a chunk, forked or gave a wrong byte. The tests are in the scenarios' `found.rs`.
+
+**A holder that lied only now and then was not replaced in 180 s** (13 seeds, such as 1700426074; all without spares). Others had caught it, but the adult that should stand in
+must catch it for itself. It looked every 20 s, with one sample, and the forger passes about half of those. A look on another member's word now takes nine samples. We first took them
+after every last chance, so also after a fetch that had timed out. That swamped a holder that was busy already (`nor_if_that_tenth…`). Test: `a_holder_that_lies_only_now_and_then_is_replaced_in_time`.
+
+**Lost calls kept a leaver waiting for minutes** (seed 1700170102, 5% loss). Four of those ahead of it must say that they have an extra copy. One that had missed a call was not
+asked for 20 s, even if only five were ahead, and so two were nearly always left out. They are now asked last. Meanwhile the leaver was a holder that fetched nothing, or did not stand
+in for a liar. Test: `a_leaver_asks_those_who_have_missed_a_call_if_there_are_no_others`.
+
+**Refusals kept a leaver waiting for good** (seed 700022162, and three of `sim names`). It sent an extra copy to an adult that was not its keeper. That one refused, and was passed over
+for the chunks that it did hold, which then went to others that were not their keepers. Such a refusal now counts for nothing. We could not start that cycle by hand, so only the seed holds it.
+
+**A leaver in the empty half of a large section waited for good** (four seeds, such as 1700030096). It shared chunks with more adults than the 112 that a node keeps in view, and asked for
+proofs only from those whose lists it had seen. It now asks the others too. Test: `a_leaver_takes_proofs_from_next_holders_that_are_out_of_its_view`.
+
+**Elders that were fetching old entries let nobody go for minutes** (seed 700364142). They gave up after twelve failures in a row, but a call to a departed node takes 20 s, and each success
+began the count anew. They now also give up after 40 s. Test: `elders_that_are_slow_to_fetch_old_entries_do_not_keep_a_leaver_for_minutes`.
+
+**For some seconds after a merge, a new reader found no chunk of the absorbed side** (seeds 1700046477 and 1700332074). Only the elders had that side's contacts, and a reader asks
+only those whose contacts came with its map. The elders now send them with the entry. Test: `any_member_can_lead_a_reader_to_the_side_that_has_just_been_absorbed`.
+
+**An elder that was behind sent a forger its own forged votes back** (eight seeds, such as 1700108010). It keeps votes for later slots unchecked, and gave them to a restarted
+elder that asked for its own. The asker checks them, so no harm could come of it, but the simulator demands that no honest node ever sends a forgery. They are now checked first.
+Test: `a_recall_is_told_no_early_vote_that_the_asker_has_not_signed`, in the voter.
+
 ## In the deep sweep
 
 The seeds from a billion on were first run with the harsher mix as a local patch, which was committed afterwards.

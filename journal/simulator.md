@@ -189,3 +189,19 @@ merges, 7,780 handovers, 62 bans and 1,145 entries that needed a second round. O
 were reached, so those paths rest on their scenarios. (`fault: OldDisk` also counts the times when it only took backups.)
 On earlier commits about 2,000 different seeds were run, and the last of those runs still failed three times in roughly
 a thousand. More seeds will find more.
+
+### Before 0.3.0
+
+At d038f33, on 24 machines with 8 cores each, in 11 minutes. A seed of the sweep took 1.4 s of a core, or 1.9 s with the harsh mix. Each core ran batches of ten from a first seed of its
+own, so the seeds are not consecutive: all lie less than 480,000 above the first.
+
+| | first seed | seeds | failed | waited over 2 minutes for repair | over 4 for calm |
+|---|---|---|---|---|---|
+| `sim sweep`, with its forgers' run | 700000000 | 31,260 | 11 | 129 | 3 |
+| the same with the harsh mix | 1700000000 | 41,770 | 31 | 159 | 20 |
+| `sim names` | both | 5,970 | 4 | 2 | 33 |
+| `sim takedowns` | both | 5,890 | 1 | 5 | 6 |
+| `sim forgery` | both | 2,840 | 0 | 7 | 0 |
+
+That is one in 1,900. [bugs.md](bugs.md#in-the-sweep-before-030) has the causes. The commonest were slow or stuck leavers (24 seeds), and a liar that passed its challenges by chance (13).
+No seed failed for want of a stable contact, or because an elder was alone in a height.

@@ -1,9 +1,10 @@
 //! What the sweep has found, built by hand: a seed repeats a failure only on the code that had it.
 
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{NoteBody, Request, custody};
-use sectionstore_sim::liar::Refuser;
-use sectionstore_sim::{Direction, Fate, Kind, Setup, secs};
+use sectionstore_protocol::wire::{NoteBody, Reply, Request, custody};
+use sectionstore_protocol::{Prefix, PublicKey};
+use sectionstore_sim::liar::{Corrupter, Liar, Lies, Refuser};
+use sectionstore_sim::{Direction, Envelope, Fate, HostId, Kind, Message, Setup, World, secs};
 
 use crate::words::*;
 
@@ -130,4 +131,129 @@ fn nodes_that_return_together_find_the_one_member_that_they_knew_in_the_other_ha
     }
     sleepers.iter().for_each(|node| world.restart(*node));
     world.run_until("they are back", secs(180), |w| sleepers.iter().all(|n| w.is_adult(*n)));
+}
+
+fn without_spares(seed: u32, nodes: usize) -> World {
+    let mut setup = Setup::new(seed).one_section(4);
+    setup.params.spares = 0;
+    World::grown(setup, nodes)
+}
+
+/// Sends wrong bytes to all, but to one member only in every twelfth read.
+#[derive(Debug)]
+struct MostlyHonestTo {
+    member: PublicKey,
+    reads: u32,
+    is_asking: bool,
+}
+
+impl Liar for MostlyHonestTo {
+    fn hear(&mut self, _: &mut Lies, from: PublicKey, message: &Message) -> Option<Reply> {
+        if let Some(Request::Read { .. }) = message.request() {
+            self.is_asking = from == self.member;
+        }
+        None
+    }
+
+    fn reply(&mut self, cx: &mut Lies, request: &Request, reply: Reply) -> Option<Reply> {
+        if self.is_asking && matches!(request, Request::Read { .. }) {
+            self.reads += 1;
+            if !self.reads.is_multiple_of(12) {
+                return Some(reply);
+            }
+        }
+        Corrupter.reply(cx, request, reply)
+    }
+
+    fn keeps_chunks(&self) -> bool {
+        false
+    }
+}
+
+/// Seed 1700426074. The forger passed each of the sixth adult's seven challenges.
+#[test]
+fn a_holder_that_lies_only_now_and_then_is_replaced_in_time() {
+    let mut world = without_spares(1, 12);
+    let chunk = world.stock(1, 1024)[0];
+    let near = nearest(&world, &chunk, 6);
+    let (stand_in, member) = (near[5], world.key(near[5]));
+    // So that the liar can tell its reads from the others'.
+    world.filter(move |e| if e.from == stand_in { Fate::Delay(secs(1)) } else { Fate::Deliver });
+    world.corrupt(near[4], MostlyHonestTo { member, reads: 0, is_asking: false });
+    world.await_repair();
+}
+
+fn asks_who_has(envelope: &Envelope) -> bool {
+    matches!(envelope.message.custody(), Some(custody::Request::Has { .. }))
+}
+
+fn await_leave(world: &mut World, leaver: HostId, seconds: u64) {
+    world.run_until("it is let go", secs(seconds), |w| !w.is_member(leaver));
+}
+
+/// Seed 1700170102. Two of the five were always being passed over, and four must answer.
+#[test]
+fn a_leaver_asks_those_who_have_missed_a_call_if_there_are_no_others() {
+    let mut world = without_spares(1, 12);
+    let chunk = world.stock(1, 1024)[0];
+    let leaver = world.holders(&chunk)[4];
+    world.add_node_under(Prefix::of(&chunk, 10));
+    world.settle();
+    world.run_for(secs(60));
+    let mut losses = 0..2;
+    world.filter(move |e| {
+        if asks_who_has(e) && losses.next().is_some() { Fate::Drop } else { Fate::Deliver }
+    });
+    world.leave(leaver);
+    await_leave(&mut world, leaver, 25);
+}
+
+/// Seed 1700030096. The leaver shares chunks with more adults than it can keep in view.
+#[test]
+fn a_leaver_takes_proofs_from_next_holders_that_are_out_of_its_view() {
+    let mut world = World::new(Setup::new(1).one_section(4));
+    let leaver = world.nodes()[0];
+    let other_half = Prefix::of(&world.address(leaver), 1).sibling().unwrap();
+    fill(&mut world, other_half, 125);
+    world.calm_down();
+    world.stock(100, 16);
+    world.leave(leaver);
+    await_leave(&mut world, leaver, 60);
+}
+
+/// Two sections that have just merged, while no message of the kind `lost` arrives.
+fn merged_without(lost: Kind) -> World {
+    let mut world = sides(Setup::new(1).sections(4, 8, 7), [12, 8]);
+    // The other side has never heard of this one.
+    let late = world.add_node_under(prefix("1"));
+    world.calm_down();
+    world.drop_messages(move |e| e.kind == lost);
+    let mut dead = world.plain_adults(&world.sections()[1]);
+    dead.retain(|node| *node != late);
+    dead.truncate(3);
+    dead.iter().for_each(|node| world.kill(*node));
+    world.run_until("they merge", secs(60), |w| w.sections().len() == 1);
+    world
+}
+
+/// Seed 1700332074. A reader asks only those whose contacts have come with its map.
+#[test]
+fn any_member_can_lead_a_reader_to_the_side_that_has_just_been_absorbed() {
+    let mut world = merged_without(Kind::Contacts);
+    world.run_for(secs(1));
+    let keys = root(&world).keys();
+    for node in world.nodes() {
+        let contacts = &world.disk(node).journal.contacts;
+        assert!(keys.iter().all(|key| contacts.iter().any(|c| c.peer.key == *key)), "{node:?}");
+    }
+}
+
+/// Seed 700364142. Each request that went to a departed node cost 20 s, and any success began the count anew.
+#[test]
+fn elders_that_are_slow_to_fetch_old_entries_do_not_keep_a_leaver_for_minutes() {
+    let mut world = merged_without(Kind::Entries);
+    world.run_for(secs(5));
+    let leaver = adults(&world)[0];
+    world.leave(leaver);
+    await_leave(&mut world, leaver, 60);
 }

@@ -18,14 +18,18 @@ use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::BadProof;
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
-use sectionstore_protocol::history::{Authority, Certified, Invalid, Join, Refounding};
+use sectionstore_protocol::history::{
+    Authority, Certified, Invalid, Join, Refounding, SignedVote, Slot, Tip, Vote, VoteKind,
+};
 use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::testing::{impostor, key, steward_notice};
-use sectionstore_protocol::wire::{Forwarded, Receipt, Refusal, Reply, Request, Response, custody};
-use sectionstore_protocol::{
-    Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature, Zone,
+use sectionstore_protocol::wire::{
+    Forwarded, Note, NoteBody, Receipt, Refusal, Reply, Request, Response, custody,
 };
-use sectionstore_sim::liar::{Liar, Lies};
+use sectionstore_protocol::{
+    Address, Grant, Hash, Invite, Notices, PublicKey, SecretKey, Signature, Zone, consensus,
+};
+use sectionstore_sim::liar::{Liar, Lies, NeverReady};
 use sectionstore_sim::{Batch, Detail, Message, Setup, World, chaos, secs};
 
 use crate::revocation::revoke;
@@ -212,6 +216,24 @@ fn forge_a_complaint() {
     assert!(world.is_adult(accused));
 }
 
+/// An elder that claims to be ahead sends a forged vote, and then asks for its own votes.
+fn forge_an_early_vote() {
+    let mut world = world();
+    let ([liar, witness, ..], section) = (&elders(&world)[..], root(&world)) else { panic!() };
+    world.corrupt(*liar, NeverReady);
+    let slot = Slot { parent: Hash([1; 32]), ..section.slot() };
+    let vote = Vote { slot, round: 0, kind: VoteKind::Prevote, value: None };
+    let (voter, signature) = (world.key(*liar), Signature([1; 32], [1; 32]));
+    let votes = consensus::Message::Votes(vec![SignedVote { vote, voter, signature }]);
+    let tip = Tip { generation: section.generation + 1, ..section.tip() };
+    world.inject(*liar, *witness, Message::Note(Note { tip, body: NoteBody::Consensus(votes) }));
+    world.run_for(secs(1));
+    let answers = world.record(|e| matches!(e.message.response(), Some(Response::OwnVotes(_))));
+    world.inject_call(*liar, *witness, Request::OwnVotes);
+    world.run_for(secs(1));
+    assert_eq!(answers.take()[0].message.response(), Some(&Response::OwnVotes(Vec::new())));
+}
+
 /// A proof is checked by whoever is shown it later, and no node takes part in that.
 fn forge_a_proof() {
     let mut world = world();
@@ -280,6 +302,7 @@ fn every_signature_check_refuses_something() {
     pose_as_a_node();
     forge_a_complaint();
     forge_for_a_forwarder();
+    forge_an_early_vote();
     forge_a_proof();
     forge_a_version();
     forge_for_the_steward();

@@ -33,6 +33,13 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
             }
         }));
     }
+    // Even then the faults mostly remove it first, so in one more run they wait for its ranking.
+    tally.merge(chaos::run_after(32, Detail::Nothing, |world| {
+        world.corrupt(world.elders(&world.sections()[0])[0], Silent);
+        let is_ranked =
+            |w: &World| w.sections().iter().any(|section| !section.ranked_last.is_empty());
+        world.run_until("it is ranked last", secs(900), is_ranked);
+    }));
     for path in ["entry: split", "entry: absorb", "member: removed", "member: ranked last"] {
         assert!(tally.get(path) > 0, "no run reached {path}");
     }
@@ -40,7 +47,7 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn no_forgery_is_accepted_while_sections_split_and_merge() {
-    let once_failed = [27, 40, 41, 115];
+    let once_failed = [27, 40, 41, 115, 1700108010, 1700170102, 1700426074];
     let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };
     let tally = batch
         .run((0..24).chain(once_failed), |seed| chaos::run_with_forgers(seed, Detail::Nothing));
@@ -64,7 +71,7 @@ fn seeds_that_once_failed() {
         1000005509, 1000006965, 1000011138, 1000013063, 5241, 5265, 1000143, 2002561, 3003301,
         1200833, 1500087, 2007505, 3006345, 2012574, 1310232, 1472609, 1001111439, 7200528,
         1007100123, 1001373830, 5000383, 1001215531, 1009300207, 1009300338, 1008800354,
-        1009900876, 11101035,
+        1009900876, 11101035, 700022162, 700364142, 1700332074,
     ]);
 }
 
