@@ -32,6 +32,7 @@ manifests in the steward's folder, where a purge would leave them behind, or to 
 version lists elsewhere stays withdrawn, or any publisher could end a withdrawal with `mv`. A purge leaves such a chunk alone.
 
 **A withdrawal is refused while a collection cannot be read,** as it would hide shared files. `--force` overrides that, or any publisher could block all takedowns with one missing manifest.
+A name that only cannot be confirmed gets a warning. Refusing for that too held two withdrawals up for 20 and 60 s in a run of `upkeep.py`.
 
 **A purge takes its addresses from the steward's folder,** and never from the notice, which a thief may have changed a moment before. They are whole addresses: at 8 bytes, 2^38 tries
 would make an illegal file collide with one of 60 million chunks.

@@ -70,7 +70,8 @@ impl Client {
     /// What `lines` cover, given the newest version of every name and the `other` collections. It needs a
     /// client with the [steward's key](Self::connect_as), to read what has been withdrawn before.
     ///
-    /// A name that cannot be reached, read or confirmed counts as a part that could not be read.
+    /// A name that cannot be reached, read or confirmed counts as a part that could not be read. The
+    /// cause is [`Error::Unconfirmed`] only if all else could be.
     pub async fn cover(&self, lines: &[TakedownLine], other: &[Link]) -> Result<Cover, Error> {
         let takedowns = self.takedowns().await?;
         let reader = self.reader().with_filter(move |chunk| match takedowns.is_purged(&chunk) {
@@ -78,11 +79,11 @@ impl Client {
             false => Ok(()),
         });
         let (mut collections, mut records, mut failure) = (other.to_vec(), BTreeSet::new(), None);
-        let scanned = self.scan_and_confirm().await?;
+        let (scanned, mut unconfirmed) = (self.scan_and_confirm().await?, None);
         for section in &scanned.sections {
             for (name, head) in &section.names {
                 if scanned.unconfirmed.contains(&section.prefix()) {
-                    failure =
+                    unconfirmed =
                         Some(Error::Unconfirmed { name: name.clone(), seen: Some(head.number) });
                 }
                 records.insert(head.record);
@@ -102,7 +103,7 @@ impl Client {
         let mut cover = cover::compute(&reader, lines, &collections, &|_, _| {}).await?;
         // Anyone can list a version's record as a file. Without it, no earlier version could be found.
         cover.lines.iter_mut().for_each(|line| line.covered.retain(|c| !records.contains(c)));
-        cover.unread = cover.unread.or(failure);
+        cover.unread = cover.unread.or(failure).or(unconfirmed);
         Ok(cover)
     }
 

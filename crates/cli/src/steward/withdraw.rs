@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::cover::{Cover, LineOutcome, TakedownLine};
-use sectionstore_client::{Client, Link, Reference, Root, audit};
+use sectionstore_client::{Client, Error, Link, Reference, Root, audit};
 use sectionstore_protocol::notice::{List, Takedown};
 use sectionstore_protocol::{Address, PublicKey};
 use serde_json::json;
@@ -123,7 +123,9 @@ impl Withdraw {
         let new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
         let cover = client.cover(&withdrawals.lines(), &withdrawals.spare()).await?;
         // Any publisher can make a collection that cannot be read, and must not stop a takedown so.
-        if let Some(cause) = cover.unread.as_ref().filter(|_| !self.force) {
+        // A version that a section without a quorum may hide is no worse than one published tomorrow.
+        let stops = |cause: &&Error| !self.force && !matches!(cause, Error::Unconfirmed { .. });
+        if let Some(cause) = cover.unread.as_ref().filter(stops) {
             bail!(
                 "nothing is signed, as it is not known what the collections share with this ({cause}): \
                  try again, or add --force to hide that too"
