@@ -542,3 +542,12 @@ list holds until then, and that only the new one does afterwards. The simulator'
 
 `the_thief_of_the_stewards_key_can_destroy…` shows that an attack works. Its thief gave up on a disk of 60 chunks after 60 writes, and needed 57 or 58 for most. So it failed on three of four other seeds, and on its own
 once messages had grown by some bytes. He now goes on until the copy has gone, for up to 240. The seed and the demand that no honest copy is left are the same. Nobody else has checked this yet.
+
+## The judge asked for the impossible in two new runs
+
+Both rules were a few minutes old, and both records were judged again without a new run.
+
+- **`notices`** wanted "taken down" from the library's read of one chunk. No document promises that: `get` and the gateway add it, and the library says "unavailable" when all nodes refuse.
+  That answer is now right for a chunk that is withdrawn, and for no other. Bytes are still a violation, and so is any error from a gateway, or after an undo.
+- **`full`** wanted more copies on some holders than their capacity takes, after a section that was full had lost 26 of its 60 nodes and its quorum. [Promise 5](../docs/promises.md) then means the first five that can serve.
+  A node now counts as unable only while a fault beyond a night lasts, and only if it would be full without every copy that it may delete. That left 108 of 426 complaints, which were [the system's](checker.md#the-first-run-of-the-whole-check).

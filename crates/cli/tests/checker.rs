@@ -163,6 +163,15 @@ const DOCTORED: &[(Check, &str, Doctor)] = &[
         let refused = Read { answer: Answer::TakenDown, span, ..read.clone() };
         events.push(Event::Read(refused));
     }),
+    (Check::Survival, "503", |events| {
+        let read = order(events, Order::Withdraw);
+        (read.by_gateway, read.due, read.answer) = (true, true, Answer::Error("503".into()));
+    }),
+    (Check::Survival, "unavailable", |events| {
+        order(events, Order::Withdraw);
+        let read = order(events, Order::Undo);
+        (read.due, read.answer) = (true, Answer::Error("unavailable".into()));
+    }),
     (Check::Notices, "still has the purged", |events| _ = order(events, Order::Purge)),
     (Check::Notices, "a revoked grant", |events| _ = order(events, Order::Revoke)),
     (Check::Conduct, "aborted", |events| {

@@ -38,13 +38,23 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     }
 }
 
-/// With `knows`, the reader has refused this chunk before. No chunk is withdrawn twice.
-fn wrong_answer(facts: &Facts, read: &Read, knows: bool) -> Option<&'static str> {
-    let has_begun = |order| {
+/// The library's reads of single chunks know no notices, so they show what the nodes do: when all
+/// refuse, the chunk is unavailable. A gateway must say why.
+pub fn is_rightly_unavailable(facts: &Facts, read: &Read) -> bool {
+    !read.by_gateway && orders(facts, read) == [true, false]
+}
+
+/// Whether the steward had begun to withdraw the chunk when `read` ended, and to give it back.
+fn orders(facts: &Facts, read: &Read) -> [bool; 2] {
+    [Order::Withdraw, Order::Undo].map(|order| {
         let mut notices = facts.notices.iter();
         notices.any(|n| n.seed == read.seed && n.order == order && n.span.start <= read.span.end)
-    };
-    let (is_withdrawn, is_undone) = (has_begun(Order::Withdraw), has_begun(Order::Undo));
+    })
+}
+
+/// With `knows`, the reader has refused this chunk before. No chunk is withdrawn twice.
+fn wrong_answer(facts: &Facts, read: &Read, knows: bool) -> Option<&'static str> {
+    let [is_withdrawn, is_undone] = orders(facts, read);
     match read.answer {
         Answer::TakenDown if !is_withdrawn => Some("refused, but never withdrawn"),
         Answer::TakenDown if is_undone && read.due => Some("refused, but given back"),

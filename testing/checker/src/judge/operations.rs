@@ -9,6 +9,7 @@ use sectionstore_protocol::{Address, history};
 use super::chains::Chains;
 use super::copies::{copies, is_excused, lacks_room};
 use super::facts::Facts;
+use super::notices::is_rightly_unavailable;
 use super::section::Section;
 use super::{Check, HOLDERS, RECEIPTS, Verdict};
 use crate::content;
@@ -152,7 +153,9 @@ fn check_read(
             (Check::Bytes, format!("{length} wrong bytes"))
         }
         Answer::NotFound if saved.is_some() => (Check::Denial, "not found, but saved".into()),
-        Answer::Error(error) if read.due => (Check::Survival, error.clone()),
+        Answer::Error(error) if read.due && !is_rightly_unavailable(facts, read) => {
+            (Check::Survival, error.clone())
+        }
         Answer::NotFound | Answer::Error(_) | Answer::TakenDown => return,
     };
     if check != Check::Bytes && saved.into_iter().flatten().any(is_lost) {

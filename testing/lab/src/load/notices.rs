@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use sectionstore_checker::content;
 use sectionstore_checker::record::{Event, Millis, Notice, Order, Span, Written, now};
 use sectionstore_protocol::Grant;
@@ -84,11 +85,9 @@ impl Notices {
     /// Once the faults have stopped, every order must be in force.
     pub async fn sweep(&self) {
         let (withdrawn, revoked) = (lock(&self.withdrawn).clone(), lock(&self.revoked).clone());
-        for seed in withdrawn {
-            for client in [Some(self.load.client()), None] {
-                self.load.read(client, seed, None, true).await;
-            }
-        }
+        let readers = |seed| [Some(self.load.client()), None].map(|client| (client, seed));
+        let reads = withdrawn.into_iter().flat_map(readers);
+        join_all(reads.map(|(client, seed)| self.load.read(client, seed, None, true))).await;
         let writes = revoked.into_iter().map(async |(grant, seed)| {
             let start = now();
             let outcome = prove(self.load.client(), &grant, seed, false).await;
@@ -96,7 +95,7 @@ impl Notices {
             let span = Span::since(start);
             self.recorder.add(Event::Write(Written { seed, span, due: false, outcome }));
         });
-        futures_util::future::join_all(writes).await;
+        join_all(writes).await;
     }
 
     /// Repeats a command until it succeeds, as the staff would.

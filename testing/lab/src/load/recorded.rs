@@ -239,7 +239,6 @@ impl RecordedLoad {
                 Ok(got) => {
                     Answer::Bytes { hash: content::hash(&got), length: got.len(), cut: false }
                 }
-                Err(Error::TakenDown(_)) => Answer::TakenDown,
                 Err(Error::Unavailable(_)) => Answer::Error("unavailable".into()),
                 Err(error) => Answer::Error(error.to_string()),
             },
