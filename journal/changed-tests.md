@@ -551,3 +551,10 @@ Both rules were a few minutes old, and both records were judged again without a 
   That answer is now right for a chunk that is withdrawn, and for no other. Bytes are still a violation, and so is any error from a gateway, or after an undo.
 - **`full`** wanted more copies on some holders than their capacity takes, after a section that was full had lost 26 of its 60 nodes and its quorum. [Promise 5](../docs/promises.md) then means the first five that can serve.
   A node now counts as unable only while a fault beyond a night lasts, and only if it would be full without every copy that it may delete. That left 108 of 426 complaints, which were [the system's](checker.md#the-first-run-of-the-whole-check).
+
+## The lab gave up early, and killed two leavers
+
+- **A calm ended as soon as two more censuses would not fit.** On a starved machine one took 70 s, so the judge was given disks from 2 s after the last fault, and failed them.
+  The lab now goes on until the three minutes are over, records the last census that ended within them, and counts at a higher priority. The judge and its limit are unchanged.
+- **The signal to leave could hit a process that had not yet set its handler.** The lab now waits until the node has written its status.
+- **`homes`** has a fault every 6 s and not every 2.5, as almost no write was acknowledged in its storms. So it is held to show handovers, and no longer merges.

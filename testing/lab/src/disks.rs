@@ -17,7 +17,7 @@ use walkdir::WalkDir;
 /// What a run needs of a node's `status.json`.
 #[derive(Deserialize)]
 pub struct Status {
-    pid: i32,
+    pub pid: i32,
     address: String,
     key: String,
     capacity: Option<u64>,

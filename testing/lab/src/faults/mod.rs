@@ -23,6 +23,7 @@ use crate::kit::ZONES;
 use crate::observer::Observer;
 use crate::process::Child;
 use crate::recorder::Recorder;
+use crate::wait_until;
 
 /// A rolled-back elder counts among the f for this long, by when its section has moved on.
 const ROLLED_BACK_MS: Millis = 60_000;
@@ -304,7 +305,14 @@ impl Faults {
         }
         match kind {
             Kind::Pause => node.signal(Signal::STOP)?,
-            Kind::Leave => node.signal(Signal::USR1)?,
+            Kind::Leave => {
+                // The signal would end a process that is too new to catch it.
+                let pid = node.process.as_ref().map(|process| process.process().0);
+                wait_until("a leaver to start", || {
+                    Ok(Status::read(&node.dir()).map(|it| it.pid) == pid)
+                })?;
+                node.signal(Signal::USR1)?;
+            }
             Kind::OldDisk => disk::back_up(node)?,
             Kind::Corruption => damaged.extend(disk::corrupt(node, &mut self.rng)?),
             Kind::FullDisk => disk::fill(node)?,
